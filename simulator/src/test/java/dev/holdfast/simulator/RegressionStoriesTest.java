@@ -49,10 +49,10 @@ class RegressionStoriesTest extends Stories {
     givenReplicas(3);
     Withheld appends = withhold(to(b).and(entries()));
     hold(a, 14);
-await(() -> !appends.frames.isEmpty());
-hold(a, 15);
-await(() -> appends.frames.size() > 1);
-Frame first = appends.frames.get(0);
+    await(() -> !appends.frames.isEmpty());
+    hold(a, 15);
+    await(() -> appends.frames.size() > 1);
+    Frame first = appends.frames.get(0);
     Frame second = appends.frames.get(1);
 
     b.node()

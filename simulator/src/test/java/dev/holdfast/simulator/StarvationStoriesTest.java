@@ -103,6 +103,22 @@ class StarvationStoriesTest extends Stories {
   }
 
   @Test
+  void aVoterThatIsWellReplacesASilentOwnerAtOnceThoughTheOthersHaveStalled() {
+    givenTheNextInLineHasStalled();
+    a.pause();
+    pass(millis(400));
+    a.resume();
+    pass(millis(500));
+    assertThat(owner()).isSameAs(a);
+    assertThat(a.node().orElseThrow().replicator().probationNanosLeft()).isPositive();
+
+    a.pause();
+    pass(settings.silenceNanos() + millis(50));
+
+    assertThat(status(b).serving()).isTrue();
+  }
+
+  @Test
   void passingOverANodeThatHasStalledCostsATakeoverNoTime() {
     givenTheNextInLineHasStalled();
 
