@@ -57,6 +57,12 @@ public final class RetainedLog {
     pinAfter = position;
   }
 
+  /** Retains and pins the entries after {@code position} too, until the next word on either. */
+  public void keepAlsoAfter(long position) {
+    retainAfter = Math.min(retainAfter, position);
+    pinAfter = Math.min(pinAfter, position);
+  }
+
   /**
    * The weight of the log's entries after {@code after}, up to {@code through}, wherever they are.
    * A block counts whole.
