@@ -34,6 +34,16 @@ public interface ObjectType<T> {
   ObjectType<T> delete(String path, BiFunction<T, Request, Reply> handler);
 
   /**
+   * Lets the handler of the route declared just before {@linkplain Request#header read} these
+   * headers. No others travel to the object's owner. Holdfast stores none, and a repeat under an
+   * idempotency key gets the first reply even if its headers differ.
+   */
+  ObjectType<T> withHeaders(String... names);
+
+  /** Like {@link #withHeaders}, for the {@linkplain Request#clientAddress client's address}. */
+  ObjectType<T> withClientAddress();
+
+  /**
    * Declares a {@code GET} route that upgrades to a WebSocket, on which the client watches a feed
    * that this type {@linkplain Context#publisher publishes}.
    */

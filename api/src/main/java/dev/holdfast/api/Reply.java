@@ -1,8 +1,11 @@
 package dev.holdfast.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,15 @@ public sealed interface Reply {
   /** Returns the HTTP status. */
   int status();
 
+  /**
+   * Returns this reply with {@linkplain Headers#with one more header}, which is kept with it under
+   * the request's key. A {@code Content-Type}, {@code Cache-Control} or {@code WWW-Authenticate}
+   * takes the place of the node's own. No name may begin with {@code Holdfast-}.
+   */
+  default Reply withHeader(String name, String value) {
+    return new WithHeaders(this, Headers.NONE.with(name, value));
+  }
+
   /** Returns 200 with {@code body} as JSON. */
   static Reply ok(Object body) {
     return new Success(200, body);
@@ -31,6 +43,26 @@ public sealed interface Reply {
   /** Returns 204. */
   static Reply noContent() {
     return new Success(204, null);
+  }
+
+  /** Returns 200 with text in UTF-8, of a type such as {@code text/html}. */
+  static Reply text(String mediaType, String text) {
+    return bytes(200, mediaType + "; charset=utf-8", text.getBytes(UTF_8));
+  }
+
+  /** Returns a body of any type, with any status that {@link Raw} allows. */
+  static Reply bytes(int status, String contentType, byte[] body) {
+    return new Raw(status, body).withHeader("Content-Type", contentType);
+  }
+
+  /** Returns a status with no body, such as 304. */
+  static Reply empty(int status) {
+    return new Raw(status, new byte[0]);
+  }
+
+  /** Returns 303, which has a browser {@code GET} a percent-encoded URL or path. */
+  static Reply redirect(String location) {
+    return empty(303).withHeader("Location", location);
   }
 
   /** Returns 400 {@code bad_request}. */
@@ -77,10 +109,7 @@ public sealed interface Reply {
       if (status < 400 || status > 499) {
         throw new IllegalArgumentException("a problem has a 4xx status, not " + status);
       }
-      if (status == 407 || status == 421 || status == 425 || status == 429) {
-        throw new IllegalArgumentException(
-            "a handler may not answer " + status + ", which tells HTTP clients that nothing ran");
-      }
+      requireUnreserved(status);
     }
 
     /** Returns this problem with one more field in its JSON. */
@@ -91,6 +120,51 @@ public sealed interface Reply {
       var more = new LinkedHashMap<>(fields);
       more.put(name, value);
       return new Problem(status, code, detail, Collections.unmodifiableMap(more));
+    }
+  }
+
+  /** A body that is sent as it is, with a 2xx or 3xx status, or that of a {@link Problem}. */
+  record Raw(int status, byte[] body) implements Reply {
+    public Raw {
+      if (status < 200 || status > 499) {
+        throw new IllegalArgumentException("a reply's status is from 200 to 499, not " + status);
+      }
+      requireUnreserved(status);
+      if (body.length > 0 && (status == 204 || status == 205 || status == 304)) {
+        throw new IllegalArgumentException("HTTP allows no body with status " + status);
+      }
+    }
+  }
+
+  /** What {@link #withHeader} returns. */
+  record WithHeaders(Reply reply, Headers headers) implements Reply {
+    private static final Pattern RESERVED = Pattern.compile("holdfast-.*");
+
+    public WithHeaders {
+      if (reply instanceof WithHeaders) {
+        throw new IllegalArgumentException("the reply has headers already: use withHeader");
+      }
+      headers.requireSendable(RESERVED);
+      if (headers.all("content-type").size() > 1) {
+        throw new IllegalArgumentException("a reply has only one Content-Type");
+      }
+    }
+
+    @Override
+    public int status() {
+      return reply.status();
+    }
+
+    @Override
+    public Reply withHeader(String name, String value) {
+      return new WithHeaders(reply, headers.with(name, value));
+    }
+  }
+
+  private static void requireUnreserved(int status) {
+    if (status == 407 || status == 421 || status == 425 || status == 429) {
+      throw new IllegalArgumentException(
+          "a handler may not answer " + status + ", which tells HTTP clients that nothing ran");
     }
   }
 }

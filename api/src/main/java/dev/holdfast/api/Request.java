@@ -1,5 +1,6 @@
 package dev.holdfast.api;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -25,6 +26,30 @@ public interface Request {
    * that is not a number from {@code min} to {@code max} is a bad request.
    */
   long query(String name, long fallback, long min, long max);
+
+  /**
+   * Returns a header that the route {@linkplain ObjectType#withHeaders asks for}, and throws for
+   * any other. Several lines of one name are joined by commas, or those of {@code Cookie} by
+   * semicolons.
+   */
+  Optional<String> header(String name);
+
+  /**
+   * Returns the IP address that the connection came from, and throws unless the route {@linkplain
+   * ObjectType#withClientAddress asks for it}. Behind a proxy it is the proxy's.
+   */
+  String clientAddress();
+
+  /** Returns a copy of the body, exactly as it was sent. */
+  byte[] bytes();
+
+  /** Returns a field of a body in {@code application/x-www-form-urlencoded}. */
+  default Optional<String> form(String name) {
+    return formValues(name).stream().findFirst();
+  }
+
+  /** Returns every value of a {@linkplain #form form's} field, as a set of checkboxes sends. */
+  List<String> formValues(String name);
 
   /**
    * Reads the JSON body, usually into a record.

@@ -32,7 +32,7 @@ public final class Exchange {
     this.stage = stage;
     this.method = method;
     this.path = path;
-    this.body = toJson(body);
+    this.body = body instanceof byte[] raw ? raw.clone() : toJson(body);
     headers = stage.headers();
     headers.putIfAbsent("Idempotency-Key", stage.newKey());
     attempt();

@@ -2,6 +2,7 @@ package dev.holdfast.testkit;
 
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.RequestHead;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -44,6 +45,19 @@ final class Stage {
   private long keysMade;
   private Duration serviceDistance = Service.DISTANCE;
 
+  private record Head(Map<String, String> headers) implements RequestHead {
+    @Override
+    public List<String> headerLines(String name) {
+      String value = headers.get(name);
+      return value == null ? List.of() : List.of(value);
+    }
+
+    @Override
+    public String clientAddress() {
+      return LOCAL.clientAddress();
+    }
+  }
+
   Stage(Blueprint application, long seed) {
     this.application = application;
     dice = new Dice(seed);
@@ -59,7 +73,10 @@ final class Stage {
   }
 
   Routed route(String method, String path, byte[] body, Map<String, String> headers) {
-    Routed routed = application.router().route(method, path, body, headers.get("Idempotency-Key"));
+    Routed routed =
+        application
+            .router()
+            .route(method, path, body, headers.get("Idempotency-Key"), new Head(headers));
     return application
         .doorkeeper()
         .map(keeper -> keeper.admit(routed, method, path, headers::get))

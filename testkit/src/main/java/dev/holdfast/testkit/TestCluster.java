@@ -27,7 +27,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  * methods, and a test does the same on every run. Requests go through the application's routes and
  * its authenticator, as JSON.
  *
- * <p>A body is any value to send as JSON, or a {@code String} that already is JSON.
+ * <p>A body is any value to send as JSON, or a {@code String} or {@code byte[]} to send as it is.
  */
 public final class TestCluster implements BeforeEachCallback, AfterEachCallback {
   private final Application application;
@@ -71,7 +71,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     lastAddressed = null;
   }
 
-  /** Gives this test's later requests and watchers a header, for the authenticator to read. */
+  /** Gives this test's later requests and watchers a header, for handlers and the authenticator. */
   public void setHeader(String name, String value) {
     stage().setHeader(name, value);
   }

@@ -1,6 +1,9 @@
 package dev.holdfast.runtime.app;
 
+import dev.holdfast.api.Headers;
 import dev.holdfast.api.Request;
+import dev.holdfast.runtime.port.RequestDetails;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +13,22 @@ final class RouteRequest implements Request {
   private final Target target;
   private final byte[] body;
   private final @Nullable String caller;
+  private final WantedDetails wanted;
+  private final @Nullable RequestDetails details;
 
-  RouteRequest(PathPattern pattern, Target target, byte[] body, @Nullable String caller) {
+  RouteRequest(
+      PathPattern pattern,
+      Target target,
+      byte[] body,
+      @Nullable String caller,
+      WantedDetails wanted,
+      @Nullable RequestDetails details) {
     this.pattern = pattern;
     this.target = target;
     this.body = body;
     this.caller = caller;
+    this.wanted = wanted;
+    this.details = details;
   }
 
   @Override
@@ -49,6 +62,26 @@ final class RouteRequest implements Request {
       throw outOfRange(name, min, max);
     }
     return value;
+  }
+
+  @Override
+  public Optional<String> header(String name) {
+    return wanted.read(Headers.requireName(name), details);
+  }
+
+  @Override
+  public String clientAddress() {
+    return wanted.read(RequestDetails.CLIENT_ADDRESS, details).orElseThrow();
+  }
+
+  @Override
+  public byte[] bytes() {
+    return body.clone();
+  }
+
+  @Override
+  public List<String> formValues(String name) {
+    return Form.values(body, name);
   }
 
   @Override

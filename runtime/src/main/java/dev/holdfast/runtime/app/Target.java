@@ -67,7 +67,7 @@ public final class Target {
   }
 
   /** Strict, because a decoder that replaces what it cannot read makes one name out of several. */
-  private static String decode(String text) {
+  static String decode(String text) {
     if (isPlain(text)) {
       return text;
     }

@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.RequestDetails;
 import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.runtime.queue.ItemNumber;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,8 @@ public sealed interface Errand {
               in.flag() ? in.text() : null,
               in.flag(),
               in.flag() ? in.text() : null,
-              in.flag() ? Trace.read(in) : null);
+              in.flag() ? Trace.read(in) : null,
+              in.flag() ? RequestDetails.read(in) : null);
       String key = request.idempotencyKey();
       if (key == null ? !request.readOnly() : key.length() > ObjectRequest.KEY_LENGTH_MAX) {
         throw new MalformedException("a forwarded request lacks a proper key");
@@ -92,6 +94,11 @@ public sealed interface Errand {
         out.text(caller);
       }
       Trace.write(request.trace(), out.flag(request.trace() != null));
+      RequestDetails details = request.details();
+      out.flag(details != null);
+      if (details != null) {
+        details.write(out);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     always may if the key is a client's. If a node made the key up, they do once it has resent
  *     it.
  * @param caller whom the application's authenticator took the client for, if it has one
+ * @param details is null unless the route asks for any
  */
 public record ObjectRequest(
     ObjectAddress object,
@@ -20,7 +21,8 @@ public record ObjectRequest(
     @Nullable String idempotencyKey,
     boolean mayHaveDuplicates,
     @Nullable String caller,
-    @Nullable Trace trace) {
+    @Nullable Trace trace,
+    @Nullable RequestDetails details) {
 
   /** No idempotency key is longer. */
   public static final int KEY_LENGTH_MAX = 256;
@@ -39,7 +41,7 @@ public record ObjectRequest(
       byte[] body,
       @Nullable String idempotencyKey,
       boolean mayHaveDuplicates) {
-    this(object, method, target, body, idempotencyKey, mayHaveDuplicates, null, null);
+    this(object, method, target, body, idempotencyKey, mayHaveDuplicates, null, null, null);
   }
 
   /** Returns whether the request can change nothing, so that running it twice does no harm. */
@@ -65,23 +67,34 @@ public record ObjectRequest(
 
   /** Returns this request under a key. */
   public ObjectRequest withKey(String key, boolean mayHaveDuplicates) {
-    return new ObjectRequest(object, method, target, body, key, mayHaveDuplicates, caller, trace);
+    return new ObjectRequest(
+        object, method, target, body, key, mayHaveDuplicates, caller, trace, details);
   }
 
   /** Returns this request as one from a known caller. */
   public ObjectRequest withCaller(String name) {
     return new ObjectRequest(
-        object, method, target, body, idempotencyKey, mayHaveDuplicates, name, trace);
+        object, method, target, body, idempotencyKey, mayHaveDuplicates, name, trace, details);
   }
 
   /** Returns this request as part of a trace, or of none. */
   public ObjectRequest withTrace(@Nullable Trace context) {
     return new ObjectRequest(
-        object, method, target, body, idempotencyKey, mayHaveDuplicates, caller, context);
+        object, method, target, body, idempotencyKey, mayHaveDuplicates, caller, context, details);
+  }
+
+  /** Returns this request with what its route asks for. */
+  public ObjectRequest withDetails(RequestDetails asked) {
+    return new ObjectRequest(
+        object, method, target, body, idempotencyKey, mayHaveDuplicates, caller, trace, asked);
   }
 
   /** Returns roughly how much memory the request takes while it waits. */
   public int weightBytes() {
-    return 256 + target.length() + body.length + (trace == null ? 0 : 1024);
+    return 256
+        + target.length()
+        + body.length
+        + (trace == null ? 0 : 1024)
+        + (details == null ? 0 : details.weightBytes());
   }
 }

@@ -1,7 +1,9 @@
 package dev.holdfast.runtime.request;
 
+import dev.holdfast.api.Headers;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.HeaderCodec;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
@@ -26,11 +28,17 @@ final class KeptReplies {
 
   private static final int TEMPLATE_BYTES_MAX = 512;
 
+  /** Stands in the place of the status, and says that headers come first. */
+  private static final int HAS_HEADERS = 0;
+
   private KeptReplies() {}
 
   /** Within a turn: encodes a reply that will be stored under {@code prefix}. */
   static void write(Response reply, Encoder out, ObjectState state, Key prefix) {
     byte[] body = reply.body();
+    if (!reply.headers().isEmpty()) {
+      HeaderCodec.write(reply.headers(), out.number(HAS_HEADERS));
+    }
     out.number(reply.status());
     if (!isRefusal(reply.status())) {
       out.bytes(body);
@@ -51,15 +59,20 @@ final class KeptReplies {
   /** Within a turn: decodes a reply that was found under {@code prefix}. */
   static Response read(Decoder in, ObjectState state, Key prefix) {
     int status = in.count();
+    Headers headers = Headers.NONE;
+    if (status == HAS_HEADERS) {
+      headers = HeaderCodec.read(in);
+      status = in.count();
+    }
     if (!isRefusal(status)) {
-      return new Response(status, in.bytes());
+      return new Response(status, in.bytes(), headers);
     }
     byte[] template = Objects.requireNonNull(state.get(templateKey(prefix, in.count())));
     int shared = in.count();
     byte[] rest = in.bytes();
     byte[] body = Arrays.copyOf(template, shared + rest.length);
     System.arraycopy(rest, 0, body, shared, rest.length);
-    return new Response(status, body);
+    return new Response(status, body, headers);
   }
 
   private static boolean isRefusal(int status) {

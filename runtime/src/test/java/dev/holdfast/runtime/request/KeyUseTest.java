@@ -65,7 +65,8 @@ class KeyUseTest {
   private static KeyUse use(String body, String caller) {
     var object = new ObjectAddress("thing", "a");
     return KeyUse.of(
-        new ObjectRequest(object, "POST", "/a", body.getBytes(UTF_8), "k", true, caller, null));
+        new ObjectRequest(
+            object, "POST", "/a", body.getBytes(UTF_8), "k", true, caller, null, null));
   }
 
   private static Decoder stored(KeyUse use) {

@@ -169,13 +169,14 @@ public final class AdminService implements Service {
   @Override
   public void serve(Exchange exchange) {
     String path = exchange.path();
+    String method = HealthProbe.matches(exchange) ? "GET" : exchange.method();
     var methods = new ArrayList<String>();
     for (Route route : routes) {
       Matcher match = route.path().matcher(path);
       if (!match.matches()) {
         continue;
       }
-      if (route.method().equals(exchange.method())) {
+      if (route.method().equals(method)) {
         route.handler().accept(exchange, match);
         return;
       }

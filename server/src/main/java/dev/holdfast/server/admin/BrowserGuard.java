@@ -18,9 +18,6 @@ import java.util.stream.Collectors;
  * resolve to this port, and then names that host.
  */
 public final class BrowserGuard implements Service {
-  /** A load balancer's probes come under any name, and say nothing of the cluster. */
-  private static final Set<String> OPEN = Set.of("/health/ready", "/health/spare");
-
   private static final Origins OWN_PAGES = new Origins(false, Set.of());
   private static final Response FOREIGN_HOST =
       Problems.of(
@@ -48,7 +45,7 @@ public final class BrowserGuard implements Service {
   @Override
   public void serve(Exchange exchange) {
     String host = exchange.header(HttpHeaderNames.HOST);
-    if (exchange.method().equals("GET") && OPEN.contains(exchange.target())) {
+    if (HealthProbe.matches(exchange)) {
       guarded.serve(exchange);
     } else if (host != null && !isOwn(host.toLowerCase(Locale.ROOT))) {
       exchange.respond(FOREIGN_HOST);

@@ -7,15 +7,11 @@ import dev.holdfast.server.http.Service;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Stands before the whole admin port, so that a new route is shut unless it is listed here. */
 public final class TokenGuard implements Service {
-  /** A load balancer's probe, and the console's own files, which say nothing of the cluster. */
-  private static final Set<String> OPEN =
-      Stream.concat(Stream.of("/health/ready", "/health/spare"), Console.files().keySet().stream())
-          .collect(Collectors.toUnmodifiableSet());
+  /** The console's own files, which say nothing of the cluster. */
+  private static final Set<String> OPEN = Console.files().keySet();
 
   private static final String SCHEME = "Bearer ";
   private static final Response NO_TOKEN =
@@ -32,7 +28,7 @@ public final class TokenGuard implements Service {
   @Override
   public void serve(Exchange exchange) {
     boolean open = exchange.method().equals("GET") && OPEN.contains(exchange.target());
-    if (open || hasToken(exchange)) {
+    if (open || HealthProbe.matches(exchange) || hasToken(exchange)) {
       guarded.serve(exchange);
     } else {
       exchange.respond(NO_TOKEN);

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
 import java.util.function.Consumer;
 
 /**
@@ -41,6 +42,10 @@ final class ClientSocket {
   void replaceReader(ChannelHandler successor) {
     channel.pipeline().replace(reader, null, successor);
     reader = successor;
+  }
+
+  String clientAddress() {
+    return NetUtil.toAddressString(channel.remoteAddress().getAddress());
   }
 
   boolean isOpen() {

@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import dev.holdfast.runtime.app.RequestHead;
 import dev.holdfast.runtime.port.Response;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -7,7 +8,10 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * thread that served it. If the client has gone by then, the answer is dropped, and so is the
  * request: read it while it is being served.
  */
-public final class Exchange {
+public final class Exchange implements RequestHead {
+  private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
+
   /** Stands in for a head that is no longer needed. */
   private static final HttpRequest NO_HEAD =
       new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/", EmptyHttpHeaders.INSTANCE);
@@ -44,9 +50,10 @@ public final class Exchange {
     return isHead() ? HttpMethod.GET.name() : head.method().name();
   }
 
-  /** The path and query, as sent. */
+  /** The path and query, as sent. A proxy may put a scheme and a host before them. */
   public String target() {
-    return head.uri();
+    String sent = head.uri();
+    return sent.startsWith("/") ? sent : ORIGIN.matcher(sent).replaceFirst("/");
   }
 
   /** The target without its query. */
@@ -56,6 +63,16 @@ public final class Exchange {
 
   public @Nullable String header(CharSequence name) {
     return head.headers().get(name);
+  }
+
+  @Override
+  public List<String> headerLines(String name) {
+    return head.headers().getAll(name);
+  }
+
+  @Override
+  public String clientAddress() {
+    return Objects.requireNonNull(connection).clientAddress();
   }
 
   /** The request line and all the headers. */

@@ -25,6 +25,8 @@ public final class Gateway implements Service {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
+  private static final Answer SERVER_OPTIONS =
+      Answer.options(List.of("DELETE", "GET", "PATCH", "POST", "PUT"));
 
   /**
    * A client that closes sooner has not given up. It sends without waiting, or has closed only its
@@ -84,11 +86,14 @@ public final class Gateway implements Service {
   public void serve(Exchange exchange) {
     exchange.signAs(doorstep.signerFor(exchange.head().headers()));
     Routed routed =
-        router.route(exchange.method(), exchange.target(), exchange.body(), keyOf(exchange));
+        router.route(
+            exchange.method(), exchange.target(), exchange.body(), keyOf(exchange), exchange);
     boolean isAuthenticated = authentication != null && !(routed instanceof Routed.Asset);
     Response refusal = doorstep.refusalOf(exchange.head().headers(), isAuthenticated);
     if (refusal != null) {
       exchange.respond(refusal);
+    } else if (asksAboutServer(exchange)) {
+      exchange.respond(SERVER_OPTIONS);
     } else if (authentication == null) {
       dispatch(exchange, routed);
     } else {
@@ -108,9 +113,20 @@ public final class Gateway implements Service {
       case Routed.Asset(String type, byte[] content) ->
           exchange.respond(Answer.success(200, type, content));
       case Routed.ToAtlas _ -> exchange.respond(atlas.page());
-      case Routed.WrongMethod(var allowed) -> exchange.respond(Answer.wrongMethod(allowed));
+      case Routed.WrongMethod(var allowed) ->
+          exchange.respond(
+              isOptions(exchange) ? Answer.options(allowed) : Answer.wrongMethod(allowed));
       case Routed.Refused(Response problem) -> exchange.respond(problem);
     }
+  }
+
+  /** This is HAProxy's default health check, which has no credentials. */
+  private static boolean asksAboutServer(Exchange exchange) {
+    return isOptions(exchange) && (exchange.target().equals("/") || exchange.target().equals("*"));
+  }
+
+  private static boolean isOptions(Exchange exchange) {
+    return exchange.method().equals("OPTIONS");
   }
 
   /** Several headers are joined into a key that the router refuses, since none is the right one. */

@@ -121,8 +121,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns what will be sent: {@code answer}, unless there is no memory to keep it in. */
   Answer onAnswered(Answer answer) {
-    Answer kept = budget().allows(answer.body().length) ? answer : Answer.of(Problems.UNAVAILABLE);
-    hold(kept.body().length);
+    Answer kept = budget().allows(answer.sizeBytes()) ? answer : Answer.of(Problems.UNAVAILABLE);
+    hold(kept.sizeBytes());
     flushLater();
     return kept;
   }
@@ -163,6 +163,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       hangUp();
     }
     resettleIfAtRest();
+  }
+
+  String clientAddress() {
+    return socket.clientAddress();
   }
 
   int serial() {
@@ -361,7 +365,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void write(Exchange exchange, Answer answer) {
     waitedNanos = 0;
     answers++;
-    long bytes = (long) exchange.weightBytes() + answer.body().length;
+    long bytes = (long) exchange.weightBytes() + answer.sizeBytes();
     socket
         .write(exchange, answer, lastRequestRead && line.isEmpty())
         .addListener(_ -> hold(-bytes));

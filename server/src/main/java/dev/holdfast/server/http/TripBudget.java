@@ -37,7 +37,7 @@ final class TripBudget {
 
   /** Charges a response if there is room for it. Call it on the node's loop. */
   boolean takeResponse(Response response) {
-    int bytes = response.body().length;
+    int bytes = response.sizeBytes();
     if (bytes > SMALL_BYTES) {
       long held = responseBytes.get();
       if (held > 0 && held + bytes > bytesMax / 2) {
@@ -52,8 +52,8 @@ final class TripBudget {
   void giveBack(ObjectRequest request, Response response) {
     requestBytes -= request.weightBytes();
     listingBytes -= request.isListing() ? LISTING_BYTES : 0;
-    if (response.body().length > SMALL_BYTES) {
-      responseBytes.addAndGet(-response.body().length);
+    if (response.sizeBytes() > SMALL_BYTES) {
+      responseBytes.addAndGet(-response.sizeBytes());
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Reply;
+import dev.holdfast.api.Request;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Problems;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,32 @@ class GatewayTest {
     assertThat(ask("POST /things/204", "").headers()).containsKey("holdfast-success");
     assertThat(ask("GET /.holdfast/map", "").headers()).containsKey("holdfast-success");
     assertThat(ask("POST /things/409", "").headers()).doesNotContainKey("holdfast-success");
+  }
+
+  @Test
+  void aHandlerGetsWhatItsRouteAsksForAndItsHeadersReplaceTheDefaults() throws IOException {
+    RawClient.Reply reply = ask("GET /pages/p", "X-Tag: a;Other: b;x-tag: c");
+
+    assertThat(reply.body()).isEqualTo("a, c from 127.0.0.1");
+    assertThat(reply.headers())
+        .containsEntry("content-type", "text/plain; charset=utf-8")
+        .containsEntry("cache-control", "max-age=5")
+        .containsKey("holdfast-success");
+  }
+
+  @Test
+  void optionsIsAnsweredWithoutAnObject() throws IOException {
+    assertThat(ask("OPTIONS /", "").status()).isEqualTo(200);
+    assertThat(ask("OPTIONS *", "").status()).isEqualTo(200);
+    RawClient.Reply reply = ask("OPTIONS /things/200", "");
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.headers()).containsEntry("allow", "GET, HEAD, POST");
+    assertThat(reached).hasValue(0);
+  }
+
+  @Test
+  void aTargetMayBeAWholeUrl() throws IOException {
+    assertThat(ask("GET http://shop.test:80/things/201?a=b", "").status()).isEqualTo(201);
   }
 
   @Test
@@ -173,6 +201,7 @@ class GatewayTest {
           403 | GET /cluster      | Host: evil.localhost:7001
           403 | GET /cluster      | Host: 127.0.0.1.evil.test:7001
           200 | GET /health/ready | Host: balancer.test
+          200 | OPTIONS /health/ready | Host: balancer.test
           200 | POST /drop        | Host: 10.0.0.1:7001
           200 | POST /drop        | Host: [::1]:7001;Origin: http://[::1]:7001
           200 | POST /drop        | Host: localhost:9000;Origin: http://localhost:9000
@@ -197,6 +226,9 @@ class GatewayTest {
             app.authenticator(_ -> Optional.of("ann"));
           }
           app.type("thing", _ -> new Object())
+              .get("/pages/{id}", (_, it) -> page(it))
+              .withHeaders("X-Tag")
+              .withClientAddress()
               .get("/things/{id}", (_, _) -> Reply.noContent())
               .post("/things/{id}", (_, _) -> Reply.noContent());
         };
@@ -204,10 +236,11 @@ class GatewayTest {
     var atlas = new Atlas("ours", new ShardMap(1), blueprint.router(), _ -> null);
     var friends = WebNames.of(List.of("https://Friend.test:443/"), List.of()).origins();
     var doorstep = new Doorstep("ours", new Origins(encrypted, friends));
+    BiFunction<ObjectRequest, Consumer<Response>, Runnable> owner =
+        (it, answer) -> run(blueprint, it, answer);
     try (var node = new Loop("node")) {
       return ask(
-          loop ->
-              new Gateway(loop, node, blueprint, doorstep, atlas, this::run, (_, _) -> {}, 1 << 20),
+          loop -> new Gateway(loop, node, blueprint, doorstep, atlas, owner, (_, _) -> {}, 1 << 20),
           request,
           headers);
     }
@@ -230,12 +263,20 @@ class GatewayTest {
   }
 
   /** An object answers with the status that is its id. One has a queue that never moves. */
-  private Runnable run(ObjectRequest request, Consumer<Response> answer) {
+  private Runnable run(Blueprint blueprint, ObjectRequest request, Consumer<Response> answer) {
     reached.incrementAndGet();
     if (request.object().id().equals("queued")) {
       return () -> answer.accept(Problems.overloaded(Refusal.CANCELLED));
     }
-    answer.accept(new Response(Integer.parseInt(request.object().id()), "{}".getBytes(UTF_8)));
+    answer.accept(
+        request.path().startsWith("/pages/")
+            ? blueprint.router().invoke("", request)
+            : new Response(Integer.parseInt(request.object().id()), "{}".getBytes(UTF_8)));
     return () -> {};
+  }
+
+  private static Reply page(Request request) {
+    String text = request.header("X-Tag").orElseThrow() + " from " + request.clientAddress();
+    return Reply.text("text/plain", text).withHeader("Cache-Control", "max-age=5");
   }
 }

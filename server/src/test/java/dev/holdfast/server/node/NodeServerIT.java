@@ -95,6 +95,7 @@ class NodeServerIT {
     ensemble.stop(1);
     for (int node = 0; node < NODES; node++) {
       assertThat(call("GET", admin(node, "/health/ready")).statusCode()).isEqualTo(200);
+      assertThat(call("OPTIONS", admin(node, "/health/ready")).statusCode()).isEqualTo(200);
       assertThat(json(admin(node, "/objects/tally/a"))).isEqualTo(placement);
       assertThat(underReplicated(node)).isZero();
     }

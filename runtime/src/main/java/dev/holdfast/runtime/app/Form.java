@@ -1,0 +1,37 @@
+package dev.holdfast.runtime.app;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads a body in {@code application/x-www-form-urlencoded}. */
+public final class Form {
+  private Form() {}
+
+  /**
+   * Returns the values of a field. JSON or a multipart body must not pass for a form without it.
+   */
+  public static List<String> values(byte[] body, String name) {
+    String text = new String(body, ISO_8859_1).strip();
+    if (text.startsWith("{") || text.contains("\n")) {
+      throw malformed();
+    }
+    var values = new ArrayList<String>();
+    try {
+      for (String pair : text.split("&", -1)) {
+        String[] parts = pair.split("=", 2);
+        if (Target.decode(parts[0]).equals(name)) {
+          values.add(parts.length == 1 ? "" : Target.decode(parts[1]));
+        }
+      }
+    } catch (BadRequest _) {
+      throw malformed();
+    }
+    return values;
+  }
+
+  private static BadRequest malformed() {
+    return new BadRequest("The body must be application/x-www-form-urlencoded, in UTF-8.");
+  }
+}
