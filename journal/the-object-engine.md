@@ -26,7 +26,7 @@ At 2a26d29 the sale is offered 20,000 holds a second and grants 4,800 to 8,800, 
 | the calls' thread | a destination's connections and its `Dispatcher` |
 
 They exchange immutable lists. The engine asks only that an activation's task is run, never inline, and may block. Whether the server runs it on a pool, or on the loop's own thread
-between bursts with a standby ready to take the loop over, is the server's choice, so both can be measured on one engine.
+between bursts with a standby ready to take the loop over, is the server's choice, so both can be measured on one engine. [The pool won](threads-of-a-request.md).
 
 ## Rows
 

@@ -36,6 +36,9 @@ The two commits also differ in a few changes off this path, and the machine's ot
 | `Crowds` (465b83f4) | 6,200 (3,300 to 9,900) | 246 to 1,286 |
 | `Throttle` (a8c1cfa8) | 12,900 (8,900 to 17,700) | 84 to 391 |
 
+With one core for each of three nodes, and 16,000 holds a second for a minute, 2a26d29 changed owner 13 times and granted nothing for 40 s. 75017f37 kept its owner, and granted 1,300 to 4,000 a second throughout, in one run.
+The throttle alone had not been enough: that also took [ticks that pass the loop's queue](threads-of-a-request.md#http-on-the-loop) and more patient followers, which we did not try apart. About 2% of attempts ended with no status, which we have not traced.
+
 The window for a silent owner has only been tested in one process: of 1,000 requests in a second's stall, under 300 reach the owner, and all are then answered in order. It has not met a fleet.
 
 ## Clients that have gone
