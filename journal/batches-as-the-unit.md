@@ -40,10 +40,31 @@ Once calls and timers had left the loop too, it took 0.7 µs for a paid hold, wi
 **A fence now fails the running turn at once.** It used to wait for the worker to come back, and giving up a stuck turn compared counts of events to see whether that was safe.
 Both now close the mailbox and then the batcher, under their locks. A turn is then either in a batch that the loop has, or can never commit.
 
-**Answers no longer stand back for 200 ms.** While a request waits, internal events get half of the time, by deficit round robin. A request passes none that was 250 ms old when it came.
-That one comparison keeps an overloaded object finishing what it has begun, covers most of rule A3, and cannot starve a request, since only so many events are older than it.
+**Answers still stand back for 200 ms.** After that, internal events get half of the time, by deficit round robin, and a request passes none that was 250 ms old when it came.
+That last comparison keeps an overloaded object finishing what it has begun, and cannot starve a request, since only so many events are older than it.
+
+The design gave answers their half at once, and we built that first. It assumed a worker with time to spare. We then played the real mailbox against random arrivals: 20,000 requests and 20,000 answers a second, of equal cost, and forty stalls a second that average 1 ms.
+
+| a hold and its answer take | requests' p99 wait, ms: half at once | standing back | answers' p99: half at once | standing back |
+|---|---|---|---|---|
+| 20 µs | 2.2 | 1.7 | 2.2 | 2.6 |
+| 30 µs | 2.9 | 1.8 | 2.8 | 3.6 |
+| 40 µs | 4.2 | 2.0 | 5.5 | 6.8 |
+| 46 µs | 14.0 | 2.0 | 8.1 | 17.8 |
+
+That is a model, and we did not compare the two in a cluster. A failed attempt, a watermark and a timer's wake-up must be able to wait too. Each would otherwise take all earlier answers ahead with it, some hundreds of times a second.
 
 **A feed's recent changes are stored once for a batch,** by a bookkeeping turn just before the seal, and no longer once for each change.
+
+## What the worker still costs
+
+**The budget of 7 µs and 3 kB is missed.** With four million seats and the sale's delays, a paid hold takes the worker 18 to 26 µs on our crowded machine, and leaves 15 kB. In a real node it took about 58 µs, before tables were hashed and a hot object kept its thread.
+
+- **It waits for memory.** A third of the time is committing rows, and a fifth is an answer finding what its hold wrote 200 ms before. The samples sit on first touches of hash slots and pages. The mailbox, batch and gate are about 5%.
+- **It is not the compiler.** Profiled code is over four times slower (117 µs), so we suspected that. But in a sale's third to seventh seconds, 93% of the owner's samples in turns were already in fully compiled code.
+- **No collector cures it.** In three sets of runs side by side, ZGC took 26.5, 51.5 and 24.7 µs, and G1 with huge pages and compact headers 24.2, 32.5 and 26.6. Generational Shenandoah was within a seventh of ZGC. Compact headers alone saved a tenth of the garbage, and no time. Prefetching new objects past the cache cost 15 to 27%.
+- **Larkfield's own map of seats** was 6%, with a node, a boxed key and a copy for each page. Larger blocks in the same hash map gained nothing, and an array of them halved it.
+- **JSON stays on the worker.** Reading a body runs an author's constructors, which only a worker may do, and a kept reply is part of its turn's writes.
 
 ## Wrong guesses
 

@@ -34,6 +34,10 @@ is as much code as two pools. And if objects that cannot be evicted were in it, 
 The two runs differ in their connections, and 960 could never have filled a queue of 1,024. But [the earlier entry](overload.md#a-crowd-that-stays-outside) had already found that the owner sees only a sixth to a half of a crowd's wait, and that its queue runs dry between waves.
 We had ported the simpler rule without reading that. CoDel's minimum is right for a queue whose sender is open-loop, and a pool of connections is not.
 
+**A short queue does not starve the worker.** We feared that 256 was too few, and switched between it and 1,024 every two seconds within one surge. The worker was 77 to 94% busy with the first, and 80 to 96% with the second.
+In another run, three nodes on six cores were offered 54,000 holds a second. They answered 17,100 in the second before they shed, and 13,500 to 27,200 in each after, with a mean of 19,000.
+Their capacity moved too much within the run to say whether that is 90% of it. The other shows' p99 was 119 ms as shedding began and then 26 to 69, against 10 to 46 just before. That misses the goal of 20, on cores that were full. The generator could not deliver the whole surge through its connections either, so its own backlog outlasted the run.
+
 A simulated story found the other gap. After several brief tenures every turn first waits for its accusation to be durable. We had counted only the worker's time, so the queue looked short, and 897 of 1,000 reads ran out of time. That wait now counts as work.
 
 **Refusing is not free.** Three cold nodes on ten cores fell behind a sale of 5,000 for its first ten seconds. The second version refused 27,000 and 40,000 requests in two runs, and a refused buyer goes to the back:

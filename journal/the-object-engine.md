@@ -70,7 +70,7 @@ A worker cannot know that its next turn will block. So it commits each turn to t
 - **E4.** Only a commit puts rows into the batch, and decides which earlier ones they replace. A seal reads nothing else, and every seal joins one queue under the lock. Otherwise a turn that is later undone could take a confirmed write out of the log.
 - **E5.** An activation is evicted or replaced only when its gate is empty and the store has its writes. If one is given up with calls handed over, all its calls so far are in doubt.
 
-The order is: outcomes of calls and messages, due timers, then requests and incoming messages. While the third waits the first two get half of the time, and more once they are 250 ms old, or overload would admit holds faster than it finished them.
+The order is: outcomes of calls and messages, due timers, then requests and incoming messages. While the third waits the first two get half of the time, and more once they are 250 ms old, or overload would admit holds faster than it finished them. (As built, outcomes first [stand back for 200 ms](batches-as-the-unit.md).)
 A request never passes a timer that was 900 ms late when it came (A3), unless that is blocked, parked or backing off.
 
 ## The gate

@@ -56,7 +56,7 @@ final class Waker {
         if (outlet != Outlet.TIMERS || !shard.isActive(object)) {
           waking.add(object);
         }
-        host.deliver(object, (Chore) this::onAwake);
+        host.deliver(object, new WakeUp(this));
       }
     }
 
@@ -69,6 +69,19 @@ final class Waker {
           scanIfNeeded();
         }
       });
+    }
+  }
+
+  private record WakeUp(Line line) implements Chore {
+    @Override
+    public void run(Turn turn) {
+      line.onAwake(turn);
+    }
+
+    /** An object that has requests to run looks at its timers before each. */
+    @Override
+    public boolean canWait() {
+      return line.outlet == Outlet.TIMERS;
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
  * abandoned}.
  */
 public interface Postbox {
-  /** Adds events. They run in order, and before any of the companion's that falls due later. */
+  /** Adds events. They run in order, and all {@linkplain Event#canWait can wait} for arrivals. */
   void postAll(List<? extends Event> events);
 
   /** Returns whether the activation has been evicted, given up or fenced. */

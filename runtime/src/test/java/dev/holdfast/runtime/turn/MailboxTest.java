@@ -31,16 +31,36 @@ class MailboxTest {
   }
 
   @Test
-  void answersThatNeverLetUpShareTheTimeWithArrivals() {
+  void answersThatNeverLetUpStandBackForAMomentAndThenShareTheTime() {
     int arrivalTurns = 0;
-    for (long now = 0; now < 200 * MILLI; now += MILLI) {
-      add(new Answer(), now);
-      add(new Answer(), now);
-      add(new Knock(), now);
+    for (long now = 0; now < 400 * MILLI; now += MILLI) {
+      for (int i = 0; i < 2; i++) {
+        add(new Answer(), now);
+        add(new Knock(), now);
+      }
       arrivalTurns += takeAt(now) instanceof Arrival ? 1 : 0;
     }
 
-    assertThat(arrivalTurns).isEqualTo(100);
+    assertThat(arrivalTurns).isBetween(200 + 99, 200 + 100);
+  }
+
+  @Test
+  void arrivalsDoNotQueueWhileTurnsAreBrieflyTooSlowForThemAndTheirAnswers() {
+    long pairNanos = 3 * TURN_NANOS / 2;
+    long longestWait = 0;
+    long postedAt = 0;
+    for (long now = 0; now < 200 * MILLI; now += TURN_NANOS) {
+      for (; postedAt <= now; postedAt += pairNanos) {
+        add(new Answer(), postedAt);
+        add(new Knock(), postedAt);
+      }
+      Letter next = requireNonNull(mailbox.take(now));
+      if (next.event instanceof Arrival) {
+        longestWait = Math.max(longestWait, now - next.postedAtNanos);
+      }
+    }
+
+    assertThat(longestWait).isLessThanOrEqualTo(TURN_NANOS);
   }
 
   @Test
@@ -102,11 +122,11 @@ class MailboxTest {
     add(new Chore(), 0);
     takeAt(0);
     assertThat(mailbox.take(0)).isNull();
-    Event answer = new Answer();
-    add(answer, 0);
+    Event timer = new Chore();
+    add(timer, 0);
     add(new Knock(), 0);
 
-    assertThat(takeAt(1000 * MILLI)).isSameAs(answer);
+    assertThat(takeAt(1000 * MILLI)).isSameAs(timer);
   }
 
   @Test
