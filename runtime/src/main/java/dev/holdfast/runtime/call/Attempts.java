@@ -35,7 +35,7 @@ final class Attempts {
 
   private static final String NO_ROOM = "no room for the answer";
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int TICKS_PER_PURGE = 100;
+  private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Destination destination;
   private final CallTransport transport;
@@ -54,7 +54,7 @@ final class Attempts {
   private long ranAtMillis;
   private long lagAtTickNanos;
   private long quietUntilNanos;
-  private int ticks;
+  private long reviewedAtNanos;
   private volatile int inFlight;
   private volatile boolean isBusy;
 
@@ -89,6 +89,7 @@ final class Attempts {
     slots = new Slots(destination.concurrency());
     permits = new Permits(destination.ratePerSecond(), clock.nanos());
     quietUntilNanos = clock.nanos();
+    reviewedAtNanos = clock.nanos();
   }
 
   /** For any thread. */
@@ -126,8 +127,9 @@ final class Attempts {
 
   void tick() {
     lagAtTickNanos = transport.unreadNanos(destination);
-    if (++ticks % TICKS_PER_PURGE == 0) {
-      slots.purge();
+    if (clock.nanos() - reviewedAtNanos >= REVIEW_NANOS) {
+      reviewedAtNanos = clock.nanos();
+      slots.review();
     }
   }
 
@@ -234,6 +236,7 @@ final class Attempts {
     attempt.slot.kind().onAnswer(ranAtNanos);
 
     if (attempt.room.tryResize(body.length)) {
+      attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog());
       tell(attempt.call.caller(), Answer.to(attempt.call, body, attempt.room, courier));
     } else {
       onDropped(attempt);

@@ -7,15 +7,28 @@ import java.util.SequencedMap;
 /** Calls that wait for an attempt. Their callers take turns. For the calls' thread only. */
 final class CallQueue {
   private final SequencedMap<Caller, ArrayDeque<PendingCall>> callers = new LinkedHashMap<>();
+  private final boolean isBacklog;
   private int inFlight;
+
+  /** The calls of a backlog keep within their callers' {@linkplain BacklogWindow windows}. */
+  CallQueue(boolean isBacklog) {
+    this.isBacklog = isBacklog;
+  }
+
+  boolean isBacklog() {
+    return isBacklog;
+  }
 
   /** Returns how many of the attempts that began here are under way. */
   int inFlight() {
     return inFlight;
   }
 
-  void addInFlight(int change) {
+  void addInFlight(PendingCall call, int change) {
     inFlight += change;
+    if (isBacklog) {
+      call.caller().window().addUnderWay(change);
+    }
   }
 
   void add(PendingCall call) {
@@ -36,7 +49,32 @@ final class CallQueue {
     return true;
   }
 
-  /** Takes a call of the caller whose turn it is. {@link #isEmpty} must just have said no. */
+  /** Passes over the callers whose windows are full, and returns whether any other has a call. */
+  boolean hasNext() {
+    for (int left = callers.size(); left > 0 && !isEmpty(); left--) {
+      var first = callers.firstEntry();
+      if (!isBacklog || !first.getKey().window().isFull()) {
+        return true;
+      }
+      callers.putLast(first.getKey(), first.getValue());
+    }
+    return false;
+  }
+
+  /** Moves the calls that were here at the last review too to the end of another queue. */
+  void moveStaleTo(CallQueue other) {
+    for (ArrayDeque<PendingCall> calls : callers.values()) {
+      int stale = 0;
+      for (PendingCall call : calls) {
+        stale += call.review() ? 1 : 0;
+      }
+      for (; stale > 0; stale--) {
+        other.add(calls.removeFirst());
+      }
+    }
+  }
+
+  /** Takes a call of the caller whose turn it is. {@link #hasNext} must just have said yes. */
   PendingCall take() {
     var first = callers.pollFirstEntry();
     PendingCall call = first.getValue().removeFirst();

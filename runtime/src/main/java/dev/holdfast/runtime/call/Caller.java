@@ -14,6 +14,7 @@ final class Caller {
   private final String lane;
   private final LaneName name;
   private final Outlet outlet;
+  private final BacklogWindow window = new BacklogWindow();
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
 
@@ -40,6 +41,10 @@ final class Caller {
 
   Outlet outlet() {
     return outlet;
+  }
+
+  BacklogWindow window() {
+    return window;
   }
 
   boolean isGone() {

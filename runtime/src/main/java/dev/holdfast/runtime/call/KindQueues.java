@@ -23,14 +23,19 @@ final class KindQueues {
   /** Each call backs off, but a backlog of them would still be a flood. */
   private static final int RATE_WHILE_DOWN = 50;
 
-  final CallQueue newCalls = new CallQueue();
-  final CallQueue repeats = new CallQueue();
+  final CallQueue newCalls = new CallQueue(false);
+  final CallQueue repeats = new CallQueue(true);
 
   /** The repeats that block a timer, which go before the others. */
-  final CallQueue urgent = new CallQueue();
+  final CallQueue urgent = new CallQueue(false);
+
+  /** New calls that have waited for over a second. They share the repeats' turns. */
+  private final CallQueue stale = new CallQueue(true);
+
+  private final List<CallQueue> turns = List.of(newCalls, repeats, newCalls, stale);
 
   private final Permits permitsWhileDown;
-  private boolean repeatsGoNext;
+  private int turn;
   private long failuresInARow;
   private long answeredAtNanos;
   private boolean unanswered;
@@ -46,11 +51,10 @@ final class KindQueues {
     if (isDown() && permitsWhileDown.isEmpty()) {
       return null;
     }
-    CallQueue firstRepeats = urgent.isEmpty() ? repeats : urgent;
-    for (int i = 0; i < 2; i++) {
-      CallQueue queue = repeatsGoNext ? firstRepeats : newCalls;
-      repeatsGoNext = !repeatsGoNext;
-      if (!queue.isEmpty() && hasSlot.test(queue)) {
+    for (int i = 0; i < turns.size(); i++) {
+      CallQueue queue = inPlaceOf(turns.get(turn));
+      turn = (turn + 1) % turns.size();
+      if (queue.hasNext() && hasSlot.test(queue)) {
         return queue;
       }
     }
@@ -84,14 +88,26 @@ final class KindQueues {
   }
 
   int inFlight() {
-    return newCalls.inFlight() + repeats.inFlight() + urgent.inFlight();
+    return newCalls.inFlight() + repeats.inFlight() + urgent.inFlight() + stale.inFlight();
   }
 
   boolean isEmpty() {
-    return newCalls.isEmpty() && repeats.isEmpty() && urgent.isEmpty();
+    return newCalls.isEmpty() && repeats.isEmpty() && urgent.isEmpty() && stale.isEmpty();
   }
 
-  void purge() {
-    List.of(newCalls, repeats, urgent).forEach(CallQueue::purge);
+  /** Called about once a second. */
+  void review() {
+    newCalls.moveStaleTo(stale);
+    List.of(newCalls, repeats, urgent, stale).forEach(CallQueue::purge);
+  }
+
+  private CallQueue inPlaceOf(CallQueue due) {
+    if (due == newCalls) {
+      return due;
+    } else if (urgent.hasNext()) {
+      return urgent;
+    }
+    CallQueue other = due == repeats ? stale : repeats;
+    return due.hasNext() ? due : other;
   }
 }

@@ -22,7 +22,7 @@ final class Slots {
   private final SequencedMap<Outlet, KindQueues> kinds = new LinkedHashMap<>();
 
   /** The calls that an operator wants sent now. */
-  private final CallQueue ordered = new CallQueue();
+  private final CallQueue ordered = new CallQueue(false);
 
   private int inFlight;
 
@@ -59,7 +59,7 @@ final class Slots {
   @Nullable Slot take(long nowNanos) {
     if (inFlight >= concurrency) {
       return null;
-    } else if (!ordered.isEmpty()) {
+    } else if (ordered.hasNext()) {
       PendingCall call = ordered.take();
       return occupy(call, kindOf(call, nowNanos), ordered);
     }
@@ -76,17 +76,17 @@ final class Slots {
 
   void giveBack(Slot slot) {
     inFlight--;
-    slot.from.addInFlight(-1);
+    slot.from.addInFlight(slot.call, -1);
   }
 
-  void purge() {
-    kinds.values().forEach(KindQueues::purge);
+  void review() {
+    kinds.values().forEach(KindQueues::review);
   }
 
   private Slot occupy(PendingCall call, KindQueues kind, CallQueue from) {
     call.take();
     inFlight++;
-    from.addInFlight(1);
+    from.addInFlight(call, 1);
     return new Slot(call, kind, from);
   }
 

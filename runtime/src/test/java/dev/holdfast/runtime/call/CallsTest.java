@@ -184,6 +184,22 @@ class CallsTest {
   }
 
   @Test
+  void aServiceThatRecoversDoesNotBuryASlowObjectInAnswers() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    rig.service = call -> call.answer(503, "down");
+    call("x", 20_000);
+    rig.passMillis(5000);
+
+    rig.service = rig.calls::add;
+    rig.passMillis(100);
+    rig.calls.removeFirst().answer(200, "ok");
+    rig.turn("x", thing -> thing.calls.post("/", "new"));
+
+    assertThat(rig.calls).hasSizeBetween(1000, 1100).anyMatch(it -> it.request().equals("new"));
+    assertThat(answerAll()).hasSizeGreaterThan(19_000);
+  }
+
+  @Test
   void aRetryDoesNotWaitBehindThousandsOfNewCalls() {
     rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(100));
     rig.turn("y", thing -> thing.calls.post("/", "again"));
