@@ -35,16 +35,18 @@ Kinds 1 to 7 are those of the earlier layout, and exist only until they are migr
 
 | kind | rows of an object | read by |
 |---|---|---|
-| 0 shard | none: the shard's origin, layout, age and crash marks, which hold for all its objects, and which a split copies | a new owner |
-| 8 state | the head and the catalog of names; under its life, schemas, cells and maps; outside it, a mark for each sender | a load, and turns |
-| 9 work | outboxes, the schedule, doubts, request keys, parked events. Only authors' timers lie under the life | turns, and only if the head says that the table may have rows |
+| 0 shard | none: the shard's origin, generation of request keys and crash marks, which hold for all its objects, and which a split copies | a new owner |
+| 8 state | its life and catalog of names, schemas, cells, floors, a mark for each sender, and maps | a load, and turns |
+| 9 work | outboxes, the schedule, doubts and parked events | turns, and only if the wake row says that the table has rows |
 | 10 wake | one, while it has work: when something can next run, and how many items it has for each outlet | a new owner, and sweeps |
-| 11 directory | one, empty, from its first write of state until it is deleted. Here the type comes before the hash, or listing ten shows would read every account | listings |
-| 12 attention | one, while it is suspect or stopped, or has parked events or failing calls | a new owner, and operators |
+| 11 directory | one, empty, while it has any state or timer. Here the type comes before the hash, or listing ten shows would read every account | listings |
+| 12 attention | one, while it has parked events or failing calls | a new owner, and operators |
+| 13 to 15 request keys | one kind for each generation, in turn | keyed requests |
+| 16 restrictions | one, while it is suspect or stopped | a new owner |
 
 An entry is a list of **sections**, each with one label and keys that leave it out. No section depends on another object's.
 
-**A load is one scan** of the head, schemas and cells, which goes on into marks and maps only if the head says that the object is small. The head has the life, the generations of request keys, the floors, and which work tables may have rows.
+**A load is one scan** of the life, schemas and cells, which goes on for a few marks and entries. [The layout](the-layout-and-its-migration.md) says what became of the first draft's head.
 
 - **E1.** Every turn that changes an object's queues writes its wake row, so the counts and floors in it are exact. A batch logs only the last.
 - **E2.** There are no hints. [They were dropped](durable-queues.md) once E1 proved cheap.
@@ -52,13 +54,13 @@ An entry is a list of **sections**, each with one label and keys that leave it o
 
 ## Tables
 
-`Tables` is an object's rows as its turns see them: its recent writes and reads, packed in a few arrays with a hash index, over the store. (Rows as objects [cost the collector most of a core](the-hot-turn.md).)
+`Tables` is an object's recent writes and reads, packed in arrays, over the store. [An object's tables](an-objects-tables.md) has the measurements.
 
-- A turn's writes can be undone alone. A row stays in memory until the store has applied it, and then while there is room.
-- A table knows the range of keys in which it has **everything** in memory: what a scan covered, and all above its greatest stored key. A miss there reads nothing. A new object's tables know all. Dropping a row shrinks that range.
-- A table knows its **floor**, below which it is empty, so a queue does not step over its tombstones. A put lowers it, and an undo restores it. A floor that has passed many tombstones is stored.
-- A table that keeps missing in the store gets a Bloom filter. That starts with the keys in memory, is filled by another worker's scan, and says "no" only once that has ended.
-- Order is built only when a scan asks, from the rows written since the last scan. A table that is never scanned pays nothing for it.
+- A turn's writes lie apart until it commits. A row stays in memory until the store has applied it, and then while there is room.
+- An object knows the ranges of keys in which it has **everything** in memory: what its scans have covered, or all if it is new. A miss there reads nothing. Dropping a row shrinks them.
+- A map with many removals stores a **floor**, below which it is empty, so a queue does not step over its tombstones after a load.
+- A table that keeps missing in the store gets a Bloom filter, which another worker's scan fills.
+- A table is sorted, unless it is written all over and never scanned. Then it is hashed.
 
 ## Turns and batches
 
@@ -138,8 +140,8 @@ Requests wait for no scan, since a load finds the object's own timers.
 
 ## Request keys
 
-Each object has two generations of its own. The shard's *age* is time that some owner has seen pass on its monotonic clock, and a generation records the age at which it closed, rounded up past the next save of that. The next keyed write begins a new generation when one is due,
-and one slow lap over the shard deletes the expired ones: row by row if they are small, and as a range otherwise. A reply that waits will be a pending key outside the generations, whose hour starts with the final reply.
+Generations belong to the shard, and age by time that some owner has seen pass on its monotonic clock. Each has a kind of row to itself, so one range deletion ends it.
+A reply that waits will be a pending key outside the generations, whose hour starts with the final reply.
 
 ## Overload and memory
 
@@ -156,8 +158,8 @@ A failed turn is undone and its instance dropped, as before. The worker notes wh
 
 ## Stored data
 
-A new owner that finds the earlier layout converts it before it serves, through the log. Each entry puts some rows in their new place, with the head and wake row that they need, and deletes them from the old. The last records the layout. A crash or a takeover only resumes that.
-A restore writes a backup's rows as they are, so old backups take the same path. Values, schemas, message numbers and calls' keys do not change. The shard is shut meanwhile, and up to two hours of request keys are rewritten, so this must be measured, and must check for room on the disk.
+A new owner that finds the earlier layout converts it before it serves, through the log. Each entry puts some rows in their new place, and deletes them from the old. A crash or a takeover only resumes that.
+A restore writes a backup's rows as they are, so old backups take the same path. Values, schemas, message numbers and calls' keys do not change. The shard is shut meanwhile, and up to two hours of request keys are rewritten, at [about 40 MB a second](the-layout-and-its-migration.md).
 
 - **E12.** A stored guard finds its call by tenure, series and number, whichever outlet its text names. A parked answer becomes an open call in doubt. Otherwise the guard would find nothing, and an approved hold would expire.
 

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Counts what it costs the store to load an object. */
+/** Counts what loading an object, and its turns, cost the store and the log. */
 class LoadReadsTest {
   private static final ObjectAddress X = new ObjectAddress("thing", "x");
 
@@ -79,6 +80,39 @@ class LoadReadsTest {
 
     assertThat(rig.store.scannedFrom).isEmpty();
     assertThat(gets).as("the filter's false alarms").hasSizeLessThan(20);
+  }
+
+  @Test
+  void aBusyNewObjectNeverReadsForItsEntriesTimersAndCalls() {
+    rig.service = call -> call.answer(200, "ok");
+    rig.turn("x", LoadReadsTest::fill);
+    rig.store.scannedFrom.clear();
+    rig.store.beforeGet = gets::add;
+
+    for (int i = 0; i < 3_000; i++) {
+      rig.turn(
+          "x",
+          x -> {
+            long number = x.count.next();
+            x.items.put(number, x.items.get(number).orElse("new"));
+            x.timers.set("t" + number, Duration.ofHours(1), List.of(x.calls.start("/", "charge")));
+          });
+    }
+
+    assertThat(rig.store.scannedFrom).isEmpty();
+    assertThat(gets)
+        .as("only the false alarms of the request keys' filter")
+        .allMatch(Layout::isRequestKey)
+        .hasSizeLessThan(30);
+  }
+
+  @Test
+  void aWriteOfACounterAndAnEntryLogsLittleMoreThanItsRequestKey() {
+    rig.turn("x", LoadReadsTest::fill);
+
+    rig.turn("x", x -> x.items.put(x.count.next(), "item"));
+
+    assertThat(rig.log.bytesOfLastEntry()).isLessThan(110);
   }
 
   @Test
