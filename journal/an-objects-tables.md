@@ -56,5 +56,5 @@ On real nodes with 384 MB of heap and an object of 400 MB, before hashing, testi
 ## What is left
 
 - **A small object weighs more:** each table costs some 300 bytes, and an object with a timer has six. With the rest of its activation that is 6.5 kB.
-- **Listings stay in the turn.** They were under 1% of the turns' time in the sale, since the newest rows are in memory.
+- **Listings stay in the turn.** Reading their rows was under 1% of the turns' time in the sale, since the newest rows are in memory.
 - Making keys, the turn's own sorted map and the commit are spread thinly, and together are still over a third of a hot turn.

@@ -1,11 +1,11 @@
 package dev.holdfast.runtime.state;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
