@@ -1,5 +1,7 @@
 # A snapshot that starts over
 
+[Catching up from disk](catching-up-from-disk.md) has since replaced this design.
+
 **The entries that a catching-up replica needs are pinned while it keeps up, for a second after its snapshot's last part, and for another once that is installed.**
 If the node has no memory left for them, the shard's writes wait. In `simulate --losses`, with clients writing throughout, 12 of 300 seeds
 never healed before, and none fails now. On real processes it was only part of the cure, and [054](bugs/054-snapshot-starts-over.md) has the rest.

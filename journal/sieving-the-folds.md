@@ -1,5 +1,7 @@
 # Sieving the folds
 
+[Sorted runs](sorted-runs-and-prefix-filters.md) have since replaced the sieve.
+
 ## The problem
 
 At 20,000 paid holds a second, the store's thread took 45% of a core on each replica, and RocksDB's flushes

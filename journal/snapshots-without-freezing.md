@@ -1,5 +1,7 @@
 # Snapshots that freeze nothing
 
+[Catching up from disk](catching-up-from-disk.md) has since replaced this design.
+
 ## The problem
 
 A hot show has a million holds and takes 20,000 more a second. A new replica needs its state, which

@@ -1,5 +1,7 @@
 # Re-seeding did not finish under load
 
+[Catching up from disk](../catching-up-from-disk.md) has since replaced these mends. Only the voter that is always slower than its shard is still open.
+
 **Fixed** for a new replica: a shard's writes yield to one that could not be filled otherwise. **Open** for a trusted voter that is slower than its shard. We made writes yield to that too, and undid it (see the end).
 
 **How it showed.** At 10 MB/s, with a table that took five seconds to sync, more than ten snapshots began in 80 s and none healed.

@@ -1,5 +1,7 @@
 # A newcomer that could never be filled stopped its shard again and again
 
+[Catching up from disk](../catching-up-from-disk.md) has since replaced the rations and waits, and mended what was left open here.
+
 **Fixed.** The shard waits rarely, and a newcomer whose installs take up to 512 s is filled in the end. A slower one is not filled until the load falls or its disk recovers.
 
 **How it showed.** Found by a tester of the fix of [054](054-snapshot-starts-over.md). At 10 MB/s, with a newcomer whose tables took 40 s to sync, the shard refused everything for 32 s in every 40. Nothing was lost.
