@@ -25,7 +25,9 @@ A turn's own writes lie apart until it commits, so an undo forgets them, and com
 ## Sorted or hashed
 
 **Wrong guess: sorted pages alone would do.** The design asked for a hash index, and order built on demand. We first built only sorted pages of 64 rows, which need no sorting,
-and make eviction a range. We expected 50 ns for a search. That holds at the end of a table, and the engine's benchmark showed little harm, since it ran in warm caches.
+and make eviction a range. We expected 50 ns for a search. That holds only at the end of a table.
+Side by side in the engine's benchmark, whose store is nearly free, this first version made a paid hold **a fifth slower:** 22.8 and 25.8 µs, against 18.9 and 20.2.
+It did cut the reads of a hold with tickets from 4.0 to 1.6, its logged bytes from 1,066 to 990, and its garbage by 8%.
 In the whole sale, searching pages was 16% of the hot node's turns. So we timed the layer alone, over a store that costs nothing, with a cache of 32 MB.
 These are nanoseconds for each row, with making its key, committing and sealing, in two runs on a crowded machine.
 
@@ -45,10 +47,10 @@ We took that for the reads that are saved. Keeping a range only when it is scann
 
 | change | result |
 |---|---|
-| A key keeps its first eight bytes as a number, and a page keeps each row's figures in one slot. | It was lost in the noise of the engine's benchmark, where one build differed from itself by 30%. |
-| Comparing keys after what their page's keys share (`Stem`). Timers' names had all had the same first eight bytes. | Names went from 480 and 660 ns to 460 and 460. |
+| A key keeps its first eight bytes as a number, and a page keeps each row's figures in one slot. | A paid hold went from 22.8 and 25.8 µs to 22.2 and 23.9, which is within the noise. |
+| Comparing keys after what their page's keys share (`Stem`). Timers' names had all had the same first eight bytes. | Names went from 480 and 660 ns to 460 and 460, but in a later pair of runs only from 540 and 620 to 490 and 590. |
 | Searching a page in two rounds of independent loads, in place of a binary search (9b679398). | Nothing: 1,030 and 1,050 ns for a random put, against 970 and 1,070. Dropped. |
-| Reading 16 rows ahead on every scan. | `after(k, 1)` at random took 28 µs on a real node, against the released build's 21. Now only a scan that goes on from a known range reads ahead. |
+| Reading 16 rows ahead on every scan. | `after(k, 1)` at random took 28 µs on a real node, against the released build's 21. Now only a scan that goes on from a known range reads ahead, which took the layer's share from 7.7 µs to 3.5. |
 | Evicting pages strictly in turn. | A backlog larger than memory was read twice, since the page just read went first. A page that has been read is now spared once. |
 
 On real nodes with 384 MB of heap and an object of 400 MB, before hashing, testing for a new random key and putting it took 1.4 µs of the handler's time against 3.1, a random get 16 µs against 14, and reading 1 MB 0.5 ms on both.
