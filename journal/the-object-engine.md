@@ -38,9 +38,9 @@ Kinds 1 to 7 are those of the earlier layout, and exist only until they are migr
 | 0 shard | none: the shard's origin, generation of request keys and crash marks, which hold for all its objects, and which a split copies | a new owner |
 | 8 state | its life and catalog of names, schemas, cells, floors, a mark for each sender, and maps | a load, and turns |
 | 9 work | outboxes, the schedule, doubts and parked events | turns, and only if the wake row says that the table has rows |
-| 10 wake | one, while it has work: when something can next run, and how many items it has for each outlet | a new owner, and sweeps |
+| 10 wake | one, while it has work: the size and floor of each of its work tables | a load, and the shard when it wakes objects |
 | 11 directory | one, empty, while it has any state or timer. Here the type comes before the hash, or listing ten shows would read every account | listings |
-| 12 attention | one, while it has parked events or failing calls | a new owner, and operators |
+| 12 attention | a notice for each parked event | operators |
 | 13 to 15 request keys | one kind for each generation, in turn | keyed requests |
 | 16 restrictions | one, while it is suspect or stopped | a new owner |
 
@@ -148,7 +148,7 @@ A reply that waits will be a pending key outside the generations, whose hour sta
 **Admit new work only while its object is within its share, and never refuse work that finishes admitted work.** Requests and incoming messages are new work. Each refusal names its reason.
 
 - Bytes in mailboxes, behind gates or not yet applied are charged to the object, its shard and the node, once for each batch. No holder may take more than remains free. Finishing work waits only for these, which drain by themselves.
-- Each outlet has a fixed allowance for what is handed over, which counts the answer and the pinned activation too. A failing outlet has room only for its probes.
+- Each outlet has a fixed allowance for what is handed over, which counts the pinned activation too.
 - An object is over its share while CoDel finds a standing queue in its mailbox. A queue that is draining does not count, and a new owner has ten seconds.
 - A long backlog on disk refuses the writes of the objects that made it, by the counts in the wake rows.
 

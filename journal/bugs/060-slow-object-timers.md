@@ -1,6 +1,6 @@
 # A slow object held up its shard's timers
 
-**Mended, but for many slow objects at once.** Only 768 of one object's due timers are in memory. The rest wait on disk, and the window moves on past them.
+**Mended** for any number of slow objects, since [timers belong to their object](../durable-queues.md). The first fix was as follows. Only 768 of one object's due timers are in memory. The rest wait on disk, and the window moves on past them.
 
 **How it showed.** Beside 40,000 timers of 10 ms each, a neighbour's timer had not fired after 30 s.
 
