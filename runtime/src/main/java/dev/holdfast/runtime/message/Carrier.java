@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +51,13 @@ final class Carrier {
   private final SequencedSet<Source> gathering = new LinkedHashSet<>();
   private int holds;
 
-  /** Takes the outcome of an attempt, in a turn of its sender. */
-  @FunctionalInterface
-  interface Listener {
-    void finish(Outgoing attempt, boolean isAccepted);
-  }
+  /** The outcome of an attempt. */
+  record Finished(Outgoing attempt, boolean isAccepted) {}
 
-  private record Finished(Outgoing attempt, boolean isAccepted) {}
-
-  private record Outcomes(Listener listener, List<Finished> list) implements Chore {
+  private record Outcomes(Consumer<List<Finished>> listener, List<Finished> list) implements Chore {
     @Override
     public void run(Turn turn) {
-      list.forEach(it -> listener.finish(it.attempt, it.isAccepted));
+      listener.accept(list);
     }
 
     @Override
@@ -73,14 +69,14 @@ final class Carrier {
   /** One activation that sends messages. */
   private final class Source implements Sink<Outgoing> {
     private final Postbox postbox;
-    private final Listener listener;
+    private final Consumer<List<Finished>> listener;
     private final List<Outgoing> gathered = new ArrayList<>();
     private List<Finished> finished = new ArrayList<>();
     private long quietAtNanos = host.ports().clock().nanos();
     private long gatheringSinceNanos;
     private boolean postsAtFlush;
 
-    Source(Postbox postbox, Listener listener) {
+    Source(Postbox postbox, Consumer<List<Finished>> listener) {
       this.postbox = postbox;
       this.listener = listener;
     }
@@ -196,8 +192,11 @@ final class Carrier {
     this.outlet = outlet;
   }
 
-  /** For any thread: returns where an activation hands over its messages. */
-  Sink<Outgoing> open(ObjectQueues sender, Listener listener) {
+  /**
+   * For any thread: returns where an activation hands over its messages. Its turns get the
+   * outcomes.
+   */
+  Sink<Outgoing> open(ObjectQueues sender, Consumer<List<Finished>> listener) {
     return new Source(sender.postbox(), listener);
   }
 

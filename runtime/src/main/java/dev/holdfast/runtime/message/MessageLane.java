@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.message;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.forward.Envelope;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.Chore;
@@ -64,7 +65,7 @@ final class MessageLane implements Runner {
     this.outlet = outlet;
     turn = queues.turn();
     backlog = shard.backlog();
-    outbox = new Outbox<>(queues, lane, outlet, shard.carrier().open(queues, this::finish));
+    outbox = new Outbox<>(queues, lane, outlet, shard.carrier().open(queues, this::finishAll));
     aside = new ReceiverQueues(turn, lane, outbox);
     brake = new LoopBrake(queues, shard);
   }
@@ -181,6 +182,17 @@ final class MessageLane implements Runner {
     return message.kind() == Envelope.Kind.MESSAGE
         && !turn.handlesMessage()
         && flight.bytes() + message.payload().length < WAITING_FLIGHT_BYTES_MAX;
+  }
+
+  /** The checks have a short loop of their own, in which the messages' cache misses overlap. */
+  private void finishAll(List<Carrier.Finished> outcomes) {
+    for (Carrier.Finished outcome : outcomes) {
+      Envelope message = outcome.attempt().envelope();
+      Invariant.check(
+          outbox.handedOver(message.number()) != null && !flightTo(message.receiver()).isEmpty(),
+          "a message that is not in flight has an outcome");
+    }
+    outcomes.forEach(it -> finish(it.attempt(), it.isAccepted()));
   }
 
   private void finish(Outgoing attempt, boolean isAccepted) {
