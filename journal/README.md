@@ -21,6 +21,9 @@ were only weighed, or tried and thrown away.
 
 ## Replication
 
+- [Catching up from disk](catching-up-from-disk.md): an archive of entries, and frozen snapshots. It replaced the two designs for snapshots below.
+- [A busy owner](a-busy-owner.md): patience with a stall when no follower is better.
+- [Fewer syncs and packets](fewer-syncs-and-packets.md): what rides on other traffic, and what did not pay.
 - [The record is the promise](the-record-is-the-promise.md): why no promise is written to disk.
 - [Takeover and handover](takeover.md): who claims, why a claimant now fetches, a handover that is never final, and where the time goes after a kill.
 - [When to trust a disk](trusting-a-disk.md): a mark outside the data folder shows a disk that came back old.
@@ -30,6 +33,10 @@ were only weighed, or tried and thrown away.
 
 ## Objects
 
+- [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
+- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md).
+- [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
+- [An API for all of HTTP](the-http-api.md): headers, forms and real calls, and the plan for sockets and replies that wait.
 - [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on.
 - [An object's catalog](an-objects-catalog.md): noticing a moved cell without a scan.
 - [A key's age](a-keys-age.md): why nodes judge it, and not the client's clock.
@@ -64,6 +71,8 @@ were only weighed, or tried and thrown away.
 
 ## Storage
 
+- [Sorted runs and prefix filters](sorted-runs-and-prefix-filters.md): cheap applies, and cheap loads of absent objects.
+- [Old backups](old-backups.md): restoring every earlier format.
 - [The write-ahead log](write-ahead-log.md): recycled segments, direct I/O, and telling a tear from damage.
 - [The state store](state-store.md): RocksDB, the first design of folds, and what counts as damage.
 - [Sieving the folds](sieving-the-folds.md): keeping short-lived keys out of RocksDB.
@@ -88,6 +97,12 @@ were only weighed, or tried and thrown away.
 
 ## Speed, and too much load
 
+- [Carrying the sale](carrying-the-sale.md): the whole sale after each step of the new engine, and where the bottleneck went.
+- [The threads of a request](threads-of-a-request.md): HTTP on the loop, turns on the loop, and a thread for a hot object.
+- [What a crowd of watchers costs](what-a-crowd-costs.md) and [calls by the batch](calls-by-the-batch.md).
+- [Generated codecs](generated-codecs.md), [objects that are used once](objects-that-are-used-once.md) and [a fuller rehearsal](a-fuller-rehearsal.md).
+- [One rule for overload](one-rule-for-overload.md), and [throttling a crowd](throttling-a-crowd.md) where it comes in.
+- [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
 - [The baseline](baseline.md): the first version that was right, and how slow it was.
@@ -104,6 +119,7 @@ were only weighed, or tried and thrown away.
 
 ## Operating
 
+- [Upgrading Holdfast](upgrading-holdfast.md), [the release](the-release.md), [seeing the data](seeing-the-data.md) and [ordinary hosting](ordinary-hosting.md).
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
 - [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.
 - [HTTP and the admin port](http-and-admin.md): bounds for a whole server, and a health check that is never stale.
@@ -116,6 +132,7 @@ were only weighed, or tried and thrown away.
 
 ## Checking, and what it found
 
+- [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [The simulator](simulator.md): making sure that it can fail.
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md): eight, with how rare each was.

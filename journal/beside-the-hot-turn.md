@@ -74,7 +74,7 @@ and the p99.9 from 39, 114 and 17 to 13.3, 12.4 and 12.5.
 In runs of 42 s on a calm host, the final settings gave a p99 of 6.2 to 6.9, against 9.0 to 9.5 with the feeds' corner alone. They cost about a core more, in all, and the owner's
 loop went from 68% of a core to 78%. (Other commits lie between the two, among them the HTTP threads' nap.)
 
-**Five-minute runs on a busier host still missed**, with a p99 of 18 to 33 and single seconds of up to 442 ([performance.md](../docs/performance.md#five-minutes-at-peak)). So 200 ms of patience is not always enough,
+**Five-minute runs on a busier host still missed**, with a p99 of 18 to 33 and single seconds of up to 442 ([performance.md](the-first-engines-figures.md#five-minutes-at-peak)). So 200 ms of patience is not always enough,
 and we had judged it by runs that were too short to show that. We then sampled the owner's threads in each second, but the host had calmed down. In the two seconds over 30 that we caught, the collector
 had done twice its usual work, the turns had waited no longer than usual for a core, and no allocation had stalled. Next we would sample a bad run in that way, with and without the corner, which could delay the folds.
 

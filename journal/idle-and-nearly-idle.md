@@ -2,7 +2,7 @@
 
 **Problem.** Among 1,000 nodes, an idle one used 4% of a core and 1,260 MB, against goals of 2% and 400 MB. A node with 1,333 writes a
 second, spread over 16 shards, spent 0.4 to 0.8 ms on each. All figures here are from one busy machine, with each node held to two cores;
-[performance.md](../docs/performance.md#the-fleet) has those from separate ones.
+[performance.md](the-first-engines-figures.md#the-fleet) has those from separate ones.
 
 ## CPU
 

@@ -91,7 +91,7 @@ A crowded object also lost time to its own shedding: at 45,000 offered it grante
 the loop counts as keeping up to 5 ms, and passes double once refusals cease. We did not measure those apart.
 
 With the provider out of the way the show sustained 55,000 a second, so three times its best became 180,000, and the other shows' p99 went back up to
-16 to 21 ms ([performance.md](../docs/performance.md#overload)). The 9.5 above was at 150,000, with the show granting less. Generator and nodes then use
+16 to 21 ms ([performance.md](the-first-engines-figures.md#overload)). The 9.5 above was at 150,000, with the show granting less. Generator and nodes then use
 four fifths of the machine, and we had no more waste to point at. Most of the rest was [our own measuring](the-observer.md).
 
 ## A crowd that stays outside

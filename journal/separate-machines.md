@@ -1,7 +1,7 @@
 # What separate machines showed
 
 Everything before this ran on one machine, with one clock, warm memory and a page cache that survives every kill. The
-results are in [checking.md](../docs/checking.md) and [performance.md](../docs/performance.md). These were the surprises.
+results are in [checking.md](../docs/checking.md) and [performance.md](the-first-engines-figures.md). These were the surprises.
 
 **A large heap was slow.** With `-Xmx8g` the hot show fell from 30,000 operations a second to 8,000, for ten seconds at a
 time, with requests waiting 25 to 100 ms in its mailbox. The profile showed no hot method, no lock and no collection. We

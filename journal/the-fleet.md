@@ -1,6 +1,6 @@
 # From 12 nodes to 1,000: what broke at each step
 
-The figures are in [performance.md](../docs/performance.md#the-fleet). No step showed a wrong answer. All that follows is about
+The figures are in [performance.md](the-first-engines-figures.md#the-fleet). No step showed a wrong answer. All that follows is about
 being slow or unavailable. We climbed three times: the first four sections tell of the first, and the last two of what
 was changed for [the second](#the-second-climb) and [the third](#the-third-climb), and what broke then.
 

@@ -89,7 +89,7 @@ output wait for later writes, against G2; and one timer for a whole show, which 
 
 A hold and its answer are 16 changes and a kilobyte of log. JSON is a quarter of the turn, the overlay and the key filter
 a quarter, and nothing else a tenth. It is the turn's one thread that ends the headroom of a show
-([performance.md](../docs/performance.md)). The next step would be to read and write JSON on other threads, which costs
+([performance.md](the-first-engines-figures.md)). The next step would be to read and write JSON on other threads, which costs
 more CPU in all and two more hand-offs for each request.
 
 ## Commits

@@ -28,7 +28,7 @@ Pinning the nodes, their stores or the generator to cores of their own, which we
 - **In the benchmark**, nodes are scraped in turn, as Prometheus does. The threads that report stand back, and those that keep buyers' time get short slices, as the nodes' have (`Scheduler`).
 
 They went in together, and **most of the gain is probably the benchmark's**: separate hosts would never have shared that moment. The p99 went from 12.3 to 9.9 in those two runs, and
-[performance.md](../docs/performance.md#overload) has the full ones. No request is timed differently, and none is left out.
+[performance.md](the-first-engines-figures.md#overload) has the full ones. No request is timed differently, and none is left out.
 
 ## What is left is the host
 

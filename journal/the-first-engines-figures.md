@@ -1,11 +1,13 @@
-# Performance
+# The first engine's figures
 
-Every figure is from [`./holdfast bench`](benchmarks.md), which is open loop and checks every answer. Times are in
+All that was measured up to 2a26d29, before [the object engine](the-object-engine.md) was replaced, as it was written then. [performance.md](../docs/performance.md) has the present figures.
+
+Every figure is from [`./holdfast bench`](../docs/benchmarks.md), which is open loop and checks every answer. Times are in
 milliseconds. Where there are several runs, all are listed, and the worst is in bold. Many goals are not met, and this page says which.
 
 ## The sale
 
-**Holdfast does not yet carry the main job.** Under [`bench sale`](benchmarks.md#the-sale), which sends all of the contract's traffic from an idle start, it collapses within seconds.
+**Holdfast does not yet carry the main job.** Under [`bench sale`](../docs/benchmarks.md#the-sale), which sends all of the contract's traffic from an idle start, it collapses within seconds.
 It then grants about half of the 20,000 holds a second, and buyers wait until they give up. No saved write was lost in any run.
 
     ./holdfast bench sale --checkout DIR
@@ -160,7 +162,7 @@ On the EPYC, `baseline` and f5e00cf ran in turn. `baseline` ran for only 30 s, s
 
 An ordinary second now meets the goal; at a4f49f5 it had 11 or 12. **But the worst seconds are worse than they were then**: up to 442, against 190, and the p99.9 was 57 to 129, with a steal of 5 to 33.
 They are the hot show's alone, as the other shows' p99 was 6.9 to 8.5. The bottleneck is the owner's two threads: the turns take 55% of a core and the loop 78%, and
-[a virtual core can drop to half speed](../journal/beside-the-hot-turn.md). We think that the host was busier in these runs, but cannot rule out the code.
+[a virtual core can drop to half speed](beside-the-hot-turn.md). We think that the host was busier in these runs, but cannot rule out the code.
 Ten minutes later, with a steal of 2 to 8, runs of 42 s in turn with an earlier commit had no such second:
 
 | | buyers' p99 | p99.9 | worst second's p99 | gate p99 | servers' cores |
@@ -174,7 +176,7 @@ Ten minutes later, with a steal of 2 to 8, runs of 42 s in turn with an earlier 
 
 One whole run was made, on the Xeon, at a4f49f5. **There was no takeover, no 429 and no 503, and every answer was right.** Other work starved it from the second minute to the ninth.
 In minutes 10 to 15 the median second's p99 was 2.8 to 3.2, and in 16 to 20 it was 3.8 to 7.8. The largest node ended at 2,225 MB. Its key filter was by then full, and has since been given
-[more room](../journal/beside-the-hot-turn.md#memory-that-grew). Whether that cures the last minutes has not been measured.
+[more room](beside-the-hot-turn.md#memory-that-grew). Whether that cures the last minutes has not been measured.
 
 A run at f5e00cf was stopped after eight minutes, to free the machine, **so its answers were not audited**. Three of its 488 seconds had a p99 over 10. Memory still grew, though ever more slowly.
 
@@ -196,7 +198,7 @@ One of 20 s, at f0b6418, had 2.64, 4.99, 2, 3.2 and 231.
 |---|---|---|---|
 | `rush`: buyers' p99, from the first request | 10: met | 1,229; **1,532**; 864 | **8.45**; 6.78; 4.64 |
 | its p99.9 | | 1,384; **1,565**; 897 | **52.5**; 22.5; 9.60 |
-| its first second's p99 ([cold-start.md](../journal/cold-start.md)) | | **823**; 811; 745 | 16; **24**; 12 |
+| its first second's p99 ([cold-start.md](cold-start.md)) | | **823**; 811; 745 | 16; **24**; 12 |
 | its servers' cores | | 9.9; **10.0**; 9.2 | 4.8; **5.2**; 4.3 |
 | `fleet`, five nodes: buyers' p99 | | 6.50; 5.92; **7.58** | **5.66**; 5.31; 3.84 |
 | its servers' cores | | 6.1; 5.8; **7.8** | **5.0**; 4.5; 3.9 |
@@ -220,7 +222,7 @@ The pause was run only once. At 6fd3d87, in one run each, a killed owner left th
 
 A killed process's sockets, which are our signal, close only once Linux has freed its memory. That took 61 to 135 ms, and meanwhile buyers go on
 sending to it. A follower takes a fifth of them, so about 1% of that second's requests wait for it. Then its 10,000 watchers reconnect, on the same cores.
-Requests sent to a paused node wait for the buyer's time-out of 2 s. [takeover.md](../journal/takeover.md#where-the-time-goes-after-a-failure) has the timeline.
+Requests sent to a paused node wait for the buyer's time-out of 2 s. [takeover.md](takeover.md#where-the-time-goes-after-a-failure) has the timeline.
 
 Two changes came before these runs, and **one of them was to the benchmark**: its own JIT compilers took half the machine after a kill. One run each:
 
@@ -257,7 +259,7 @@ On the Xeon, at f5e00cf. **Both goals are missed**, so the highest rates were ru
 | `rush --duration 6s` | 200,000 a second | 100,000 | all | 1.36 | 289 | 3.9 |
 | | | 200,000 | 197,377 | 52.7 | 264 | 135 |
 
-A paid hold takes 18 to 21 µs of the show's one thread for turns, and nearly as much of the owner's loop ([the-hot-turn.md](../journal/the-hot-turn.md), [beats.md](../journal/beats.md)).
+A paid hold takes 18 to 21 µs of the show's one thread for turns, and nearly as much of the owner's loop ([the-hot-turn.md](the-hot-turn.md), [beats.md](beats.md)).
 So 50,000 a second fit, but leave nothing for a slow moment. In most of the bad seconds the gate's wait and the other shows suffered too, which points at the loop; that was not traced.
 
 In `rush` at 100,000 the miss is the first two seconds, when the generator was itself 77 ms late. From the third on the p99 was 2.5 to 4.6.
@@ -280,7 +282,7 @@ On the Xeon, at f5e00cf, back to back with the [peers](../bench/peers), which ke
 ![The p99 and the CPU of Holdfast, Aeron and Ratis at each rate](curves/holds.svg)
 
 An empty cell was not run. The goal at 20,000 is a p99 below Aeron's on half of Ratis's CPU. **It was met in one run of three**: the p99 was 1.07, 0.89 and 1.31 times Aeron's, on
-0.50, 0.43 and 0.60 of Ratis's CPU. At that rate most of the cost is in waking threads ([beats.md](../journal/beats.md)). On the EPYC, at 7733f42, it was 1.7 to 1.8 times Aeron's.
+0.50, 0.43 and 0.60 of Ratis's CPU. At that rate most of the cost is in waking threads ([beats.md](beats.md)). On the EPYC, at 7733f42, it was 1.7 to 1.8 times Aeron's.
 
 **The goals for the best rate are missed.** On one show, 100,000 a second is more than the turns' thread and the loop can carry, and both peers carry it, though Ratis not within 10. Over many shows Holdfast is within 10 there, but Aeron is far ahead.
 
@@ -361,7 +363,7 @@ The goal: at three times what a show can take, it grants 90% of its best rate, t
 p99 stays within 10 ms. **Three runs of four met all of it, with little to spare. In the fourth the machine was slower, and the other shows had 14.8.**
 
 The separate machines could not show it, since the other shows' p99 was 23 ms there with no crowd (and 20 to 33 with one). So these runs had the Xeon
-to themselves, with each node sized for a share of it. That matters a great deal ([the journal](../journal/overload.md)).
+to themselves, with each node sized for a share of it. That matters a great deal ([the journal](overload.md)).
 
     taskset -c 0-25 ./holdfast cluster --dir DIR --nodes 12 --zones 3 --payments h2c://127.0.0.1:16000 \
         --jvm-option=-XX:ActiveProcessorCount=4 --jvm-option=-XX:ConcGCThreads=4
@@ -380,23 +382,23 @@ Each run had a new cluster. The machine's speed varies, so the show's best rate 
 
 Every answer was right, and no other show was refused. In the twelve runs at the lower rates the other shows' p99 was 5.6 to 7.8, but for 12.4 and 22.9 in two where the generator was 11 and 210 ms late.
 
-- At 09430cd the other shows' p99 was 16 to 21. **Most of the gain since is [the benchmark's](../journal/the-observer.md)**, which used to scrape all nodes in the same instant.
+- At 09430cd the other shows' p99 was 16 to 21. **Most of the gain since is [the benchmark's](the-observer.md)**, which used to scrape all nodes in the same instant.
 - It needs a load balancer that heeds `/health/spare`, as `--route spare` does.
 - Shows that share the hot show's shard, one in 192, are not spared: their p99 was 40 in three shorter runs.
 - About half of these runs' hot holds were declined, against a tenth at the lower rates, because the benchmark must make the seats last for all that it offers. That may flatter the rate.
-- With two cores for each node, the show takes about 30,000 a second. At three times that, the other shows' p99 was [8.5 to 13.3](../journal/overload.md#two-cores-each-what-did-not-help), in unaudited runs, and 9.3 in one audited run at d4d1ba8 (empty shows).
+- With two cores for each node, the show takes about 30,000 a second. At three times that, the other shows' p99 was [8.5 to 13.3](overload.md#two-cores-each-what-did-not-help), in unaudited runs, and 9.3 in one audited run at d4d1ba8 (empty shows).
 
 ### Memory
 
 Three nodes with the default 2 GB heap shared one 8-core machine with their load, for two minutes. The provider was dead, one show was offered 60,000
 holds a second and 120,000 others 15,000, and one node was stopped for 50 s. Each node also got 1,800 watchers, 300 clients with twenty
 large listings each, none of which ever read, and 300 uploads that never ended. In three runs (ebe38e1) no node ran out of memory. The most
-that a heap histogram found alive, in four samples, was 1,051 MB, against [a budget](../journal/one-heap.md) of 1,409. The starved
+that a heap histogram found alive, in four samples, was 1,051 MB, against [a budget](one-heap.md) of 1,409. The starved
 collector did fall behind: one heap was full for a moment, and allocations waited up to 560 ms. Answers were not checked, as no charge ever came.
 
 ## On separate machines
 
-A charge's lag and a watcher's compare two machines' clocks, here and in the fleet. The script that kept those in step was later [found to step them wrongly at times](../journal/separate-machines.md),
+A charge's lag and a watcher's compare two machines' clocks, here and in the fleet. The script that kept those in step was later [found to step them wrongly at times](separate-machines.md),
 by up to 67 ms in the fleet's logs. So trust those two figures less than the others, which each come from one clock.
 
 `onsale` with all 50,000 watchers, at a4f49f5, with default settings and no TLS. Every request was answered and every answer was right,
@@ -448,7 +450,7 @@ lasted about 5 s, and the next waited for full strength. The p99 is of the reque
 No request got a 503 or lost its connection, and no watcher was cut off or needed a whole map again. No client was connected to the node that failed.
 
 **The 429s miss the goal that no request fails**, though each succeeded when repeated, the slowest after 5.7 s. A stall leaves 20,000 requests
-for each second of it. If the successor cannot clear them quickly, it takes them for [overload](../journal/overload.md) and sheds, and the
+for each second of it. If the successor cannot clear them quickly, it takes them for [overload](overload.md) and sheds, and the
 buyers' repeats and back-off prolong it, for 2 to 7 s. That happened after every stall of 1.7 s, and after 0.7 s on a node that had just started
 (in the one that was sampled, the compiler took two cores and turns twice their later CPU).
 
@@ -477,7 +479,7 @@ The gate waits for far longer than a mean sync. The cap seems to act in bursts: 
 300 two-core hosts and nine large ones took 400,000 writes a second on 2 million objects, with Zipf's exponent at 1, and every answer was right.
 They carried an on-sale with 50,000 watchers through the loss of a host and a pause of its owner. **They miss the goals for latency and CPU:
 narrowly with the writes alone, and by far with the on-sale on top**, when a few hosts ran out of CPU. The control plane holds 1,000 nodes.
-Each figure is one run. [The journal](../journal/the-fleet.md) says what broke at each step.
+Each figure is one run. [The journal](the-fleet.md) says what broke at each step.
 
 | goal | result | where |
 |---|---|---|
@@ -491,7 +493,7 @@ Each figure is one run. [The journal](../journal/the-fleet.md) says what broke a
 | the history check in those runs | no promise broken, in 78,706 and 60,157 operations | separate machines |
 | CPU for each write grows at most 25% from 30 to 300 hosts | met: +9% in one pair of runs and −26% in a later one, for the nodes' processes alone | separate machines |
 | 1,000 nodes ready within 2 minutes | met: 70 s, with default settings and two-core coordinators | separate machines, 3 or 4 nodes each |
-| an idle node uses 2% of a core | **missed**: about 5.5% at 100 s after the start, while [the compiler is still at work](../journal/idle-and-nearly-idle.md). The median of 18 nodes on one machine was 1.6 to 2.1% from the fifth minute on | separate machines; one machine |
+| an idle node uses 2% of a core | **missed**: about 5.5% at 100 s after the start, while [the compiler is still at work](idle-and-nearly-idle.md). The median of 18 nodes on one machine was 1.6 to 2.1% from the fifth minute on | separate machines; one machine |
 | an idle node uses 400 MB | met after six minutes, at 335 to 377 MB; still 1,190 MB at 100 s. With eight cores or more, **missed** by design | one machine; separate machines |
 | links and heartbeats do not grow with the cluster | met for replication. Forwarding and feeds open a link to any node | simulated |
 | a lost node costs the coordinator in proportion to its shards | met for writes. Every node also reads the news | simulated |
@@ -527,7 +529,7 @@ today's heap on 300; the last two rows are at 2057881 or just before. A cold hea
 | 26, and 3 of 8 cores | announced | 1 | 40,000 | 19,971 | 5.1 / 39.9 | 20 | 486 µs | |
 | 299, and 9 of 8 cores | announced | 1 | 400,000 | 199,911 | 5.7 / 26.5 | 15 | 361 µs | 73% |
 
-"Announced" means that [`holdfast expect`](running.md) was told of each show that would get 3,000 writes a second, which moves the busiest to large hosts before the load.
+"Announced" means that [`holdfast expect`](../docs/running.md) was told of each show that would get 3,000 writes a second, which moves the busiest to large hosts before the load.
 Those nodes had also been under load for two minutes before, so their compilers were done. In the row with six large hosts neither was so, and some 20 machines lost
 their links; its waits are its median second's, and its audit was stopped. We cannot say how much of the gain is due to which.
 The row above that gave up 323,903 requests. In all the others every answer was right.
@@ -576,9 +578,9 @@ That machine sent 59 MB a second, and spent 1.7 cores outside the node, in a tun
 **At the full load a few hosts were full.** The three that gave the most slow answers had half a core withheld, and used the rest. They were taken for dead, lost their shards,
 claimed them again and lost them again: the nodes logged 448 claims, many of several shards, in the 80 s before the pause. That went on for about 50 s, from the warm-up on, and then ended by itself. **A full host should shed load and keep its shards, and does not.**
 Watchers are much of that load: each host sent 15 MB a second, against 1.4 without them.
-Since that run, a node that has stalled is [given no shards for a while](../journal/probation.md). On one machine, with one node of three stopped for 0.7 s in every 1.5, that cut the changes of owner in 30 s from 720 to 21 (684fb11, one run each). The fleet's run has not been repeated.
+Since that run, a node that has stalled is [given no shards for a while](probation.md). On one machine, with one node of three stopped for 0.7 s in every 1.5, that cut the changes of owner in 30 s from 720 to 21 (684fb11, one run each). The fleet's run has not been repeated.
 
-Before relays formed a tree, [this on-sale collapsed twice](../journal/the-fleet.md#the-second-climb), at the lower load.
+Before relays formed a tree, [this on-sale collapsed twice](the-fleet.md#the-second-climb), at the lower load.
 
 ### 1,000 nodes, on 275 separate machines
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws each .svg here from the .tsv of its name, which holds runs from the tables in ../performance.md."""
+"""Draws each .svg here from the .tsv of its name, which holds runs from the tables in ../the-first-engines-figures.md."""
 import csv
 import math
 from pathlib import Path
