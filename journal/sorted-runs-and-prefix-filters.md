@@ -41,7 +41,7 @@ Each row changes one thing from the second row above. They ran side by side.
 | the clock cache | 0.238 | 14.1 | 74 | no gain |
 | blocks of 4 KB | 0.245 | 14.1 | 68 | no gain |
 | no compression | 0.252 | 14.2 | 65 | It writes 2.7 times as much. |
-| compacting from eight tables, not four | 0.214 | 20.4 | 68 | **Taken,** now that most misses never get there. |
+| compacting from eight tables, not four | 0.214 | 20.4 | 68 | Taken, and then undone: an idle node met a damaged table later than `DataFolderTest` allows, for a gain of 0.03 cores. |
 
 ## Followers fold in larger bites
 

@@ -39,8 +39,6 @@ final class Tuning implements AutoCloseable {
 
   Tuning(boolean create) {
     options.setCreateIfMissing(create).setErrorIfExists(create);
-    // Each compaction of level 0 rewrites all of the next level, since keys begin with a hash.
-    options.setLevel0FileNumCompactionTrigger(8);
     stopAtAnyError();
     boundMemory();
     makeMissesCheap();
