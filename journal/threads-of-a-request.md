@@ -109,6 +109,20 @@ a1240533 has these knobs. There were three sales at 10,000 a second with 50,000 
 
 In the first run the show fell behind twice, or once across two cells. We did not trace that.
 
+The last two rows looked like gains, and were noise. These are three more sales, at 12,000 a second and with cells of four seconds (1a5d03bb).
+
+| | p50 | p99 |
+|---|---|---|
+| as chosen | 3.07; 2.80; 2.87 | 9.0; 6.5; 7.3 |
+| feeds and store not in a corner | 3.07; 2.85; 2.81 | 8.1; 7.0; 7.1 |
+| in the idle class | 3.09; 2.96; 2.81 | 13.1; 8.9; 6.3 |
+| Reno on the links | 3.11; 2.83; 2.90 | 8.5; 6.3; 7.3 |
+
+The hot show's thread never waited for a core, and was scheduled only 9 to 24 times a second. The whole runs, from their first seconds, had p99s of 17.2, 9.4 and 12.7.
+
+So at these rates the corner, the nice values and the short slices gain nothing that we can see. They stay for now, because their [earlier gain](beside-the-hot-turn.md) was at the full rate,
+and our three runs at 22,000 passed their time limit before they reported. The corner should go if a run there agrees.
+
 ## Why a loop waits for a core while others are idle
 
 A profile of 2a26d29 had the owner's loop waiting 40% of the time beside five idle cores. We met the same on ten cores whose 22 neighbours were nearly full, and recorded every context switch for three seconds.
