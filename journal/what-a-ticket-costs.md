@@ -37,6 +37,35 @@ The logs' column shows the noise, some 0.05 cores or 15 µs. Gathering halves ev
 | and at leisure | 2.96 |
 | no ticket is sent | 2.86 |
 
+## The whole cost, which misses the mark
+
+Two runs at cd9bc481, of 6,000 holds a second on five nodes and ten cores, with a profiler on. One had 5,400 tickets a second and the other none. They ran 17 minutes apart, and each only once.
+
+| cores | loops | workers | logs | store and drains | compactions | young collections | all but the compilers |
+|---|---|---|---|---|---|---|---|
+| with tickets | 1.99 | 1.56 | 0.70 | 0.31 | 0.26 | 0.13 | 5.62 |
+| without | 1.90 | 1.19 | 0.68 | 0.24 | 0.06 | 0.04 | 4.82 |
+| µs a ticket | 17 | 69 | 4 | 13 | 37 | 17 | **148** |
+
+So the 70 is missed. Carrying and logging a ticket now cost about 20 µs, and the show's own thread 6. The rest is a cold object's: its load takes up to 28, of which 18 are RocksDB's seek, and its first turn 15.
+A new account writes six rows or so, on each of three replicas, and compactions write them again. The next design to try is one row for all of a small object, read by a point lookup. It has not been built.
+
+On the show's thread, receipts took 3% of the full sale, mostly in cache misses. Looking all of a turn's messages up first, in one short loop, took their time from 15% of `Show.hold`'s to 10% in `simulate engine`.
+
+## Transfers
+
+The transfers example on three nodes, with 20,000 accounts of which one has 8% of the traffic. A transfer is timed until its receipt is filed. The builds took turns, and the money added up each time.
+
+| | 2a26d29 | now |
+|---|---|---|
+| 256 at once: transfers a second | 3,998; 8,879; 9,073 | 9,292; 11,399; 10,220 |
+| their p99, ms | 171; 72; 55 | 58; 48; 49 |
+| their CPU, µs each | 842; 583; 564 | 574; 567; 620 |
+| one at a time: p50, ms | 3.4; 3.1; 4.3 | 3.9; 2.8; 4.1 |
+| one at a time: p99, ms | 8.5; 5.8; 9.7 | 12.5; 6.0; 15.6 |
+
+The first run of "now" was before gathering, which transfers do not use. The last row is worse in all three pairs. Each figure rests on under ten slow transfers, so that is not settled.
+
 ## Who does not wait
 
 | | why |
