@@ -21,7 +21,7 @@ return Reply.redirect("/thanks").withHeader("Set-Cookie", cookie);
 
 // 2. A call to a real service.
 app.destination(Destination.at("bank", url).withBearerToken(file).withAnswers(it -> it == 200 || it == 402));
-charges = self.httpCalls("charged", "bank", Order.class, this::charged);
+charges = self.httpCaller("charged", "bank", Order.class, this::charged);
 
 Call call = charges.start(CallRequest.post("/v1/charges").withForm("amount", "500").withDeadline(ofMinutes(1)), order);
 void charged(Order order, CallResult result) {
@@ -60,3 +60,28 @@ either joins the wait or finds the answer. The deadline is a timer, and its repl
 
 Reading our server against RFC 9110 and 9112 found two gaps, both closed: `OPTIONS` got 405, and a target that is a whole URL got 400.
 Replies still have no `Date`, and a request without `Host` is still served.
+
+## Calls
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| One kind of call, or two? | `httpCaller` beside `calls`, on the same lanes. A typed call's row is unchanged, and its answer's headers are never copied | Widening `Calls`: its request is both the body and the memo, and a `GET` has no body |
+| How does a result travel? | Packed into the bytes of an ordinary answer, expiry too. The budget, parking and the hand-over to the next owner needed no change | New fields in each of those |
+| Which statuses end a call? | The destination's `answers`, as before | A second list on each call: two rules for one thing |
+| Who notices a deadline? | The calls' thread, where an attempt would begin. So an expiry cannot pass an answer that is on its way to this owner | A timer: punctual, but it throws that answer away. An author who wants that sets a timer and cancels |
+| "May have taken effect" | In doubt, or any attempt timed out or got a status other than 4xx. The second half is one flag in the retry's row | Doubt alone: silence and a 502 cause no doubt, yet the card may be charged |
+| Cancelling | Ends the call in the same turn, and returns what is known | Running the handler later: it needs a stored state "being cancelled" |
+| Credentials | Only a path is in the `Destination`. The transport reads the file, so the runtime never holds the secret | A supplier: the application's code on the calls' thread |
+| `Retry-After` | Puts off that call's stored retry, even if a timer waits for it | Pausing the destination: one limited account would stop all others |
+
+A back-off that lies over four seconds ahead is taken as a sign that the clock was set back, and all retries then fall due.
+So a `Retry-After` is added after that mark has been noted. The price is that a new owner, which brings retries forward by up to four seconds, does so for these too.
+
+## What was tried on a real cluster
+
+Three nodes ran behind Debian's HAProxy and nginx, with a local service that demands a bearer token. Both `option httpchk` and
+`option httpchk /health/ready` kept the live nodes up, and marked a killed one down. A repeat after the owner's death got the first
+`Location` and cookie. A call that got 401 was answered once the token's file had been rewritten, and neither token was in any data folder or debug log.
+A 429 with `Retry-After: 60` got one attempt in 20 s.
+
+Not measured: a cold HTTPS provider without HTTP/2, which once gave a p99 of 5 to 22 s at 500 calls a second.

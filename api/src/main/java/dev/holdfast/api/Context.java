@@ -109,6 +109,21 @@ public interface Context {
       Class<A> answerType,
       BiConsumer<Q, A> handler);
 
+  /**
+   * Declares a kind of call that needs more of HTTP than a {@code POST} of JSON.
+   *
+   * @param destination the name of a declared {@link Destination}
+   * @param handler is given the call's memo and how it ended
+   */
+  <M> HttpCaller<M> httpCaller(
+      String name, String destination, Class<M> memoType, BiConsumer<M, CallResult> handler);
+
+  /**
+   * Ends one of this object's calls, as part of this turn. Its handler never runs, no timer waits
+   * for it any longer, and once the turn is saved it is not repeated.
+   */
+  Cancellation cancel(Call call);
+
   /** Declares how this object handles a message that is addressed to its type. */
   <M> void on(Message<M> message, Consumer<M> handler);
 

@@ -1,7 +1,9 @@
 package dev.holdfast.api;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -21,6 +23,7 @@ import java.util.function.IntPredicate;
  *     calls to this service refuse all requests but {@code GET} with 429. No call is ever dropped.
  * @param answers which statuses are answers; after any other, the call is tried again. It is asked
  *     once about each status from 100 to 599, when the destination is declared.
+ * @param credentials the secret headers of every attempt
  */
 public record Destination(
     String name,
@@ -29,12 +32,34 @@ public record Destination(
     int concurrency,
     int ratePerSecond,
     int backlog,
-    IntPredicate answers) {
+    IntPredicate answers,
+    List<Credential> credentials) {
 
   /** Deadlines are kept in nanoseconds, which a much longer time would overflow. */
   private static final Duration TIMEOUT_MAX = Duration.ofDays(365);
 
+  /** A header whose value is {@code prefix} and then the text of {@code file}. */
+  public record Credential(String header, String prefix, Path file) {
+    public Credential {
+      var _ = CallRequest.get("/").withHeader(header, prefix);
+      header = Headers.requireName(header);
+    }
+  }
+
+  /** A destination with no credentials. */
+  public Destination(
+      String name,
+      URI url,
+      Duration timeout,
+      int concurrency,
+      int ratePerSecond,
+      int backlog,
+      IntPredicate answers) {
+    this(name, url, timeout, concurrency, ratePerSecond, backlog, answers, List.of());
+  }
+
   public Destination {
+    credentials = List.copyOf(credentials);
     if (!List.of("http", "https", "h2c").contains(String.valueOf(url.getScheme()))
         || url.getHost() == null) {
       throw new IllegalArgumentException(
@@ -64,26 +89,48 @@ public record Destination(
 
   /** Returns this destination with another {@link #timeout}. */
   public Destination withTimeout(Duration timeout) {
-    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+    return new Destination(
+        name, url, timeout, concurrency, ratePerSecond, backlog, answers, credentials);
   }
 
   /** Returns this destination with another {@link #concurrency}. */
   public Destination withConcurrency(int concurrency) {
-    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+    return new Destination(
+        name, url, timeout, concurrency, ratePerSecond, backlog, answers, credentials);
   }
 
   /** Returns this destination with another {@link #ratePerSecond}. */
   public Destination withRatePerSecond(int ratePerSecond) {
-    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+    return new Destination(
+        name, url, timeout, concurrency, ratePerSecond, backlog, answers, credentials);
   }
 
   /** Returns this destination with another {@link #backlog}. */
   public Destination withBacklog(int backlog) {
-    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+    return new Destination(
+        name, url, timeout, concurrency, ratePerSecond, backlog, answers, credentials);
   }
 
   /** Returns this destination with other {@link #answers}. */
   public Destination withAnswers(IntPredicate answers) {
-    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers);
+    return new Destination(
+        name, url, timeout, concurrency, ratePerSecond, backlog, answers, credentials);
+  }
+
+  /**
+   * Returns this destination with a secret header, whose value is {@code prefix} and then the one
+   * line of {@code file}. Each node reads its own file every second, and adds the header as an
+   * attempt leaves, so the secret is never stored or logged. While the file cannot be read, calls
+   * fail unsent and are tried again.
+   */
+  public Destination withCredential(String header, String prefix, Path file) {
+    var more = new ArrayList<>(credentials);
+    more.add(new Credential(header, prefix, file));
+    return new Destination(name, url, timeout, concurrency, ratePerSecond, backlog, answers, more);
+  }
+
+  /** Like {@link #withCredential}, for {@code Authorization: Bearer}. */
+  public Destination withBearerToken(Path file) {
+    return withCredential("Authorization", "Bearer ", file);
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimeMetrics;
@@ -176,6 +177,13 @@ final class Attempts {
   }
 
   private void start(UnderWay attempt) {
+    if (ranAtMillis >= attempt.call.stored().deadlineMillis()) {
+      slots.giveBack(attempt.slot);
+      tell(
+          attempt.call.caller(),
+          Answer.to(attempt.call, CallResults.EXPIRED, attempt.room, courier));
+      return;
+    }
     int expectedBytes = Trouble.of(attempt.call.entry()).expectedBytes();
     if (!attempt.room.tryHold(expectedBytes)) {
       slots.giveBack(attempt.slot);
@@ -192,9 +200,10 @@ final class Attempts {
             destination,
             call.path(),
             call.idempotencyKey(),
-            call.content().json(),
+            call.content().body(),
             call.trace(),
-            attempt.room),
+            attempt.room,
+            call.head()),
         outcome -> onEnd(attempt, outcome));
   }
 
@@ -209,8 +218,14 @@ final class Attempts {
     attempt.call.caller().addUnderWay(-1);
     slots.giveBack(attempt.slot);
     switch (outcome) {
-      case CallTransport.Answered(int status, byte[] body) -> onResponse(attempt, status, body);
-      case CallTransport.Oversized(int status) -> onResponse(attempt, status, Answer.OVERSIZED);
+      case CallTransport.Answered(int status, _, Headers headers) when !isAnswer(status) ->
+          onRefusal(attempt, status, headers);
+      case CallTransport.Oversized(int status) when !isAnswer(status) ->
+          onRefusal(attempt, status, Headers.NONE);
+      case CallTransport.Answered it ->
+          onAnswer(
+              attempt, attempt.call.stored().head() == null ? it.body() : CallResults.encode(it));
+      case CallTransport.Oversized _ -> onAnswer(attempt, Answer.OVERSIZED);
       case CallTransport.Failed _ when attempt.room.refusedBytes() > 0 -> onDropped(attempt);
       case CallTransport.Failed(CallTransport.Failure kind, String reason) -> {
         noticeStall();
@@ -220,16 +235,30 @@ final class Attempts {
             && TimeUnit.NANOSECONDS.toMillis(lagAtTickNanos) >= STALL_MILLIS) {
           attempt.doubt(Doubt.STALLED);
         }
-        onFailure(attempt, reason);
+        onFailure(attempt, reason, kind != CallTransport.Failure.UNSENT, 0);
       }
     }
   }
 
-  private void onResponse(UnderWay attempt, int status, byte[] body) {
-    if (!destination.answers().test(status)) {
-      onFailure(attempt, "status " + status);
-      return;
+  private boolean isAnswer(int status) {
+    return destination.answers().test(status);
+  }
+
+  /** A 5xx may pass by itself, but any other status is likely to need a person. */
+  private void onRefusal(UnderWay attempt, int status, Headers headers) {
+    if (status < 500 && mayLog()) {
+      LOG.warn(
+          "The destination {} refused a call with status {}, so it is sent again: {}. See `holdfast"
+              + " calls`",
+          destination.name(),
+          status,
+          kindOf(attempt.call));
     }
+    long notBeforeMillis = RetryAfter.notBeforeMillis(headers, clock.wallMillis());
+    onFailure(attempt, "status " + status, CallResults.mayHaveActed(status), notBeforeMillis);
+  }
+
+  private void onAnswer(UnderWay attempt, byte[] body) {
     if (attempt.slot.kind().isDown()) {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
@@ -257,7 +286,8 @@ final class Attempts {
     retryLater(attempt.call, NO_ROOM, Math.clamp(expectedBytes, 0, CallTransport.ANSWER_BYTES_MAX));
   }
 
-  private void onFailure(UnderWay attempt, String reason) {
+  private void onFailure(
+      UnderWay attempt, String reason, boolean mayHaveActed, long notBeforeMillis) {
     attempt.room.release();
     failed.incrementAndGet();
 
@@ -271,7 +301,8 @@ final class Attempts {
           reason,
           kindOf(attempt.call));
     }
-    retryLater(attempt.call, reason, 0);
+    Trouble trouble = Trouble.of(attempt.call.entry()).after(reason, 0);
+    retryLater(attempt.call, trouble.afterAttempt(mayHaveActed, notBeforeMillis));
   }
 
   /** A response that has begun may be an approval that never ends, so a timer must not pass it. */
@@ -308,7 +339,10 @@ final class Attempts {
   }
 
   private void retryLater(PendingCall call, String reason, int expectedBytes) {
-    Trouble trouble = Trouble.of(call.entry()).after(reason, expectedBytes);
+    retryLater(call, Trouble.of(call.entry()).after(reason, expectedBytes));
+  }
+
+  private void retryLater(PendingCall call, Trouble trouble) {
     tellLane(call, lane -> lane.retryLater(call, trouble));
   }
 

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.api.Call;
+import dev.holdfast.api.Cancellation;
 import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.queue.CallId;
@@ -43,6 +44,9 @@ final class CallLane implements Runner, Guarded {
   private final Watermark watermark;
   private final UrgentCalls urgent = new UrgentCalls();
   private boolean retriesGoNext;
+
+  /** The call whose handler is running, which that handler must not end a second time. */
+  private @Nullable PendingCall answering;
 
   /**
    * A lane whose outlet is not open has no dispatcher, and never has room to hand anything over.
@@ -188,10 +192,34 @@ final class CallLane implements Runner, Guarded {
     StoredCall stored = call.stored();
     turn.join(stored.trace());
     if (stored.life() == turn.life().number()) {
-      declaration().prepare(stored.content(), body).run();
+      answering = call;
+      try {
+        declaration().prepare(this, call, body).run();
+      } finally {
+        answering = null;
+      }
     }
     // After the handler, which has usually cancelled the timer that would otherwise be freed.
     end(call);
+  }
+
+  /** Ends an unanswered call at its author's wish. */
+  Cancellation cancel(PendingCall call) {
+    if (answering != null && answering.number().equals(call.number())) {
+      return Cancellation.TOO_LATE;
+    }
+    boolean mayHaveRun = awaits(call) || mayHaveRunBefore(call);
+    turn.state().beginChange();
+    outbox.forgetAdded(call.number());
+    end(call);
+    turn.emit(call::withdraw);
+    turn.state().endChange();
+    return mayHaveRun ? Cancellation.MAY_HAVE_TAKEN_EFFECT : Cancellation.NO_EFFECT;
+  }
+
+  /** Returns whether the service may have acted on any attempt before the present one. */
+  boolean mayHaveRunBefore(PendingCall call) {
+    return doubts.contain(call) || Trouble.of(call.entry()).mayHaveRun();
   }
 
   void end(PendingCall call) {
@@ -219,9 +247,25 @@ final class CallLane implements Runner, Guarded {
       int counted =
           trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
       long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
-      setAside(attempt, entryFor(attempt, dueMillis, failures, trouble));
-      urgent.onFailed(attempt.number(), outbox.backoff(), turn.wallMillis());
+      setAside(
+          attempt, entryFor(attempt, adjusted(dueMillis, attempt, trouble), failures, trouble));
+      urgent.onFailed(
+          attempt.number(),
+          outbox.backoff(),
+          Math.max(turn.wallMillis(), trouble.notBeforeMillis()));
     }
+  }
+
+  /** Puts a retry off for as long as the service asks, but never past the call's deadline. */
+  private long adjusted(long dueMillis, PendingCall call, Trouble trouble) {
+    long nowMillis = turn.wallMillis();
+    long leftMillis = call.stored().deadlineMillis() - nowMillis;
+    if (leftMillis <= 0) {
+      return dueMillis; // Without a back-off, an expiry that cannot be handled would spin.
+    }
+    long storedNowMillis = outbox.backoff().dueBy(nowMillis);
+    long pauseMillis = Math.max(dueMillis - storedNowMillis, trouble.notBeforeMillis() - nowMillis);
+    return storedNowMillis + Math.min(pauseMillis, leftMillis);
   }
 
   /** Has a call whose answer was parked sent again, with a clean record. */
@@ -268,8 +312,8 @@ final class CallLane implements Runner, Guarded {
     queues.runners(Guarded.Listener.class).forEach(Guarded.Listener::onDoubtsEnded);
   }
 
-  private CallKind<?, ?> declaration() {
-    return turn.instance().handler(CallKind.class, caller.name().kind());
+  private AnswerHandler declaration() {
+    return turn.instance().handler(AnswerHandler.class, caller.name().kind());
   }
 
   /** The call keeps its idempotency key, and its number, by which it is in doubt. */
@@ -280,7 +324,9 @@ final class CallLane implements Runner, Guarded {
 
   private boolean sendAhead(ItemNumber number) {
     PendingCall call = findUnanswered(number);
-    if (call == null || !(awaits(call) || outbox.hasRoomInReserve())) {
+    if (call == null
+        || turn.wallMillis() < Trouble.of(call.entry()).notBeforeMillis()
+        || !(awaits(call) || outbox.hasRoomInReserve())) {
       return false;
     }
     handOverOnce(call);

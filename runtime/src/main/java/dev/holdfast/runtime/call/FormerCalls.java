@@ -30,7 +30,7 @@ public final class FormerCalls implements Converter {
               in.number(),
               0,
               in.text(),
-              new StoredCall.Content(in.bytes(), in.bytes(), in.count()),
+              new StoredCall.Content(in.bytes(), in.bytes(), in.count(), null),
               Trace.readIfAny(in));
       return new Former(caller, kindAndLife[0], call);
     }

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.queue.CallId;
@@ -44,6 +46,9 @@ public final class OpenCalls {
             + " under the key "
             + call.idempotencyKey()
             + (failure.isEmpty() ? "" : ": " + failure),
-        OpenItem.contentOf(call.content().json(), json -> Json.read(json, JsonNode.class)));
+        OpenItem.contentOf(
+            call.content().body(),
+            body ->
+                call.head() == null ? Json.read(body, JsonNode.class) : new String(body, UTF_8)));
   }
 }

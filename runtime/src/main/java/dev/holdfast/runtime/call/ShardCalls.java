@@ -1,7 +1,10 @@
 package dev.holdfast.runtime.call;
 
+import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
+import dev.holdfast.api.Cancellation;
 import dev.holdfast.api.Destination;
+import dev.holdfast.api.HttpCaller;
 import dev.holdfast.runtime.codec.SchemaConflictException;
 import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -54,6 +57,42 @@ public final class ShardCalls implements Runner.Factory {
 
   /** For a constructor, on its worker: declares a kind of call. */
   public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
+    register(turn, instance, kind);
+    String lane = kind.name().text();
+    return (path, request) -> {
+      turn.state().requireWritable();
+      return CallLane.of(turn, lane).start(series, requirePath(path), kind.encode(request));
+    };
+  }
+
+  /** For a constructor, on its worker: declares a kind of call with whole requests. */
+  public <M> HttpCaller<M> declare(Turn turn, Instance instance, HttpCallKind<M> kind) {
+    register(turn, instance, kind);
+    String lane = kind.name().text();
+    return (request, memo) -> {
+      turn.state().requireWritable();
+      String path = requirePath(request.target());
+      return CallLane.of(turn, lane)
+          .start(series, path, kind.encode(request, memo, turn.wallMillis()));
+    };
+  }
+
+  /** For a handler, on its worker: ends one of its object's calls without an answer. */
+  public static Cancellation cancel(Turn turn, Call handle) {
+    turn.state().requireWritable();
+    CallId id =
+        CallId.of(handle, turn.address())
+            .orElseThrow(() -> new IllegalArgumentException("not a call: " + handle.id()));
+    for (CallLane lane : ObjectQueues.of(turn).runners(CallLane.class)) {
+      PendingCall call = lane.findUnanswered(id.number());
+      if (call != null && call.stored().series() == id.series()) {
+        return lane.cancel(call);
+      }
+    }
+    return Cancellation.TOO_LATE;
+  }
+
+  private void register(Turn turn, Instance instance, AnswerHandler kind) {
     String destination = kind.name().destination();
     Dispatcher dispatcher = node.dispatcherOf(destination);
     if (dispatcher == null) {
@@ -61,12 +100,7 @@ public final class ShardCalls implements Runner.Factory {
     }
     Tally tally = queues.tallyOf(destination);
     instance.sendsTo(() -> isFullFor(turn.address(), tally, dispatcher.destination()));
-    instance.register(CallKind.class, kind.name().kind(), kind);
-    String lane = kind.name().text();
-    return (path, request) -> {
-      turn.state().requireWritable();
-      return CallLane.of(turn, lane).start(series, requirePath(path), kind.encode(request));
-    };
+    instance.register(AnswerHandler.class, kind.name().kind(), kind);
   }
 
   @Override

@@ -13,9 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param expectedBytes if the last answer found no room, how much to set aside for the next
  * @param answer is kept while it is parked, and not asked for again, because by the time of a retry
  *     the service may have forgotten the call's idempotency key
+ * @param mayHaveRun whether the service may have acted on any attempt that failed
+ * @param notBeforeMillis the wall-clock time that the last refusal's {@link RetryAfter} named, or 0
  */
-record Trouble(int thrown, int oversized, int expectedBytes, String lastFailure, byte[] answer) {
-  static final Trouble NONE = new Trouble(0, 0, 0, "", new byte[0]);
+record Trouble(
+    int thrown,
+    int oversized,
+    int expectedBytes,
+    String lastFailure,
+    byte[] answer,
+    boolean mayHaveRun,
+    long notBeforeMillis) {
+  static final Trouble NONE = new Trouble(0, 0, 0, "", new byte[0], false, 0);
 
   private static final int FAILURE_LENGTH_MAX = 300;
 
@@ -24,25 +33,48 @@ record Trouble(int thrown, int oversized, int expectedBytes, String lastFailure,
       return NONE;
     }
     var in = new Decoder(entry.detail());
-    return new Trouble(in.count(), in.count(), in.count(), in.text(), in.bytes());
+    return new Trouble(
+        in.count(),
+        in.count(),
+        in.count(),
+        in.text(),
+        in.bytes(),
+        !in.hasMore() || in.flag(),
+        in.hasMore() ? in.number() : 0);
   }
 
   static Trouble parked(byte[] answer) {
-    return new Trouble(0, 0, 0, "", answer);
+    return new Trouble(0, 0, 0, "", answer, true, 0);
   }
 
   Trouble after(String failure, int newExpectedBytes) {
     String brief = failure.substring(0, Math.min(failure.length(), FAILURE_LENGTH_MAX));
-    return new Trouble(thrown, oversized, newExpectedBytes, brief, answer);
+    return new Trouble(thrown, oversized, newExpectedBytes, brief, answer, mayHaveRun, 0);
+  }
+
+  Trouble afterAttempt(boolean mayHaveActed, long newNotBeforeMillis) {
+    return new Trouble(
+        thrown,
+        oversized,
+        expectedBytes,
+        lastFailure,
+        answer,
+        mayHaveRun || mayHaveActed,
+        newNotBeforeMillis);
   }
 
   Trouble afterUnhandledAnswer(int moreThrown, int moreOversized) {
     String failure = "the answer could not be read or handled";
-    return new Trouble(thrown + moreThrown, oversized + moreOversized, 0, failure, answer);
+    return new Trouble(thrown + moreThrown, oversized + moreOversized, 0, failure, answer, true, 0);
   }
 
   byte[] encode() {
     Encoder out = new Encoder(64 + answer.length).number(thrown).number(oversized);
-    return out.number(expectedBytes).text(lastFailure).bytes(answer).toBytes();
+    out.number(expectedBytes).text(lastFailure).bytes(answer);
+    // A row without these claims nothing, which is also all that an outage's failures can say.
+    if (!mayHaveRun || notBeforeMillis != 0) {
+      out.flag(mayHaveRun).number(notBeforeMillis);
+    }
+    return out.toBytes();
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.port;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.api.Headers;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +39,38 @@ public interface CallTransport {
     return 0;
   }
 
-  /** A {@code POST} of a JSON body to {@code path} under the destination's URL. */
+  /** The method and headers that a call's author chose. */
+  record Head(String method, Headers headers) {}
+
+  /**
+   * A request for {@code path} under the destination's URL.
+   *
+   * @param head is null for a {@code POST} of JSON, whose answer's headers nobody reads
+   */
   record Attempt(
       Destination destination,
       String path,
       String idempotencyKey,
       byte[] body,
       @Nullable Trace trace,
-      Room room) {}
+      Room room,
+      @Nullable Head head) {
+    /** A {@code POST} of JSON. */
+    public Attempt(
+        Destination destination,
+        String path,
+        String idempotencyKey,
+        byte[] body,
+        @Nullable Trace trace,
+        Room room) {
+      this(destination, path, idempotencyKey, body, trace, room, null);
+    }
+
+    /** Returns the HTTP method. */
+    public String method() {
+      return head == null ? "POST" : head.method;
+    }
+  }
 
   /** The memory that an attempt's response may take, and what is known of it while it comes. */
   interface Room {
@@ -66,8 +91,16 @@ public interface CallTransport {
   /** How an attempt ended. */
   sealed interface Outcome {}
 
-  /** The service sent a whole response of any status, or at least the status of a refusal. */
-  record Answered(int status, byte[] body) implements Outcome {}
+  /**
+   * The service sent a whole response of any status, or at least the status of a refusal. Unless
+   * the attempt had a {@link Head}, only a refusal has headers.
+   */
+  record Answered(int status, byte[] body, Headers headers) implements Outcome {
+    /** A response with no headers. */
+    public Answered(int status, byte[] body) {
+      this(status, body, Headers.NONE);
+    }
+  }
 
   /** The body grew beyond {@link #ANSWER_BYTES_MAX}, and was thrown away. */
   record Oversized(int status) implements Outcome {}

@@ -105,6 +105,11 @@ public final class Outbox<T extends Outbox.Item> {
     ready.add(item.number().toKey(), value);
   }
 
+  /** Keeps an item that this turn may have added, and is about to remove, from being sent. */
+  public void forgetAdded(ItemNumber number) {
+    added.removeIf(item -> item.number().equals(number));
+  }
+
   /** As a turn ends: gives {@code sender} the items that it added, for as long as there is room. */
   public void sendAdded(Consumer<T> sender) {
     sendAddedWhile(_ -> true, sender);

@@ -1,11 +1,14 @@
 package dev.holdfast.runtime.upgrade;
 
 import dev.holdfast.api.Call;
+import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Calls;
+import dev.holdfast.api.Cancellation;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
+import dev.holdfast.api.HttpCaller;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Publisher;
@@ -127,6 +130,18 @@ final class RecordingContext implements Context {
     return (_, _) -> {
       throw refusal();
     };
+  }
+
+  @Override
+  public <M> HttpCaller<M> httpCaller(
+      String name, String destination, Class<M> memoType, BiConsumer<M, CallResult> handler) {
+    Calls<M> calls = calls(name, destination, memoType, Void.class, (_, _) -> {});
+    return (request, memo) -> calls.start(request.target(), memo);
+  }
+
+  @Override
+  public Cancellation cancel(Call call) {
+    throw refusal();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.holdfast.server.call;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -10,6 +11,8 @@ import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import io.netty.buffer.ByteBuf;
 import java.net.InetAddress;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,6 +26,7 @@ final class Call {
   private static final byte[] UNPROVEN = "may_have_been_cut_off".getBytes(US_ASCII);
 
   private final Attempt attempt;
+  private final Headers secrets;
   private final Consumer<Outcome> done;
   private final Consumer<Call> onEnd;
   private final ResponseBody body;
@@ -31,14 +35,16 @@ final class Call {
   private @Nullable InetAddress address;
   private @Nullable InetAddress avoided;
   private int status;
+  private Headers headers = Headers.NONE;
   private @Nullable CharSequence coding;
   private long stallsWhenSent;
   private boolean responseBegun;
   private boolean foundNoRoom;
   private @Nullable Outcome outcome;
 
-  Call(Attempt attempt, Consumer<Outcome> done, Consumer<Call> onEnd) {
+  Call(Attempt attempt, Headers secrets, Consumer<Outcome> done, Consumer<Call> onEnd) {
     this.attempt = attempt;
+    this.secrets = secrets;
     this.done = done;
     this.onEnd = onEnd;
     body = new ResponseBody(attempt.room());
@@ -46,6 +52,11 @@ final class Call {
 
   Attempt attempt() {
     return attempt;
+  }
+
+  /** Returns the headers that its author and its destination add. */
+  List<Headers.Field> moreHeaders() {
+    return CallHeaders.toSend(attempt, secrets);
   }
 
   long deadlineNanos() {
@@ -117,6 +128,20 @@ final class Call {
   void receiveInterimEnd() {
     responseBegun = false;
     noteProgress();
+  }
+
+  /**
+   * Follows {@link #receiveStatus}. Nobody reads the headers of a typed answer, so none is copied.
+   */
+  void receiveHeaders(
+      Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> lines) {
+    if (attempt.head() != null || hasRefusal()) {
+      try {
+        headers = CallHeaders.received(lines);
+      } catch (IllegalArgumentException _) {
+        fail("the response has a malformed header");
+      }
+    }
   }
 
   void receiveCoding(@Nullable CharSequence contentEncoding) {
@@ -191,7 +216,17 @@ final class Call {
     if (coding != null && outcome == null && !hasRefusal()) {
       require(body.decode(coding.toString()));
     }
-    end(new Answered(status, proven || body.showsItsEnd() ? body.toBytes() : UNPROVEN));
+    if (proven || (isJson() && body.showsItsEnd())) {
+      end(new Answered(status, body.toBytes(), headers));
+    } else if (attempt.head() == null) {
+      end(new Answered(status, UNPROVEN, headers));
+    } else {
+      fail("the response has no length, and may have been cut off");
+    }
+  }
+
+  private boolean isJson() {
+    return attempt.head() == null || headers.first("content-type").orElse("").contains("json");
   }
 
   private void require(ResponseBody.Fit fit) {
@@ -211,7 +246,7 @@ final class Call {
    */
   private void fail(Failure ifUnheard, String reason) {
     if (hasRefusal()) {
-      giveUp(new Answered(status, body.toBytes()));
+      giveUp(new Answered(status, body.toBytes(), headers));
     } else {
       giveUp(new Failed(responseBegun || hasStatus() ? Failure.BROKEN : ifUnheard, reason));
     }

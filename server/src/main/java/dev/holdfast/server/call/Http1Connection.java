@@ -1,7 +1,9 @@
 package dev.holdfast.server.call;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
 
+import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.Trace;
 import io.netty.buffer.ByteBuf;
@@ -11,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
@@ -75,16 +78,20 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     next.sent(this::abort);
     Attempt attempt = next.attempt();
     String head =
-        "POST "
+        attempt.method()
+            + " "
             + endpoint.target(attempt.path())
             + " HTTP/1.1\r\nHost: "
             + endpoint.authority()
             + "\r\nAccept-Encoding: identity"
-            + "\r\nContent-Type: application/json\r\nIdempotency-Key: "
+            + (attempt.head() == null ? "\r\nContent-Type: application/json" : "")
+            + "\r\nIdempotency-Key: "
             + Endpoint.headerValue(attempt.idempotencyKey())
             + traceHeaders(attempt.trace())
-            + "\r\nContent-Length: "
-            + attempt.body().length
+            + linesOf(next.moreHeaders())
+            + (CallHeaders.needsLength(attempt)
+                ? "\r\nContent-Length: " + attempt.body().length
+                : "")
             + "\r\n\r\n";
     ByteBuf request = channel.alloc().ioBuffer(head.length() + attempt.body().length);
     request.writeCharSequence(head, US_ASCII);
@@ -93,6 +100,12 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   private long nanos() {
     return channel.eventLoop().ticker().nanoTime();
+  }
+
+  private static String linesOf(List<Headers.Field> fields) {
+    return fields.isEmpty()
+        ? ""
+        : fields.stream().map(it -> "\r\n" + it.name() + ": " + it.value()).collect(joining());
   }
 
   private static String traceHeaders(@Nullable Trace trace) {
@@ -179,6 +192,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     if (part instanceof HttpResponse head) {
       reusable &= HttpUtil.isKeepAlive(head);
       current.receiveStatus(head.status().code());
+      current.receiveHeaders(head.headers());
       current.receiveCoding(head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
     }
     if (part instanceof HttpContent content) {
@@ -209,6 +223,12 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private final class Decoder extends HttpResponseDecoder {
     Decoder() {
       super(new HttpDecoderConfig().setMaxHeaderSize(Call.HEADER_BYTES_MAX));
+    }
+
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpMessage response) {
+      return (call != null && call.attempt().method().equals("HEAD"))
+          || super.isContentAlwaysEmpty(response);
     }
 
     /** Even part of a response that nobody asked for would become the start of the next one. */

@@ -1,5 +1,6 @@
 package dev.holdfast.server.call;
 
+import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.Trace;
 import io.netty.buffer.Unpooled;
@@ -104,7 +105,7 @@ final class Http2Streams {
     var body = Unpooled.wrappedBuffer(call.attempt().body());
     codec
         .encoder()
-        .writeHeaders(codecContext, id, headers(call.attempt()), 0, false, channel.newPromise())
+        .writeHeaders(codecContext, id, headers(call), 0, false, channel.newPromise())
         .addListener(written -> {
           if (!written.isSuccess()) {
             call.fail(written.cause());
@@ -125,18 +126,26 @@ final class Http2Streams {
     }
   }
 
-  private Http2Headers headers(Attempt attempt) {
+  private Http2Headers headers(Call call) {
+    Attempt attempt = call.attempt();
     boolean secure = endpoint.scheme() == Endpoint.Scheme.HTTPS;
     Http2Headers headers =
         new DefaultHttp2Headers(false)
-            .method(HttpMethod.POST.asciiName())
+            .method(HttpMethod.valueOf(attempt.method()).asciiName())
             .scheme((secure ? HttpScheme.HTTPS : HttpScheme.HTTP).name())
             .authority(endpoint.authority())
             .path(endpoint.target(attempt.path()))
-            .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
             .add(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY)
-            .addInt(HttpHeaderNames.CONTENT_LENGTH, attempt.body().length)
             .add(IDEMPOTENCY_KEY, Endpoint.headerValue(attempt.idempotencyKey()));
+    if (attempt.head() == null) {
+      headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    }
+    if (CallHeaders.needsLength(attempt)) {
+      headers.addInt(HttpHeaderNames.CONTENT_LENGTH, attempt.body().length);
+    }
+    for (Headers.Field field : call.moreHeaders()) {
+      headers.add(field.name(), field.value());
+    }
     Trace trace = attempt.trace();
     if (trace != null) {
       headers.add("traceparent", trace.parent());

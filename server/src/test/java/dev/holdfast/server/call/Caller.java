@@ -78,7 +78,7 @@ final class Caller implements AutoCloseable {
     CompletableFuture.runAsync(calls::flush, loop).join();
   }
 
-  private CompletableFuture<String> start(Attempt attempt, Function<Outcome, String> teller) {
+  CompletableFuture<String> start(Attempt attempt, Function<Outcome, String> teller) {
     var told = new CompletableFuture<String>();
     loop.execute(() -> {
       calls.send(
@@ -102,7 +102,7 @@ final class Caller implements AutoCloseable {
 
   private static String tell(Outcome outcome) {
     return switch (outcome) {
-      case Answered(int status, byte[] body) -> status + " " + new String(body, UTF_8);
+      case Answered(int status, byte[] body, _) -> status + " " + new String(body, UTF_8);
       case Oversized(int status) -> "oversized " + status;
       case Failed(_, String reason) -> "failed: " + reason;
     };

@@ -48,6 +48,7 @@ import java.net.URI;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLException;
@@ -204,6 +205,14 @@ final class Provider implements AutoCloseable {
                 context,
                 200,
                 request.headers().get("traceparent") + " " + request.headers().get("tracestate"));
+        case "/v1/headers" ->
+            answer(
+                context,
+                200,
+                Stream.of("Authorization", "Content-Type", "X-Tag")
+                    .map(request.headers()::getAll)
+                    .toList()
+                    .toString());
         case "/v1/drop" -> context.close();
         case "/v1/begun/200" -> begin(context, 200);
         case "/v1/begun/503" -> begin(context, 503);
@@ -265,6 +274,7 @@ final class Provider implements AutoCloseable {
           new DefaultFullHttpResponse(
               HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
       HttpUtil.setContentLength(response, body.readableBytes());
+      response.headers().set("Retry-After", "7");
       context.writeAndFlush(response);
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
@@ -269,7 +270,7 @@ class ResponseDecodingTest {
 
   private Call call() {
     var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null, _ -> true);
-    return new Call(attempt, this::note, Call::report);
+    return new Call(attempt, Headers.NONE, this::note, Call::report);
   }
 
   private void note(Outcome outcome) {
@@ -302,7 +303,7 @@ class ResponseDecodingTest {
   }
 
   private static String tell(Outcome outcome) {
-    return outcome instanceof Answered(int status, byte[] body)
+    return outcome instanceof Answered(int status, byte[] body, _)
         ? status + " " + new String(body, ISO_8859_1)
         : "failed";
   }

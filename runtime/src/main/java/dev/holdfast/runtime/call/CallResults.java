@@ -1,0 +1,60 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.api.CallResult;
+import dev.holdfast.api.Headers;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.HeaderCodec;
+import java.util.Arrays;
+import java.util.Set;
+
+/**
+ * A {@link CallResult} as the bytes of an {@link Answer}, so that it is budgeted, parked and passed
+ * to the next owner as any answer is.
+ */
+final class CallResults {
+  static final byte[] EXPIRED = {};
+
+  private CallResults() {}
+
+  private record Response(int status, Headers headers, byte[] received, boolean mayHaveRunBefore)
+      implements CallResult.Answered {
+    @Override
+    public boolean mayHaveTakenEffect() {
+      return mayHaveRunBefore || mayHaveActed(status);
+    }
+
+    @Override
+    public byte[] bytes() {
+      return received.clone();
+    }
+
+    @Override
+    public <B> B body(Class<B> type) {
+      return Json.readAnswer(received, type, Set.of());
+    }
+  }
+
+  /** A gateway's 5xx may hide a success behind it, and a redirect may follow one. */
+  static boolean mayHaveActed(int status) {
+    return status / 100 != 4;
+  }
+
+  static byte[] encode(CallTransport.Answered response) {
+    Encoder out = new Encoder(512 + response.body().length).number(response.status());
+    return HeaderCodec.write(response.headers(), out).bytes(response.body()).toBytes();
+  }
+
+  static CallResult decode(byte[] answer, boolean mayHaveRunBefore, String lastFailure)
+      throws UnreadableAnswerException {
+    if (Arrays.equals(answer, EXPIRED)) {
+      return new CallResult.Expired(mayHaveRunBefore, lastFailure);
+    } else if (Arrays.equals(answer, Answer.OVERSIZED)) {
+      throw new UnreadableAnswerException(new IllegalArgumentException("It is over 1 MiB."));
+    }
+    var in = new Decoder(answer);
+    return new Response(in.count(), HeaderCodec.read(in), in.bytes(), mayHaveRunBefore);
+  }
+}
