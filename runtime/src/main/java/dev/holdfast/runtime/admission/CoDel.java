@@ -111,7 +111,8 @@ public final class CoDel {
         Math.min(
             servedIn(limits.queueDelayNanos()), Math.max(CROWD, fullLength / CROWD_DELAY_PART));
     spanBeganNanos = nowNanos;
-    lateSpans = mean < target ? 0 : lateSpans + Math.min(1, mean / fullLength);
+    // An arrival waits for those that it found, and for its own turn.
+    lateSpans = mean < target ? 0 : lateSpans + Math.min(1, (mean + 1) / fullLength);
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
     if (isLate() && !draining && nowNanos - ownedSinceNanos >= limits.deadlineNanos()) {
       dropping = true;

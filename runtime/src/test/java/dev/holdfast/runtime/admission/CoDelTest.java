@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class CoDelTest {
@@ -110,10 +111,44 @@ class CoDelTest {
 
   @Test
   void aCrowdIsHeldBackForAsLongAsItStays() {
-    assertThat(waves(18, WAVE, 100)).as("what it serves in 10 ms").isEqualTo(WAVE / 10);
+    assertThat(waves(15, WAVE, 100)).as("what it serves in 10 ms").isEqualTo(WAVE / 10);
     assertThat(waves(1000, WAVE, 12)).isEqualTo(CoDel.CROWD);
     now += 1000 * MILLI;
     assertThat(waves(1, WAVE, 5)).isEqualTo(WAVE);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void wavesOfQuickTurnsAreCutBackWithinThreeSeconds() {
+    assertThat(waves(80, WAVE, 25)).isEqualTo(WAVE);
+    assertThat(waves(40, WAVE, 25)).as("the known bug is gone").isGreaterThan(512);
+    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aCrowdIsStillHeldBackWhenThatHasMadeItsWavesQuick() {
+    waves(15, WAVE, 100);
+    assertThat(waves(1000, WAVE, 8)).as("the known bug is gone").isGreaterThan(512);
+    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aCrowdThatWaitsOnlyForItsWorkerIsAllowedTwentyMillisecondsOfWork() {
+    long turnNanos = 10_000;
+    for (int turn = 0; turn < 400_000; turn++) {
+      for (; queued < 10_000 && !queue.refuses(now); queued++) {
+        queue.onQueued();
+      }
+      now += turnNanos;
+      queued--;
+      queue.onWork(turnNanos, 1);
+    }
+
+    assertThat(queued).isBetween(950, 2_000);
+    assertThat(queued).as("the known bug is gone").isLessThan(1_900);
+    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
   }
 
   /**

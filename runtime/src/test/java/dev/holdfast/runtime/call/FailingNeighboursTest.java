@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -242,6 +243,39 @@ class FailingNeighboursTest {
     assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aPlainTimersChargeIsRepeatedAheadOfAnotherObjectsRefunds(boolean onDisk, boolean refused) {
+    inheritAPlainTimersChargeBehindRefunds("other", onDisk, refused);
+
+    assertThat(lines).startsWith("charge=approved");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aPlainTimersChargeIsRepeatedAheadOfItsOwnObjectsRefunds(boolean onDisk, boolean refused) {
+    inheritAPlainTimersChargeBehindRefunds("x", onDisk, refused);
+
+    assertThat(lines).doesNotContain("expiry");
+    assertThat(lines).as("the known bug is gone").isEmpty();
+    Assumptions.abort("known bug: journal/bugs/inherited-calls-wait-behind-their-own-backlog.md");
+  }
+
+  private void inheritAPlainTimersChargeBehindRefunds(
+      String refunder, boolean onDisk, boolean refused) {
+    start(onDisk ? Rig.TINY_WINDOWS : Limits.DEFAULTS);
+    refunds(refunder, 300);
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set("expiry", Duration.ofSeconds(1));
+        });
+    takeOver(refused ? call -> call.answer(503, "down") : hanging::add);
+    rig.passMillis(1100);
+  }
+
   private void start(Limits limits) {
     rig = new Rig(limits, Rig.SERVICE.withConcurrency(CONCURRENCY));
     rig.onLine = lines::add;
@@ -260,7 +294,7 @@ class FailingNeighboursTest {
     rig.turn(id, it -> IntStream.range(0, count).forEach(_ -> it.calls.post("/", "refund")));
   }
 
-  /** No time has passed, so the earlier owner has saved no mark, and every call is in doubt. */
+  /** Every call that the new owner inherits is in doubt. */
   private void takeOver(Consumer<Rig.Call> refunds) {
     approveOnlyTheCharge(refunds);
     rig.takeOver(rig.b);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,10 +31,7 @@ class InheritedCallsTest {
 
   @Test
   void afterAnAcceptedLossEveryCallIsInDoubt() {
-    start(Limits.DEFAULTS);
-    backlog("x", 3000);
-    charge(Duration.ofSeconds(4));
-    rig.service = call -> call.answer(200, "approved");
+    startWorkingOffABacklog(Limits.DEFAULTS);
     rig.passMillis(1000);
 
     rig.wallOffsetMillis += 5000;
@@ -41,6 +39,53 @@ class InheritedCallsTest {
     rig.passMillis(40_000);
 
     assertThat(lines).containsSubsequence("charge=approved", "expiry");
+  }
+
+  @Test
+  void callsThatWereSentWhileTheLogStalledAreAnsweredBeforeTheNextOwnerFiresATimer() {
+    startWorkingOffABacklog(Limits.DEFAULTS);
+    rig.passMillis(1000);
+    rig.log.syncs = false;
+    List<String> lost = loseAnswersFor(2000);
+    assertThat(lost).isNotEmpty();
+
+    lines.clear();
+    takeOverAfterAnOutage();
+
+    assertAnsweredPromptlyAndBeforeTheExpiry(lost);
+  }
+
+  @Test
+  void inheritedCallsThatASuccessorSentAreAnsweredBeforeAThirdOwnerFiresATimer() {
+    startWorkingOffABacklog(Limits.DEFAULTS);
+    rig.passMillis(500);
+    rig.takeOver(rig.b);
+    rig.passMillis(1000);
+    List<String> lost = loseAnswersFor(1000);
+    assertThat(lost).hasSizeGreaterThan(90);
+
+    rig.service = call -> call.answer(200, "approved");
+    rig.wallOffsetMillis += 5000;
+    rig.takeOver(rig.a);
+
+    assertAnsweredPromptlyAndBeforeTheExpiry(lost);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBacklogThatNobodyHasSentMakesNoTimerASecondLate(boolean onDisk) {
+    startWorkingOffABacklog(onDisk ? Rig.TINY_WINDOWS : Limits.DEFAULTS);
+    rig.passMillis(1000);
+
+    takeOverAfterAnOutage();
+    rig.passMillis(900);
+    boolean onTime = lines.contains("expiry");
+    rig.passMillis(40_000);
+
+    assertThat(lines).containsOnlyOnce("2999=approved", "charge=approved");
+    assertThat(onTime).as("the known bug is gone").isFalse();
+    Assumptions.abort("known bug: journal/bugs/inherited-calls-wait-behind-their-own-backlog.md");
   }
 
   @Test
@@ -179,6 +224,26 @@ class InheritedCallsTest {
   private void start(Limits limits) {
     rig = new Rig(limits, Rig.SERVICE.withRatePerSecond(100));
     rig.onLine = lines::add;
+  }
+
+  private void startWorkingOffABacklog(Limits limits) {
+    start(limits);
+    rig.service = call -> call.answer(200, "approved");
+    backlog("x", 3000);
+    charge(Duration.ofSeconds(4));
+  }
+
+  private List<String> loseAnswersFor(int millis) {
+    rig.service = rig.calls::add;
+    rig.passMillis(millis);
+    return rig.calls.stream().map(call -> call.request() + "=approved").toList();
+  }
+
+  private void assertAnsweredPromptlyAndBeforeTheExpiry(List<String> answers) {
+    rig.passMillis(3000);
+    assertThat(lines).containsAll(answers);
+    rig.passMillis(30_000);
+    assertThat(lines.subList(0, lines.indexOf("expiry"))).containsAll(answers);
   }
 
   private void charge(Duration time) {

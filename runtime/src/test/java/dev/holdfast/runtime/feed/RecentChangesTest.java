@@ -46,7 +46,7 @@ class RecentChangesTest {
       recent.watched(version, 0);
     }
 
-    assertThat(runs.stored).hasSizeLessThanOrEqualTo(1 + SLOTS + CHUNKS);
+    assertThat(runs.stored).hasSize(1 + CHUNKS);
     assertBringsUpFrom(version - SLOTS * CHUNKS);
     assertThat(after(version - SLOTS * CHUNKS - 1)).isEmpty();
   }

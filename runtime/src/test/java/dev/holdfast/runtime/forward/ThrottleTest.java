@@ -11,6 +11,7 @@ import dev.holdfast.runtime.port.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
@@ -43,9 +44,37 @@ class ThrottleTest {
     assertThat(endedHere).containsOnly(new Refused(Refusal.THROTTLED));
   }
 
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anOwnerIsOfferedAtMostAFifthMoreThanItTakesOfATenfoldCrowd() {
+    play(50, 3000, 300);
+
+    assertThat(play(1, 3000, 300)).as("the known bug is gone").isGreaterThan(360);
+    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anObjectThatRefusedEverythingIsGivenAllWithinTenTicks() {
+    play(50, 3000, 0);
+
+    assertThat(play(10, 300, 300)).as("the known bug is gone").isNotEqualTo(300);
+    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anObjectThatRefusedEverythingIsGivenJustWhatComesASecondLater() {
+    play(50, 3000, 0);
+    play(10, 300, 300);
+
+    assertThat(play(100, 3000, 3000)).as("the known bug is gone").isNotEqualTo(3000);
+    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+  }
+
   @Test
   void anotherObjectIsNotHeldBack() {
-    play(50, 300, 0);
+    play(50, 3000, 0);
     offer(HOT);
     offer(new ObjectAddress("show", "quiet"));
 

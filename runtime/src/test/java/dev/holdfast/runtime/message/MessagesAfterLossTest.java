@@ -10,6 +10,8 @@ import dev.holdfast.runtime.state.Layout;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted loss (D4) takes one of two objects back in time, and leaves the other as it was. */
 class MessagesAfterLossTest {
@@ -102,15 +104,18 @@ class MessagesAfterLossTest {
     assertThat(rig.diary("x")).containsExactly("kept=4", "kept too=8", "new=3");
   }
 
-  @Test
-  void anAnswerToALifeThatWasLostDoesNotHoldUpLaterAnswers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerToALifeThatWasLostDoesNotHoldUpLaterAnswers(boolean syncsAgain) {
     Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
     rig.turn("x", thing -> thing.self.delete());
     rig.log.syncs = false;
     ask("from the second life");
     rig.log.syncThrough(rig.log.length());
-    rig.settle();
-    rig.log.syncThrough(rig.log.length());
+    if (syncsAgain) {
+      rig.settle();
+      rig.log.syncThrough(rig.log.length());
+    }
 
     loseWritesSince(savepoint);
     ask("a");

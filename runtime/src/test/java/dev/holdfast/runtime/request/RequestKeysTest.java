@@ -111,6 +111,17 @@ class RequestKeysTest {
     assertThat(rig.log.bytesOfLastEntry() - label).isLessThan(32 + 37);
   }
 
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aKeptRefusalCostsLittleMoreThanItsKeyEvenWithItsLabel() {
+    aKeptRefusalCostsLittleMoreThanItsKey();
+
+    assertThat(rig.log.bytesOfLastEntry())
+        .as("the known bug is gone")
+        .isGreaterThanOrEqualTo(32 + 45);
+    Assumptions.abort("known bug: journal/bugs/limits-that-the-new-engine-misses.md");
+  }
+
   @Test
   void refusalsOfAnyShapeComeBackByteForByteThroughTakeoversAndGenerations() {
     var random = new Random(1);

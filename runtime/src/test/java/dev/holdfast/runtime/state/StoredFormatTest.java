@@ -36,7 +36,7 @@ class StoredFormatTest {
     List<String> sample = sample("shard-of-format-" + format + ".txt");
     assertThat(sample.stream().map(row -> HexFormat.fromHexDigits(row, 0, 2)).distinct())
         .as("kinds of row")
-        .hasSizeGreaterThanOrEqualTo(7);
+        .containsAll(format < 6 ? List.of(1, 2, 3, 4, 5, 6, 7) : List.of(8, 9, 10, 11, 12, 13, 16));
     var rig = new Rig();
     ObjectRequest keyed = keyedRequest(rig);
     load(rig, sample);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +39,8 @@ class ManyTimersTest {
 
   @Test
   void aRequestThatWaitsForTimersGoesToTheNextOwner() {
-    set("x", 10, SECOND);
+    rig.turn(
+        "x", it -> IntStream.range(0, 10).forEach(i -> it.timers.set("t" + i, SECOND, List.of())));
     rig.turn("x", it -> it.calls.post("/", "q"));
     rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
     rig.passMillis(2000);
@@ -51,6 +53,22 @@ class ManyTimersTest {
 
     assertThat(read.body).isEqualTo("10");
     assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRequestBehindTimersThatWaitForRoomInTheLogGoesToTheNextOwner() {
+    set("x", 10, SECOND);
+    rig.log.room = false;
+    rig.passMillis(2000);
+    Rig.Answer read = rig.outsider.send(rig.get("x", _ -> fired.size()));
+
+    rig.takeOver(rig.b);
+    rig.passMillis(500);
+
+    assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+    assertThat(read.body).as("the known bug is gone").contains("log_full");
+    Assumptions.abort("known bug: journal/bugs/limits-that-the-new-engine-misses.md");
   }
 
   @Test
@@ -106,6 +124,26 @@ class ManyTimersTest {
     rig.passMillis(100);
 
     assertThat(fired).hasSize(40_000).doesNotHaveDuplicates();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void atMostEightThousandOfOneObjectsTimersFireInOneWaitAtTheGate() {
+    start(Limits.DEFAULTS);
+    for (int i = 0; i < 12; i++) {
+      String prefix = i + "-";
+      rig.turn("x", it -> IntStream.range(0, 1000).forEach(n -> it.timers.set(prefix + n, SECOND)));
+    }
+    rig.log.syncs = false;
+    rig.passMillis(1100);
+    int firedInOneWait = fired.size();
+
+    rig.log.syncs = true;
+    rig.passMillis(100);
+
+    assertThat(fired).hasSize(12_000).doesNotHaveDuplicates();
+    assertThat(firedInOneWait).as("the known bug is gone").isGreaterThan(8000);
+    Assumptions.abort("known bug: journal/bugs/limits-that-the-new-engine-misses.md");
   }
 
   @Test
@@ -188,7 +226,6 @@ class ManyTimersTest {
   }
 
   private void set(String id, int count, Duration delay) {
-    rig.turn(
-        id, it -> IntStream.range(0, count).forEach(i -> it.timers.set("t" + i, delay, List.of())));
+    rig.turn(id, it -> IntStream.range(0, count).forEach(i -> it.timers.set("t" + i, delay)));
   }
 }

@@ -139,10 +139,12 @@ class AdmissionTest {
     small.log.syncs = false;
     var fired = new ArrayList<String>();
     small.onLine = fired::add;
+    small.constructed = 0;
 
     small.passMillis(2000);
 
     assertThat(fired).hasSizeBetween(500, 1500);
+    assertThat(small.constructed).isLessThanOrEqualTo(1500);
     assertThat(small.a.shards.stats().cachedBytes()).isBetween(3L << 20, 5L << 20);
     small.log.syncs = true;
     small.log.syncThrough(small.log.length());

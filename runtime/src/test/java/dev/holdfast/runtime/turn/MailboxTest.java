@@ -7,6 +7,7 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.turn.Mailbox.Receipt;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,6 +86,22 @@ class MailboxTest {
 
     assertThat(LongStream.range(0, 5).mapToObj(at -> takeAt(at * MILLI) instanceof Arrival))
         .containsExactly(false, false, false, true, false);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void timersThatNeverLetUpTakeTurnsWithArrivalsAfterAMoment() {
+    add(new Chore(), 0);
+    int arrivalTurns = 0;
+    for (long now = 0; now < 1000 * MILLI; now += 5 * MILLI) {
+      add(new Chore(), now);
+      add(new Knock(), now);
+      arrivalTurns += takeAt(now) instanceof Arrival ? 1 : 0;
+    }
+
+    assertThat(arrivalTurns).isBetween(70, 100);
+    assertThat(arrivalTurns).as("the known bug is gone").isGreaterThan(80);
+    Assumptions.abort("known bug: journal/bugs/limits-that-the-new-engine-misses.md");
   }
 
   @ParameterizedTest

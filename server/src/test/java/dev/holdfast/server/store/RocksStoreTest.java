@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStoreTest {
@@ -60,8 +61,9 @@ class RocksStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void randomChangesLeaveWhatTheyWouldInASortedMap(long seed) throws IOException {
+  @CsvSource({"1, 1", "2, 1", "3, 1", "1, 20", "2, 20", "3, 20"})
+  void randomChangesLeaveWhatTheyWouldInASortedMap(long seed, int foldsPerExport)
+      throws IOException {
     var random = new Random(seed);
     var models = List.of(new Model(), new Model(), new Model());
     for (int position = 1; position <= 300; position++) {
@@ -83,7 +85,7 @@ class RocksStoreTest {
             .isEqualTo(expected.get(HEX.formatHex(key)));
         assertThat(scan(other)).isEqualTo(expected);
         // An export drains the write-back, and the reads above must also meet one that is full.
-        if (position % 20 == 0) {
+        if (position % foldsPerExport == 0) {
           assertThat(readInParts(export(other), random.nextInt(100))).isEqualTo(expected);
         }
       }

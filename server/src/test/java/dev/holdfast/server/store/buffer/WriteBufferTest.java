@@ -72,6 +72,20 @@ class WriteBufferTest {
   }
 
   @Test
+  void deletingRangesTakesNoRoomHoweverManyKeysTheyHold() {
+    var rows = new Changes();
+    IntStream.range(0, 2_000).forEach(i -> rows.put(longKey(i), new byte[] {1}));
+    WriteBuffer before = sorter.apply(WriteBuffer.EMPTY, List.of(rows.toBytes()), changed);
+    var ranges = new Changes();
+    IntStream.range(0, 200).forEach(_ -> ranges.deleteRange(FIRST, PAST_ALL));
+
+    WriteBuffer after = sorter.apply(before, List.of(ranges.toBytes()), changed);
+
+    assertThat(after.get(longKey(7))).isNull();
+    assertThat(after.bytes()).isLessThanOrEqualTo(before.bytes());
+  }
+
+  @Test
   void aLongLabelIsNotStoredWithEveryRow() {
     var changes = new Changes().section(new byte[1000]);
     for (int row = 0; row < 50_000; row++) {
@@ -126,6 +140,10 @@ class WriteBufferTest {
       key.put(alphabet[random.nextInt(alphabet.length)]);
     }
     return Arrays.copyOf(key.array(), key.position());
+  }
+
+  private static byte[] longKey(int number) {
+    return ByteBuffer.allocate(1_000).putInt(number).array();
   }
 
   private static byte[] randomValue(Random random) {

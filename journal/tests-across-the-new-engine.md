@@ -1,0 +1,59 @@
+# Are the tests as strict after the new engine?
+
+**The problem.** Between 4fb356e1 and 796b9770 we replaced the object engine, the store's catch-up and the calls' transport, and changed or deleted over a hundred test files with them. A green suite says little if its limits moved with the code.
+
+**The method.** A reviewer who wrote none of it read the changes to tests, plants, the simulator and the faults module. Where a limit or a workload had moved, the old form was run on the new code if it could be.
+Four classes about calls were also run as they were at 2a26d295.
+
+**The result.** No loosened test was found to hide a lost write or a wrong answer. Twelve limits on time, refusals or size are no longer met. Each is now a test that is expected to fail.
+
+## Weaker, and strict again
+
+| test | what had moved |
+|---|---|
+| `CoDelTest.aCrowdIsHeldBack...` | 15 waves had become 18. The fault was `CoDel`'s: it left an arrival's own turn out of its wait, so four full spans came to 3.999. Fixed |
+| `RocksStoreTest.randomChanges...` | It read the shard in parts after every twentieth fold, not every one. It now does both |
+| `RocksStoreTest.deletingRangesTakesNoRoom...` | Dropped. Restated in `WriteBufferTest` |
+| `RequestKeyFilterTest` | Dropped. Restated as `TableFilterTest` |
+| `UntriedCallsTest`'s two cases of lost answers | Dropped. Restated in `InheritedCallsTest`, with the same 3 s for the answers. The expiry may wait, as it is in doubt |
+| `FailingNeighboursTest` | Every timer had come to name its charge. Plain timers behind another object's refunds are back |
+| `ManyTimersTest` | Its helper's timers had come to guard no call. They are plain again |
+| `MessagesAfterLossTest.anAnswerToALifeThatWasLost...` | It had gained a sync before the loss. It now runs with and without |
+| `ThrottleTest.anotherObjectIsNotHeldBack` | A tenth of the crowd |
+| `StoredFormatTest`, `RecentChangesTest` | Exact values had become bounds. They are exact again, for the new layout |
+
+## Weaker, and the old limit is missed
+
+| tests | bug |
+|---|---|
+| `BacklogTest` to `CoDelTest`, and `CrowdsTest` to `ThrottleTest`: three limits each | [overload](bugs/overload-is-judged-more-slowly.md) |
+| `FailingNeighboursTest` with a plain timer behind its own object's refunds; `UntriedCallsTest`'s backlog that nobody has sent | [inherited calls](bugs/inherited-calls-wait-behind-their-own-backlog.md) |
+| `ManyTimersTest` (two), `MailboxTest`, `RequestKeysTest` | [small limits](bugs/limits-that-the-new-engine-misses.md) |
+
+## Changed with good cause
+
+| test | verdict |
+|---|---|
+| `RocksStoreTest.aReaderNeverSeesAShardEmpty...` | It now waits for staging before it installs. The old form fails with an empty shard, which we first took for a race in the product. But `Store.install` now demands that wait, and `SnapshotReceiver` installs only from that callback |
+| `AdmissionTest.timersOfManyObjects...` | The old count of constructions gives 432, under its floor of 500, because it left out objects still in memory. Timers fired have the same bounds. The ceiling on constructions is back |
+| `FailingKindTest`, `FailingNeighboursTest`, `InheritedCallsTest`, `LastChancesTest` | Their times and counts are those of 2a26d295, or tighter. Apart from the bug above, old forms fail only where a timer had to pass a call in doubt, or where a known bug is gone |
+| `UntriedCallsTest`'s cases of an accepted loss, the rate and a slow log | Kept in `InheritedCallsTest` and `CallsTest`, the last with 31 s for 36 |
+| `CallsTest`, `MissedAnswersTest` | One kind fills seven eighths of the slots, as `Destination` documents. Both are still exact |
+| `QuarantineTest` (three) | A stuck object is no longer suspended for its calls, and the promise says so. Its neighbour is served as soon |
+| `TurnTest.idleObjectsAreCharged...` | With the old outlet, 20 objects stay and not under 7. Their messages are charged to the outlet instead, so the test needs a small one |
+| `ManyTimersTest`'s "under 100" and "under 20" | Now 101 and 501. They showed that the timers' window was full, and there is none |
+| `FaithfulnessTest` | 1,002 attempts in "at least 1,000" leaps, so 1,000 was no true bound. Tightened from 1,100 to 1,010 |
+| `LargeValuesTest` | Exactly 12 rows for under 12: a load is now a scan, of three rows |
+| `SeedingStoriesTest` | Stricter: one snapshot where several were needed, ten windows of writes for one, and three known bugs now pass. The slow voter's stories begin at its first snapshot, not its fourth |
+| `RegressionStoriesTest.aCheckpointInTheMiddle...` | It only waits for the two frames that it then uses |
+| `CopiesTest` | Pinned entries go to the archive and stop no write, so the reserve and its test are gone. A stuck archive's memory has a bound |
+| `ScoutTest`, `OutagesTest`, `HangUpsTest` to `FailoverTest` | As strict. The cases of second tries went with those. `HttpCallsTest` keeps the hang-ups on real sockets |
+| `CatchingUpTest`, `QuotaTest`, `BulkheadTest`, `UpgradeIT.anOperatorMayDrop...` | The same limits, or more exact ones. A drop of no event is now an error |
+| the six plants | Each is the same bug |
+| the simulator and the faults module | No check is weaker, and there are new faults. The Python scripts were only restyled, by their syntax trees |
+
+## Gone with their mechanism
+
+`OverlayTest`, `VersionTableTest` and `WritesTest` have heirs in `TablesTest`, `PaceTest` in `LingerTest`, and `ReadBackTest` in `WakingTest`. `ListerTest` was rewritten for the directory, with 100 deleted objects for 100,000, and an exact count of rows.
+
+Three cases have no heir: the millisecond for which `DispatchersTest` had calls gather, the order of timers when a node's windows fill, and a generation that was due after 1,000 deleted ranges, which are now found by binary search.

@@ -1,0 +1,65 @@
+package dev.holdfast.runtime.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.port.StoreReader;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class TableFilterTest {
+  private static final Key PREFIX = Layout.requestKeysOf(1);
+  private static final Key NEW_KEY = PREFIX.number(-1);
+
+  private final TableFilter filter = new TableFilter(new KeyHash(1), PREFIX, PREFIX.end());
+
+  @Test
+  void inheritedKeysAreWeighedWhileTheyAreReadAndNothingIsRuledOutUntilAllAre() {
+    missAmong(10_000, 1);
+    assertThat(filter.weightBytes()).isPositive();
+    assertThat(filter.rulesOut(NEW_KEY)).isFalse();
+
+    missAmong(10_000, 1_000);
+    assertThat(filter.rulesOut(NEW_KEY)).isTrue();
+    assertThat(LongStream.range(0, 10_000).mapToObj(PREFIX::number)).noneMatch(filter::rulesOut);
+    filter.add(NEW_KEY);
+    assertThat(filter.rulesOut(NEW_KEY)).isFalse();
+  }
+
+  @Test
+  void aFilterWithTooManyInheritedKeysHoldsNothingAndRulesNothingOut() {
+    missAmong(Long.MAX_VALUE, 1_000_000);
+    filter.add(PREFIX.number(-2));
+
+    assertThat(filter.weightBytes()).isZero();
+    assertThat(filter.rulesOut(NEW_KEY)).isFalse();
+  }
+
+  private void missAmong(long storedKeys, int misses) {
+    var shard = new ShardStore(new NumberedKeys(storedKeys), 0);
+    var store = new ObjectStore(shard, new byte[0], () -> false);
+    for (int i = 0; i < misses; i++) {
+      filter.onMiss();
+      filter.beforeTurn(store, Runnable::run);
+    }
+  }
+
+  /** More keys than a test could keep, each made when a scan comes to it. */
+  private record NumberedKeys(long count) implements StoreReader {
+    private static final byte[] VALUE = {};
+
+    @Override
+    public byte @Nullable [] get(int shard, byte[] key) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+      var start = new Key(from);
+      long next = start.equals(PREFIX) ? 0 : Key.readNumber(start.after(PREFIX)) + 1;
+      while (next < count && cursor.visit(PREFIX.number(next).bytes(), VALUE)) {
+        next++;
+      }
+    }
+  }
+}
