@@ -85,3 +85,12 @@ Three nodes ran behind Debian's HAProxy and nginx, with a local service that dem
 A 429 with `Retry-After: 60` got one attempt in 20 s.
 
 Not measured: a cold HTTPS provider without HTTP/2, which once gave a p99 of 5 to 22 s at 500 calls a second.
+
+## What the calls' changes cost the hot path
+
+`simulate engine hot` ran twice with them and then twice without, on a busy machine. A paid hold logged 680 bytes either way.
+Its garbage was 13,031 and 13,174 bytes with them, and 13,278 and 13,096 without. The worker took 19.1 and 16.4 us with them,
+and 18.2 and 22.1 without, so any difference is lost in the noise. The changes to requests and replies were not timed.
+
+One wrong guess: the two new fields of a retry's row were first always written, and `StoredFormatTest` could no longer open its stored shard.
+They are now an optional tail, whose absence means that the call may have taken effect.
