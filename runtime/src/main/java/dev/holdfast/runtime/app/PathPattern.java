@@ -1,12 +1,12 @@
 package dev.holdfast.runtime.app;
 
 import dev.holdfast.runtime.port.ObjectAddress;
-import java.util.List;
+import java.util.Arrays;
 
 /** A path of literal segments and {@code {parameters}}. */
 public final class PathPattern {
   private final String text;
-  private final List<Segment> segments;
+  private final Segment[] segments;
 
   private record Segment(String text, boolean parameter) {
     static Segment parse(String text) {
@@ -21,15 +21,16 @@ public final class PathPattern {
       throw new IllegalArgumentException("the path " + text + " must start with a slash");
     }
     this.text = text;
-    segments = List.of(text.substring(1).split("/", -1)).stream().map(Segment::parse).toList();
+    segments =
+        Arrays.stream(text.substring(1).split("/", -1)).map(Segment::parse).toArray(Segment[]::new);
   }
 
   boolean matches(Target target) {
-    if (target.segmentCount() != segments.size()) {
+    if (target.segmentCount() != segments.length) {
       return false;
     }
-    for (int i = 0; i < segments.size(); i++) {
-      Segment segment = segments.get(i);
+    for (int i = 0; i < segments.length; i++) {
+      Segment segment = segments[i];
       if (segment.parameter ? target.segmentIs(i, "") : !target.segmentIs(i, segment.text)) {
         return false;
       }
@@ -48,7 +49,7 @@ public final class PathPattern {
   }
 
   boolean hasParameter() {
-    return segments.stream().anyMatch(Segment::parameter);
+    return Arrays.stream(segments).anyMatch(Segment::parameter);
   }
 
   /** Returns the object that a matching target names with its first parameter. */
@@ -68,14 +69,14 @@ public final class PathPattern {
 
   private int idIndex() {
     int index = 0;
-    while (!segments.get(index).parameter) {
+    while (!segments[index].parameter) {
       index++;
     }
     return index;
   }
 
   String parameter(String name, Target target) {
-    int index = segments.indexOf(new Segment(name, true));
+    int index = Arrays.asList(segments).indexOf(new Segment(name, true));
     if (index < 0) {
       throw new IllegalArgumentException("the path " + text + " has no parameter " + name);
     }
