@@ -6,6 +6,8 @@ import java.util.function.BiConsumer;
 
 /** Writes the compact binary form that {@link Decoder} reads. */
 public final class Encoder {
+  private static final byte[] EMPTY = {};
+
   private byte[] buffer;
   private int size;
 
@@ -111,6 +113,14 @@ public final class Encoder {
   /** A full buffer needs no copy, since a further write would move to a larger one. */
   public byte[] toBytes() {
     return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
+  }
+
+  /** Returns what has been written, and begins anew with no buffer. */
+  public byte[] take() {
+    byte[] written = toBytes();
+    buffer = EMPTY;
+    size = 0;
+    return written;
   }
 
   private void reserve(int bytes) {

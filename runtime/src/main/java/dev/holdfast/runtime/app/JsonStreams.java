@@ -1,7 +1,8 @@
 package dev.holdfast.runtime.app;
 
-import java.io.ByteArrayOutputStream;
+import dev.holdfast.replication.wire.Encoder;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -18,11 +19,14 @@ import tools.jackson.databind.ObjectReader;
 final class JsonStreams {
   static final int DOCUMENT_BYTES_MAX = 4096;
 
-  /** A parser keeps each field name that it has met, and an output buffer never shrinks. */
-  private static final int LIFE_BYTES = 32 << 10;
+  /** A parser keeps each field name that it has met. */
+  private static final int READ_BYTES_MAX = 32 << 10;
+
+  /** A generator keeps only the last field name at each depth. */
+  private static final int WRITTEN_BYTES_MAX = 256 << 10;
 
   private final Source source = new Source();
-  private final ByteArrayOutputStream sink = new ByteArrayOutputStream(256);
+  private final Sink sink = new Sink();
   private final JsonParser parser;
   private final JsonGenerator generator;
   private long bytesWritten;
@@ -55,15 +59,37 @@ final class JsonStreams {
   }
 
   byte[] write(Consumer<JsonGenerator> document) {
-    sink.reset();
     document.accept(generator);
     generator.flush();
-    bytesWritten += sink.size();
-    return sink.toByteArray();
+    byte[] json = sink.take();
+    bytesWritten += json.length;
+    return json;
   }
 
   boolean isWornOut() {
-    return source.offered + bytesWritten > LIFE_BYTES;
+    return source.offered > READ_BYTES_MAX
+        || bytesWritten > WRITTEN_BYTES_MAX
+        // A serializer has left an array open, and the next document would begin with a comma.
+        || !generator.streamWriteContext().inRoot();
+  }
+
+  /** Unlike a {@code ByteArrayOutputStream}, it takes no lock and copies a small document once. */
+  private static final class Sink extends OutputStream {
+    private final Encoder document = new Encoder(0);
+
+    @Override
+    public void write(int value) {
+      document.tag(value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      document.raw(bytes, offset, length);
+    }
+
+    byte[] take() {
+      return document.take();
+    }
   }
 
   private static final class Source extends InputStream {

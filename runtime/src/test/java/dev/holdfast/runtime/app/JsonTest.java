@@ -30,6 +30,22 @@ class JsonTest {
   private static final String ORDER =
       "{\"buyer\":\"é\",\"seats\":[1,20],\"price\":7,\"x\":{\"y\":[]}}";
 
+  @Test
+  void anUnclosedDocumentLeavesNothingInTheNext() {
+    var _ = Json.document(out -> out.writeStartArray().writeNumber(1));
+
+    assertThat(Json.write(2L)).asString().isEqualTo("2");
+  }
+
+  @Test
+  void aDocumentLongerThanTheBufferIsUntouchedByTheNext() {
+    String text = "x".repeat(20_000);
+    byte[] first = Json.write(text);
+
+    assertThat(Json.write("y")).asString().isEqualTo("\"y\"");
+    assertThat(first).asString().isEqualTo('"' + text + '"');
+  }
+
   /** A leading space sends a document to a parser of its own. */
   @Test
   void aDocumentReadsTheSameWhateverCameBeforeIt() {
