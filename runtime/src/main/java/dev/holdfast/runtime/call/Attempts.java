@@ -65,6 +65,7 @@ final class Attempts {
     final Slots.Slot slot;
     final PendingCall call;
     final AnswerBudget.Share room;
+    final long startedAtNanos = ranAtNanos;
     private boolean isDoubted;
 
     UnderWay(Slots.Slot slot) {
@@ -131,6 +132,12 @@ final class Attempts {
     if (clock.nanos() - reviewedAtNanos >= REVIEW_NANOS) {
       reviewedAtNanos = clock.nanos();
       slots.review();
+      for (UnderWay attempt : underWay) {
+        // Attempts that hang bring no answers, and must not keep the window from retries.
+        if (reviewedAtNanos - attempt.startedAtNanos >= REVIEW_NANOS / 2) {
+          attempt.call.setInWindow(false);
+        }
+      }
     }
   }
 

@@ -27,7 +27,7 @@ final class CallQueue {
   void addInFlight(PendingCall call, int change) {
     inFlight += change;
     if (isBacklog) {
-      call.caller().window().addUnderWay(change);
+      call.setInWindow(change > 0);
     }
   }
 

@@ -200,6 +200,21 @@ class CallsTest {
   }
 
   @Test
+  void thousandsOfRepeatsThatHangDoNotKeepARetryOfTheirObjectWaiting() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    call("x", 3000);
+    rig.takeOver(rig.b);
+    rig.passMillis(5000);
+
+    rig.turn("x", thing -> thing.calls.post("/", "again"));
+    rig.service = call -> call.answer(200, "ok");
+    rig.calls.getLast().answer(503, "busy");
+    rig.passMillis(100);
+
+    assertThat(rig.diary("x")).containsExactly("again=ok");
+  }
+
+  @Test
   void aRetryDoesNotWaitBehindThousandsOfNewCalls() {
     rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withRatePerSecond(100));
     rig.turn("y", thing -> thing.calls.post("/", "again"));
