@@ -103,9 +103,7 @@ class RequestKeysTest {
 
   @Test
   void aKeptRefusalCostsLittleMoreThanItsKey() {
-    rig.a.send(taken(100_000).withKey("a".repeat(32), true));
-    rig.takeOver(rig.b);
-    rig.b.send(taken(234_567).withKey("b".repeat(32), true));
+    keepARefusalUnderEachOfTwoOwners();
 
     int label = Layout.labelOf(increment.object()).length;
     assertThat(rig.log.bytesOfLastEntry() - label).isLessThan(32 + 37);
@@ -114,7 +112,7 @@ class RequestKeysTest {
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aKeptRefusalCostsLittleMoreThanItsKeyEvenWithItsLabel() {
-    aKeptRefusalCostsLittleMoreThanItsKey();
+    keepARefusalUnderEachOfTwoOwners();
 
     assertThat(rig.log.bytesOfLastEntry())
         .as("the known bug is gone")
@@ -278,5 +276,11 @@ class RequestKeysTest {
         Reply.problem(409, "seat_taken", "A seat is taken, so none was held.")
             .with("version", version);
     return rig.post("x", _ -> taken);
+  }
+
+  private void keepARefusalUnderEachOfTwoOwners() {
+    rig.a.send(taken(100_000).withKey("a".repeat(32), true));
+    rig.takeOver(rig.b);
+    rig.b.send(taken(234_567).withKey("b".repeat(32), true));
   }
 }
