@@ -1,7 +1,6 @@
 package dev.holdfast.server.process;
 
 import java.lang.ref.SoftReference;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,13 +16,10 @@ public final class HeapReserve {
   /** What the node has to work in, from a shortage until the next collection has ended. */
   public static final int BYTES = (int) Math.min(HEAP_BYTES / 16, 64 << 20);
 
-  private static final long TOUCH_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** There is one for each heap. */
   public static final HeapReserve INSTANCE = new HeapReserve();
 
   private volatile Held held = new Held(0);
-  private long touchedAtNanos = System.nanoTime();
   private boolean reported;
 
   private record Held(SoftReference<byte[]> bytes, int shortagesBefore) {
@@ -54,11 +50,10 @@ public final class HeapReserve {
         held = new Held(now.shortagesBefore + 1);
         reported = false;
       }
-    } else if (System.nanoTime() - touchedAtNanos >= TOUCH_NANOS && hasRoom()) {
-      // The collector also clears what has long been unused. But a use keeps it through the
-      // collection that is under way, so there is none while that could be the last.
+    } else if (hasRoom()) {
+      // The collector also clears what was not used since its last cycle. But a use keeps it
+      // through the collection that is under way, so there is none if that could be the last.
       var _ = now.bytes.get();
-      touchedAtNanos = System.nanoTime();
     }
   }
 
