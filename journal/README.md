@@ -35,6 +35,7 @@ were only weighed, or tried and thrown away.
 
 - [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
 - [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md).
+- [Durable queues](durable-queues.md): calls and timers as rows of their object.
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
 - [An API for all of HTTP](the-http-api.md): headers, forms and real calls, and the plan for sockets and replies that wait.
 - [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on.
@@ -132,6 +133,7 @@ were only weighed, or tried and thrown away.
 
 ## Checking, and what it found
 
+- [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, and twelve limits that are no longer met.
 - [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [The simulator](simulator.md): making sure that it can fail.

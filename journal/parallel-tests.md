@@ -56,3 +56,6 @@ NullAway stays off in tests. It has over 200 findings there, mostly a `null` pas
 
 `BadInputIT` once saw no 413 for an oversized body in two minutes of attempts. The checker's own client closed the connection before it recorded the 413 that it had read.
 That failed the unfinished write, whose listener recorded silence first. So the test passed only when all 16 MB left before the answer was read, which is rare on two cores. The client now records the answer first.
+
+`FullHeapIT` once, in six runs, saw a node take garbage for a shortage of heap. We did not reproduce it. By reading: the collector clears a soft reference that has not been used since its last cycle, if that left the heap full,
+and the reserve was used only once a second. It is now used at every tick that finds room.

@@ -1,0 +1,29 @@
+# Carrying the sale, step by step
+
+The whole sale, offered 20,000 holds a second, on a quiet machine of 32 EPYC cores after each step of [the new engine](the-object-engine.md). Runs lasted 8 to 15 s, and buyers gave up after 2 to 5 s. Hosts differed between rows, except within a pair.
+
+| commit | what was new | granted a second | cores | the limit |
+|---|---|---|---|---|
+| c9d177c3 | batches and tables | 7,052; 6,734; 8,174 | 18.0 to 18.7 | Retries took five cores. |
+| 350b4d57, its pair | HTTP on the loop | 6,504; 7,334; 6,507 | 18.1 to 18.8 | the same |
+| d510ee8c | queues of each object, the throttle, cohorts of watchers | 6,544; 9,784; 9,086 | 13.8 to 15.4 | the hot object |
+| 095d51bf, its pair | the dispatcher off the loop; by flags, a longer rehearsal and a larger heap | 9,223; 9,571; 11,196 | 12.1 to 13.0 | the same. Other shows had a p99 of 11 to 18 ms. |
+| 1ac2fc34 | those flags as defaults, cheaper keys | 11,745; 10,734; 9,863 | 13.0 to 13.2 | the same |
+| 6003ec60, its pair | by flags, generational Shenandoah with huge pages and compact headers | 12,047; 10,805; 12,075 | 13.1 to 14.1 | the same, so we kept ZGC |
+| 59140584 | a thread for the hot object, hashed tables, gathered messages | 15,984; 14,602; 16,581 | 14.6 to 15.6 | that thread, now visibly full |
+| 796b9770, one run on another machine | requests before answers | 19,955 | 14.8 | that thread, at 44 µs a hold |
+
+**No thread looked full, and yet one object was.** Its batches moved between workers, none of which was over 21% busy. Only a profile by stack showed it.
+
+**The budget of 7 µs was a wrong guess.** It counted instructions. The hot turn is flat, and its largest parts look like cache misses: committing rows takes 24%, requests 26%, answers 20%,
+the queues' books 7% and encoding the section 5%. The engine's benchmark shows half of the real cost. [Trimming garbage](garbage-in-the-hot-turn.md) gained nothing.
+Not yet tried: touching all of a commit's buckets first so that their misses overlap, fewer rows for a timer and a call, saving the books once a batch, encoding the section on another thread, and generated JSON.
+
+**Nor did the runtime shrink.** It was to lose a third, and grew from 24,900 lines to 32,900 at 796b9770, fixes and features included.
+
+## Open questions
+
+- **Three default sales of 05e03f9d had not ended after 220 s,** and their output was lost. 2a26d29 needed 196 and 200 s there, and once over 220. We do not know whether the sale, the drain or the audit took the time.
+- Two scaled sales on a crowded machine had five paid holds that were still held 1.0 to 1.8 s after their time, with no recorded cause of doubt. One was overloaded, and one had a profiler attached. That is not diagnosed.
+- Two others reported early expiries, one of them also expiries after a timely 200, while the machine's wall clock was being stepped forward by 162 s. One was repeated with a steady clock, and passed.
+- `./holdfast simulate --losses --seed 438` failed to make progress at e23e6b44, one seed of 1,300. A voter's snapshot kept starting over.
