@@ -32,7 +32,7 @@ public final class CoDel {
   private static final double DRAINED = 0.95;
 
   private final Limits limits;
-  private final long ownedSinceNanos;
+  private long busySinceNanos;
   private int length;
   private double target = CROWD;
 
@@ -55,7 +55,7 @@ public final class CoDel {
 
   CoDel(Limits limits, long ownedSinceNanos) {
     this.limits = limits;
-    this.ownedSinceNanos = ownedSinceNanos;
+    busySinceNanos = ownedSinceNanos;
     spanBeganNanos = ownedSinceNanos;
   }
 
@@ -104,6 +104,9 @@ public final class CoDel {
     long spanNanos = nowNanos - spanBeganNanos;
     // After a lull, the samples are of a queue that may be long gone.
     boolean lull = spanSamples == 0 || spanNanos > limits.burstNanos() / 2;
+    if (lull && length == 0) {
+      busySinceNanos = nowNanos;
+    }
     double mean = lull ? length : (double) spanLengths / spanSamples;
     // By Little's law, a queue of this length has the longest wait that is allowed.
     double fullLength = Math.max(1, (double) spanServed * limits.queueDelayNanos() / spanNanos);
@@ -113,7 +116,7 @@ public final class CoDel {
     spanBeganNanos = nowNanos;
     lateSpans = mean < target ? 0 : lateSpans + Math.min(1, mean / fullLength);
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
-    if (isLate() && !draining && nowNanos - ownedSinceNanos >= limits.deadlineNanos()) {
+    if (isLate() && !draining && nowNanos - busySinceNanos >= limits.deadlineNanos()) {
       dropping = true;
       droppedAtNanos = nowNanos;
     }
