@@ -25,14 +25,17 @@ def attr(tid, policy, nice, slice_ns):
     ctypes.CDLL(None).syscall(314, tid, struct.pack('IIQiIQQQ', 48, policy, 0, nice, 0, slice_ns, 0, 0), 0)
 def apply(setting):
     now = dict(base, **dict(x.split('=') for x in setting.split(',') if '=' in x))
-    nice, plain, idle = (int(now.pop(k, 0)) for k in ('nice', 'plain', 'idle'))
+    nice, plain, idle, hotnice, hotpin = (int(now.pop(k, 0)) for k in ('nice', 'plain', 'idle', 'hotnice', 'hotpin'))
+    hottest = max(((v[2], t) for t, v in sample()[1].items() if v[1] == 'turn'), default=(0, ''))[1]
     open(knobs + '.new', 'w').write(','.join(f'{k}={v}' for k, v in now.items())); os.rename(knobs + '.new', knobs)
     for n, t, kind in threads():
         tid = int(t.split('/')[-1])
         try:
             urgent = kind in ('loop', 'log', 'turn', 'http')
             mask, was = masks.setdefault(tid, (os.sched_getaffinity(tid), max(0, os.getpriority(os.PRIO_PROCESS, tid))))
-            if urgent: attr(tid, 0, nice, 0 if plain & 1 else 200000)
+            if t == hottest:
+                attr(tid, 0, hotnice or nice, 200000); os.sched_setaffinity(tid, [cores[len(cores) // 2]] if hotpin else cores)
+            elif urgent: attr(tid, 0, nice, 0 if plain & 1 else 200000)
             elif was > 0:
                 attr(tid, 5 if idle else 0, 0 if plain & 2 else was, 0); os.sched_setaffinity(tid, cores if plain & 4 else mask)
         except OSError: pass
@@ -65,10 +68,10 @@ for setting in settings:
         (t0, a), (t1, b) = marks[2 * i:2 * i + 2]; took += t1 - t0
         for t, (n, kind, *v) in b.items():
             d = [x - y for x, y in zip(v, a.get(t, (0,) * 5)[2:])]
-            for k in (kind, (kind, n)) + (() if 'Compiler' in kind else ('all',)):
+            for k in (kind, (kind, n)) + (('hot',) if kind == 'turn' and d[0] > 5e8 * (t1 - t0) else ()) + (() if 'Compiler' in kind else ('all',)):
                 cpu[k] += d[0] / 1e9; wait[k] += d[1] / 1e9; runs[k] += d[2]
         for s in seconds[lead + i * span + 1:lead + (i + 1) * span]:
             w = (s.get('hot') or s['traffic']['hot'])['waitMs']; p50.append(w['p50']); p99.append(w['p99']); rate.append(s['hot']['answeredPerSecond'])
     print(f"{setting.replace('http=1','H').replace('beat=0','nb')} {st.mean(rate) / 1000:.1f}k p50 {st.median(p50):.2f} p99 {st.median(p99):.1f} max {max(p99):.0f} cpu {cpu['all'] / took:.2f}",
         *(f'{k[:3]} {cpu[k] / took:.2f}' for k in ('loop', 'turn', 'http', 'log')),
-        f"top {max(cpu['loop', n] for n in range(len(pids))) / took:.2f} wait {wait['loop'] / took:.2f} cs {runs['all'] / took / 1000:.0f}k")
+        f"top {max(cpu['loop', n] for n in range(len(pids))) / took:.2f} wait {wait['loop'] / took:.2f} hot {cpu['hot'] / took:.2f}+{wait['hot'] / took:.2f} {runs['hot'] / took:.0f}/s cs {runs['all'] / took / 1000:.0f}k")
