@@ -33,9 +33,9 @@ final class ClientSocket {
     this.connection = connection;
   }
 
-  void open() {
+  void open(Valve valve) {
     channel.config().setAllowHalfClosure(true);
-    channel.pipeline().addLast(reader, connection);
+    channel.pipeline().addFirst(valve).addLast(reader, connection);
   }
 
   void replaceReader(ChannelHandler successor) {
@@ -101,7 +101,7 @@ final class ClientSocket {
       channel.close();
       return;
     }
-    channel.pipeline().remove(connection).remove(reader);
+    channel.pipeline().remove(connection).remove(reader).remove(Valve.class);
     successor.accept(channel);
   }
 

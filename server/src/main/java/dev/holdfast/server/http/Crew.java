@@ -54,6 +54,22 @@ final class Crew {
     }
   }
 
+  private volatile boolean loopFull;
+  private long loopFullAtNanos;
+
+  boolean loopHasRoom() {
+    return !loopFull && dev.holdfast.server.loop.Knobs.http > 0;
+  }
+
+  void reportLoop(long burstNanos, long nowNanos) {
+    if (burstNanos > dev.holdfast.server.loop.Knobs.full * 1000) {
+      loopFull = true;
+      loopFullAtNanos = nowNanos;
+    } else if (nowNanos - loopFullAtNanos > REVIEW_NANOS) {
+      loopFull = false;
+    }
+  }
+
   synchronized void spreadOut() {
     pressed = true;
     atWork = threads;

@@ -25,7 +25,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Response TOO_SLOW =
       Problems.of(408, "too_slow", "The request took too long to arrive.");
 
+  /** Moving costs about as much as a request, so a connection must first show that it is reused. */
+  private static final int ANSWERS_UNTIL_ESTABLISHED = 2;
+
   private final ClientSocket socket;
+  private final Valve valve = new Valve(this);
   private final HttpLimits limits;
   private final int serial;
   private final Line line;
@@ -43,7 +47,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean finished;
 
   private boolean gone;
-  private boolean answered;
+  private long answers;
   private long waitedNanos;
 
   HttpConnection(HttpThread thread, SocketChannel channel, int serial, HttpLimits limits) {
@@ -56,7 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   void open() {
-    socket.open();
+    socket.open(valve);
   }
 
   void onRequest(HttpRequest head, byte[] body, int weightBytes) {
@@ -86,6 +90,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     refused.respond(problem);
   }
 
+  /** Whether its thread has time for the bytes that have just come. */
+  boolean mayRead() {
+    return !detached && thread.hasTimeToRead();
+  }
+
+  /** The valve has kept bytes for the next thread. */
+  void onHeldBack() {
+    socket.setReading(false);
+    thread.keepWithinBudget();
+    resettleIfAtRest();
+  }
+
   /** The reader has finished with the bytes of one read. */
   void onRead() {
     renewReader();
@@ -108,7 +124,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   void flushLater() {
-    if (!awaitingFlush && !finished) {
+    if (!awaitingFlush && !finished && !detached) {
       awaitingFlush = true;
       thread.flushLater(this);
     }
@@ -126,6 +142,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (answer == null) {
         Consumer<Channel> successor = next.successor();
         if (successor != null) {
+          valve.open();
           socket.handTo(successor, lastRequestRead);
           return;
         }
@@ -140,9 +157,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     thread.touch(this);
     if (lastRequestRead && line.isEmpty() && !finished) {
       hangUp();
-    } else if (isAtRest()) {
-      thread.resettle(this);
     }
+    resettleIfAtRest();
   }
 
   int serial() {
@@ -153,29 +169,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return thread.budget();
   }
 
-  /** Whether it may move to another thread. */
+  /** Whether any TLS handshake is over, and more requests are likely. */
+  boolean isEstablished() {
+    return answers >= ANSWERS_UNTIL_ESTABLISHED && !valve.isShut();
+  }
+
+  /** Whether it may move to another thread: this one holds no request, answer or flush of it. */
   boolean isAtRest() {
-    return !detached && isUnused();
+    return !detached && !gone && line.isEmpty() && heldBytes == 0 && !awaitingFlush
+        && (!finished || valve.isShut());
   }
 
-  /** Whether it is open, and its thread holds nothing of it: no request, no answer, no flush. */
-  boolean isUnused() {
-    return line.isEmpty()
-        && chargedBytes() == 0
-        && !reader.isMidRequest()
-        && !lastRequestRead
-        && !finished
-        && !awaitingFlush
-        && socket.isOpen();
-  }
-
-  /** Takes the socket off its thread. A request may still come in before {@code done} runs. */
+  /** Takes the socket off its thread. */
   void detach(Runnable done) {
     detached = true;
+    thread.forget(this);
     socket
         .leaveThread()
         .addListener(_ -> {
-          if (!gone) {
+          if (!gone && socket.isOpen()) {
+            budget().giveBack(chargedBytes());
             done.run();
           }
         });
@@ -185,12 +198,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   void attach(HttpThread home) {
     thread = home;
     detached = false;
+    budget().take(chargedBytes());
     socket.joinThread(home.loop());
+    valve.open();
+    socket.setReading(!line.hasWaiting());
+    flushLater();
   }
 
   /** What it holds of its thread's budget. */
   long chargedBytes() {
-    return heldBytes + reader.chargedBytes();
+    return heldBytes + reader.chargedBytes() + valve.chargedBytes();
   }
 
   /** Whether the client owes the rest of a request, the reading of an answer, or its goodbye. */
@@ -202,7 +219,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   boolean isIdle() {
     return !detached
         && (line.isEmpty() || isStalled())
-        && (!answered || waitedNanos > HttpThread.TICK_NANOS);
+        && (answers == 0 || waitedNanos > HttpThread.TICK_NANOS);
   }
 
   /** Closes it, and frees what it holds at once, which Netty would do only after this burst. */
@@ -215,6 +232,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Only time spent waiting for the client counts against it. */
   void tick(long elapsedNanos, Duration patience) {
+    if (valve.isShut()) {
+      resettleIfAtRest();
+    }
     boolean owesUs = isStalled() || (line.isEmpty() && reader.isMidRequest());
     if (!owesUs && !line.isEmpty()) {
       return;
@@ -287,6 +307,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!gone) {
       finished = true;
       gone = true;
+      valve.discard();
       reader.retire();
       line.abandon();
       budget().giveBack(heldBytes);
@@ -309,13 +330,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     }
     if (!finished) {
-      socket.setReading(!line.hasWaiting());
+      socket.setReading(!line.hasWaiting() && !valve.isShut());
+    }
+  }
+
+  private void resettleIfAtRest() {
+    if (isAtRest()) {
+      thread.resettle(this);
     }
   }
 
   private void write(Exchange exchange, Answer answer) {
     waitedNanos = 0;
-    answered = true;
+    answers++;
     long bytes = (long) exchange.weightBytes() + answer.body().length;
     socket
         .write(exchange, answer, lastRequestRead && line.isEmpty())

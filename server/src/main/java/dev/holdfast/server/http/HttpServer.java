@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import org.jspecify.annotations.Nullable;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
@@ -35,6 +36,7 @@ public final class HttpServer implements AutoCloseable {
   private final Tls tls;
   private final Channel listener;
   private final Crew crew;
+  private volatile @Nullable HttpThread shared;
   private int accepted;
 
   /**
@@ -63,6 +65,17 @@ public final class HttpServer implements AutoCloseable {
       threads.forEach(thread -> thread.loop().close());
       throw failure;
     }
+  }
+
+  public void share(Loop loop, HttpLimits limits, Function<Loop, Service> services) {
+    var budget = new MemoryBudget(limits.heldBytesMax() / threads.size());
+    var thread = new HttpThread(loop, limits, budget, services, crew, this::homeOf);
+    thread.shared = true;
+    shared = thread;
+  }
+
+  private HttpThread homeOf(HttpConnection connection) {
+    return shared != null && connection.isEstablished() && crew.loopHasRoom() ? shared : homeOf(connection.serial());
   }
 
   public InetSocketAddress address() {

@@ -30,7 +30,9 @@ final class HttpThread {
   private final Connections connections = new Connections();
   private final Queue<HttpConnection> unflushed = new ArrayDeque<>();
   private final Crew crew;
-  private final IntFunction<HttpThread> homes;
+  private final Function<HttpConnection, HttpThread> homes;
+  boolean shared;
+ private int bursts;
   private long reportedAtNanos = System.nanoTime();
   private long reportedCpuNanos;
   private boolean draining;
@@ -41,7 +43,7 @@ final class HttpThread {
       MemoryBudget budget,
       Function<Loop, Service> services,
       Crew crew,
-      IntFunction<HttpThread> homes) {
+      Function<HttpConnection, HttpThread> homes) {
     this.crew = crew;
     this.homes = homes;
     this.loop = loop;
@@ -70,24 +72,22 @@ final class HttpThread {
 
   /** Sends a connection that is at rest to the thread where it now belongs, if that is another. */
   void resettle(HttpConnection connection) {
-    HttpThread home = homes.apply(connection.serial());
+    HttpThread home = homes.apply(connection);
     if (home != this && !draining) {
       // As a task, since deregistering is one too, and the socket is then seldom read in between.
       loop.execute(() -> {
         if (connections.contains(connection) && connection.isAtRest()) {
-          connection.detach(() -> send(connection, home));
+          connection.detach(() -> home.loop.execute(() -> home.take(connection)));
         }
       });
     }
   }
 
-  private void send(HttpConnection connection, HttpThread home) {
-    if (connection.isUnused()) {
-      forget(connection);
-      home.loop.execute(() -> home.take(connection));
-    } else {
-      take(connection);
+  boolean hasTimeToRead() {
+    if (shared && loop.burstNanos() > 10_000_000) {
+      return false;
     }
+    return !shared || crew.loopHasRoom();
   }
 
   private void take(HttpConnection connection) {
@@ -165,9 +165,15 @@ final class HttpThread {
 
   private void report() {
     long now = System.nanoTime();
+    bursts++;
     if (now - reportedAtNanos >= Crew.REPORT_NANOS) {
       long cpu = THREADS.getCurrentThreadCpuTime();
-      crew.report(cpu - reportedCpuNanos, now - reportedAtNanos, now);
+      if (shared) {
+        crew.reportLoop((cpu - reportedCpuNanos) / bursts, now);
+      } else {
+        crew.report(cpu - reportedCpuNanos, now - reportedAtNanos, now);
+      }
+      bursts = 0;
       reportedAtNanos = now;
       reportedCpuNanos = cpu;
       if (budget.isSpent()) {

@@ -8,18 +8,24 @@ import java.util.function.Consumer;
 public final class Courier<T> {
   private final Loop to;
   private final Consumer<T> recipient;
+  private final boolean direct;
   private List<T> batch = new ArrayList<>();
 
   /** {@code recipient} runs on the loop {@code to}. */
   public Courier(Loop from, Loop to, Consumer<T> recipient) {
     this.to = to;
     this.recipient = recipient;
+    direct = from.equals(to);
     from.afterEachBurst(this::dispatch);
   }
 
   /** Call it on the sending loop. */
   public void send(T item) {
-    batch.add(item);
+    if (direct) {
+ recipient.accept(item);
+} else {
+batch.add(item);
+}
   }
 
   private void dispatch() {

@@ -1,5 +1,8 @@
 package dev.holdfast.server.loop;
 
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
@@ -35,43 +38,63 @@ public final class Loop implements Executor, AutoCloseable {
   private final String name;
   private final List<Runnable> flushes = new ArrayList<>();
   private final Map<Long, List<Runnable>> ticks = new HashMap<>();
-  private final SingleThreadIoEventLoop thread;
-
+  private final Reactor thread;
+  private final Baton baton = new Baton();
   private volatile Pace pace = new Pace(0);
+  private volatile @Nullable IntSupplier requestsInHand;
+  private long burstBeganAtNanos;
+  private boolean inBurst;
 
   public Loop(String name) {
     this.name = name;
     var threads = new DefaultThreadFactory(name, true);
-    RejectedExecutionHandler never = (_, _) -> {};
     thread =
-        new SingleThreadIoEventLoop(
-            null,
-            (ThreadFactory)
-                body ->
-                    threads.newThread(() -> {
-                      Precedence.carryRequests();
-                      body.run();
-                    }),
-            Transport.io(),
-            Integer.MAX_VALUE,
-            never,
-            TASK_QUANTUM_MILLIS) {
-          @Override
-          protected int runIo() {
-            if (pace.isBrisk() && !hasTasks()) {
-              LockSupport.parkNanos(pace.remainingNanos(System.nanoTime()));
-            }
-            int events = super.runIo();
-            pace.began(System.nanoTime());
-            return events;
-          }
+        new Reactor(body ->
+            threads.newThread(() -> {
+              Precedence.carryRequests();
+              body.run();
+            }));
+  }
 
-          @Override
-          protected void afterRunningAllTasks() {
-            super.afterRunningAllTasks();
-            runAll(flushes);
-          }
-        };
+  public void lingerFor(IntSupplier requests) {
+    requestsInHand = requests;
+  }
+
+  /** Whether the calling thread is the one that runs the loop at present. */
+  public boolean isCurrent() {
+    return thread.inEventLoop();
+  }
+
+  /** How long it is since this was first asked in the present burst. Call it on the loop. */
+  public long burstNanos() {
+    long now = System.nanoTime();
+    if (!inBurst) {
+      inBurst = true;
+      burstBeganAtNanos = now;
+    }
+    return now - burstBeganAtNanos;
+  }
+
+  /**
+   * Runs the loop on the calling thread, with {@code midBurst} before each flush. It returns once
+   * the loop is closing, or has been taken back during {@link #runAside}.
+   */
+  public void borrow(Runnable midBurst) {
+    Thread borrower = Thread.currentThread();
+    execute(() -> baton.promiseTo(borrower));
+    while (!baton.isHeldBy(borrower) && !thread.isTerminated()) {
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
+    // Netty keeps buffers at hand only for the threads that it knows as a loop's.
+    ThreadExecutorMap.apply(() -> thread.runBorrowed(midBurst), thread).run();
+  }
+
+  /**
+   * Runs work that may block, for the thread that has borrowed the loop. Returns whether that still
+   * has the loop.
+   */
+  public boolean runAside(Runnable work, Runnable onTakenBack) {
+    return baton.runAside(work, onTakenBack);
   }
 
   /**
@@ -135,6 +158,76 @@ public final class Loop implements Executor, AutoCloseable {
     thread
         .shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void flush() {
+    runAll(flushes);
+    inBurst = false;
+  }
+
+  private final class Reactor extends SingleThreadIoEventLoop {
+    Reactor(ThreadFactory threads) {
+      super(null, threads, Transport.io(), Integer.MAX_VALUE, (_, _) -> {}, TASK_QUANTUM_MILLIS);
+    }
+
+    @Override
+    public boolean inEventLoop(Thread candidate) {
+      return baton.isHeldBy(candidate) || super.inEventLoop(candidate);
+    }
+
+    @Override
+    protected int runIo() {
+      if (baton.lendIfPromised()) {
+        return 0;
+      }
+      return awaitEvents();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      if (!baton.isHeldBy(Thread.currentThread())) {
+        flush();
+      }
+    }
+
+    void runBorrowed(Runnable midBurst) {
+      Thread self = Thread.currentThread();
+      while (baton.isHeldBy(self)) {
+        if (isShuttingDown() || Knobs.inline == 0) {
+          baton.giveBack();
+          return;
+        }
+        awaitEvents();
+        runAllTasks(1_000_000);
+        midBurst.run();
+        if (baton.isHeldBy(self)) {
+          flush();
+        }
+      }
+    }
+
+    private Pace lingering = new Pace(0);
+    private double crowd;
+
+    private int awaitEvents() {
+      IntSupplier requests = requestsInHand;
+      if (requests != null && Knobs.linger > 0) {
+        if (lingering.beatNanos() != Knobs.linger * 1000) {
+          lingering = new Pace(Knobs.linger * 1000);
+        }
+        crowd += (requests.getAsInt() - crowd) / 32;
+        if (crowd >= Knobs.crowd) {
+          LockSupport.parkNanos(lingering.remainingNanos(System.nanoTime()) - 50_000);
+        }
+      } else if (pace.isBrisk() && !hasTasks()) {
+        LockSupport.parkNanos(pace.remainingNanos(System.nanoTime()));
+      }
+      int events = super.runIo();
+      lingering.began(System.nanoTime() - burstNanos());
+      pace.began(System.nanoTime());
+      return events;
+    }
   }
 
   private List<Runnable> startTimer(long periodNanos) {

@@ -185,6 +185,8 @@ final class Assembly {
     engine.start(shards).join();
     instruments.watch(engine.node(), loop, shards);
     loop.afterEachBurst(workers::flush); // After the node's own flush, which may add tasks.
+    workers.share(loop);
+    loop.lingerFor(engine.node().shards().forwarder()::pendingCount);
     instruments.watch(engine.links());
     return address;
   }
@@ -221,6 +223,7 @@ final class Assembly {
               tripBytesMax);
         };
     var http = keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, limits, gateways));
+    http.share(loop, limits, gateways);
     instruments.watch(http);
     instruments.watch(watchers);
     return http;

@@ -1,12 +1,13 @@
 package dev.holdfast.server.turn;
 
+import io.netty.util.concurrent.FastThreadLocalThread;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A thread that acts at the {@link Checkpoints} in an application's code. */
-abstract class CheckedThread extends Thread {
+abstract class CheckedThread extends FastThreadLocalThread {
   static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   static final long LARGE_BYTES = HEAP_BYTES / 1024;
 

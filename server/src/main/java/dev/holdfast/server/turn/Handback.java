@@ -50,7 +50,7 @@ final class Handback {
     return news;
   }
 
-  private void deliver() {
+  void deliver() {
     take().forEach(Runnable::run);
   }
 
@@ -58,6 +58,7 @@ final class Handback {
     List<Runnable> taken = gathered;
     gathered = new ArrayList<>(taken.size());
     announced = false;
+    unannounced = false;
     return taken;
   }
 }

@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""sweep.py SECONDS ROUNDS 'k=v,k=v ...' BENCH-ARGS: changes Knobs within one run, and reports each setting."""
+import collections, glob, json, os, random, re, statistics as st, subprocess, sys, tempfile, time
+span, rounds, settings, args = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(), sys.argv[4:]
+lead = int(os.environ.get('LEAD', 6))
+base = dict(http=0, inline=0, linger=0, crowd=3, beat=500, spin=0, full=600, early=0)
+out = tempfile.mkdtemp(); knobs = out + '/knobs'; cores = sorted(os.sched_getaffinity(0))
+def nodes():
+    for p in glob.glob('/proc/[0-9]*'):
+        try:
+            if b'\0node\0' in open(p + '/cmdline', 'rb').read() and os.getsid(int(p[6:])) == run.pid: yield p
+        except OSError: pass
+def threads():
+    for n, p in enumerate(pids):
+        for t in glob.glob(p + '/task/*'):
+            try: yield n, t, re.sub(r'[-#: ]*\d+|-turns', '', open(t + '/comm').read().strip())
+            except OSError: pass
+def sample():
+    s = {}
+    for n, t, kind in threads():
+        try: s[t] = (n, kind, *map(int, open(t + '/schedstat').read().split()))
+        except OSError: pass
+    return time.time(), s
+def apply(setting):
+    now = dict(base, **dict(x.split('=') for x in setting.split(',') if '=' in x))
+    pin, nice = int(now.pop('pin', 0)), int(now.pop('nice', 0))
+    open(knobs + '.new', 'w').write(','.join(f'{k}={v}' for k, v in now.items())); os.rename(knobs + '.new', knobs)
+    for n, t, kind in threads():
+        tid = int(t.split('/')[-1])
+        try:
+            if kind == 'loop': os.sched_setaffinity(tid, [cores[n]] if pin else cores)
+            elif 'pin=2' in sys.argv[3]:
+                was = masks.setdefault(tid, os.sched_getaffinity(tid) if kind != 'turn' else set(cores))
+                os.sched_setaffinity(tid, (was - set(cores[:len(pids)]) or was) if pin == 2 else was)
+            if kind in ('loop', 'wal', 'log', 'turn') and 'nice' in sys.argv[3]: os.setpriority(os.PRIO_PROCESS, tid, nice)
+        except OSError: pass
+plan = [s for _ in range(rounds) for s in random.sample(settings, len(settings))]
+pids, masks = [], {}; apply(settings[-1])
+root = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
+run = subprocess.Popen([root + '/holdfast', 'bench', args[0], '--out', out, '--duration', f'{lead + span * len(plan) + 1}s', *args[1:]],
+    stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=dict(os.environ, KNOBS=knobs), start_new_session=True)
+marks, lines, first = [], [], None
+for line in run.stdout:
+    lines.append(line)
+    m = re.match(r'\s*(\d+)\s*s?\s', line)
+    if not m or len(marks) > 2 * len(plan) - 1: continue
+    second = int(m[1])
+    pids = pids or sorted(nodes())
+    step, within = divmod(second - lead, span)
+    if second >= lead and within == 0:
+        if step: marks.append(sample())
+        if step < len(plan): apply(plan[step])
+    if second >= lead and within == 1: marks.append(sample())
+    if second == lead and os.environ.get('HOOK'): subprocess.Popen([os.environ['HOOK'], *[p[6:] for p in pids]])
+run.wait(); open(out + '/log', 'w').writelines(lines)
+if len(marks) < 2 * len(plan): print(''.join(lines[-25:]), out); sys.exit(1)
+seconds = json.load(open(out + '/result.json'))['seconds']
+print(out, lines[-1][:330].strip())
+for setting in settings:
+    cpu, wait, runs, took, p50, p99 = collections.Counter(), collections.Counter(), collections.Counter(), 0, [], []
+    for i in (i for i, s in enumerate(plan) if s == setting):
+        (t0, a), (t1, b) = marks[2 * i:2 * i + 2]; took += t1 - t0
+        for t, (n, kind, *v) in b.items():
+            d = [x - y for x, y in zip(v, a.get(t, (0,) * 5)[2:])]
+            for k in (kind, (kind, n)) + (() if 'Compiler' in kind else ('all',)):
+                cpu[k] += d[0] / 1e9; wait[k] += d[1] / 1e9; runs[k] += d[2]
+        for s in seconds[lead + i * span + 1:lead + (i + 1) * span]:
+            w = (s.get('hot') or s['traffic']['hot'])['waitMs']; p50.append(w['p50']); p99.append(w['p99'])
+    print(f"{setting:38} p50 {st.median(p50):.2f} p99 {st.median(p99):.1f} max {max(p99):.0f} cpu {cpu['all'] / took:.2f}",
+        *(f'{k} {cpu[k] / took:.2f}' for k in ('loop', 'turn', 'http', 'wal')),
+        f"top {max(cpu['loop', n] for n in range(len(pids))) / took:.2f} wait {wait['loop'] / took:.2f} cs {runs['all'] / took / 1000:.0f}k")
