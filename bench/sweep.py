@@ -3,7 +3,7 @@
 import collections, glob, json, os, random, re, statistics as st, subprocess, sys, tempfile, time
 span, rounds, settings, args = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(), sys.argv[4:]
 lead = int(os.environ.get('LEAD', 6))
-base = dict(http=0, inline=0, linger=0, crowd=3, beat=500, spin=0, full=600, early=0)
+base = dict(http=0, inline=0, linger=0, crowd=3, beat=500, reno=0, gather=0, full=600, early=0)
 out = tempfile.mkdtemp(); knobs = out + '/knobs'; cores = sorted(os.sched_getaffinity(0))
 def nodes():
     for p in glob.glob('/proc/[0-9]*'):
@@ -55,7 +55,7 @@ for line in run.stdout:
 run.wait(); open(out + '/log', 'w').writelines(lines)
 if len(marks) < 2 * len(plan): print(''.join(lines[-25:]), out); sys.exit(1)
 seconds = json.load(open(out + '/result.json'))['seconds']
-print(out, lines[-1][:330].strip())
+print(out, lines[-1][:230].strip())
 for setting in settings:
     cpu, wait, runs, took, p50, p99 = collections.Counter(), collections.Counter(), collections.Counter(), 0, [], []
     for i in (i for i, s in enumerate(plan) if s == setting):
@@ -66,6 +66,6 @@ for setting in settings:
                 cpu[k] += d[0] / 1e9; wait[k] += d[1] / 1e9; runs[k] += d[2]
         for s in seconds[lead + i * span + 1:lead + (i + 1) * span]:
             w = (s.get('hot') or s['traffic']['hot'])['waitMs']; p50.append(w['p50']); p99.append(w['p99'])
-    print(f"{setting:38} p50 {st.median(p50):.2f} p99 {st.median(p99):.1f} max {max(p99):.0f} cpu {cpu['all'] / took:.2f}",
-        *(f'{k} {cpu[k] / took:.2f}' for k in ('loop', 'turn', 'http', 'wal')),
+    print(f"{setting.replace("http=1","H").replace("beat=0","nobeat")} p50 {st.median(p50):.2f} p99 {st.median(p99):.1f} max {max(p99):.0f} cpu {cpu['all'] / took:.2f}",
+        *(f'{k} {cpu[k] / took:.2f}' for k in ('loop', 'turn', 'http', 'log')),
         f"top {max(cpu['loop', n] for n in range(len(pids))) / took:.2f} wait {wait['loop'] / took:.2f} cs {runs['all'] / took / 1000:.0f}k")

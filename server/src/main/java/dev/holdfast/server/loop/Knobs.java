@@ -5,7 +5,7 @@ import java.nio.file.Path;
 
 /** For experiments only: settings that are read from the file KNOBS while the node runs. */
 public final class Knobs {
-  public static volatile long http, inline, linger, crowd = 3, beat = 500, slice = 200, spin, full = 600, early;
+  public static volatile long http, inline, linger, crowd = 3, beat = 500, slice = 200, reno, gather, full = 600, early;
 
   private Knobs() {}
 
