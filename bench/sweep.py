@@ -66,6 +66,6 @@ for setting in settings:
                 cpu[k] += d[0] / 1e9; wait[k] += d[1] / 1e9; runs[k] += d[2]
         for s in seconds[lead + i * span + 1:lead + (i + 1) * span]:
             w = (s.get('hot') or s['traffic']['hot'])['waitMs']; p50.append(w['p50']); p99.append(w['p99'])
-    print(f"{setting.replace("http=1","H").replace("beat=0","nobeat")} p50 {st.median(p50):.2f} p99 {st.median(p99):.1f} max {max(p99):.0f} cpu {cpu['all'] / took:.2f}",
+    print(f"{setting.replace('http=1','H').replace('beat=0','nb')} p50 {st.median(p50):.2f} p99 {st.median(p99):.1f} max {max(p99):.0f} cpu {cpu['all'] / took:.2f}",
         *(f'{k} {cpu[k] / took:.2f}' for k in ('loop', 'turn', 'http', 'log')),
         f"top {max(cpu['loop', n] for n in range(len(pids))) / took:.2f} wait {wait['loop'] / took:.2f} cs {runs['all'] / took / 1000:.0f}k")
