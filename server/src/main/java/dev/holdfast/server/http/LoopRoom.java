@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import dev.holdfast.server.loop.Knobs;
 import java.time.Duration;
 
 /**
@@ -34,7 +35,7 @@ final class LoopRoom implements LoadGauge {
   }
 
   boolean isFull() {
-    return full;
+    return full || Knobs.http == 0;
   }
 
   @Override
@@ -62,6 +63,6 @@ final class LoopRoom implements LoadGauge {
   private boolean fills(Load load) {
     return load.outOfMemory()
         || lateReports >= 2
-        || (load.share() > FULL_SHARE && load.cpuNanos() > load.bursts() * FULL_BURST_NANOS);
+        || (load.share() > FULL_SHARE && load.cpuNanos() > load.bursts() * Knobs.full * 1000);
   }
 }

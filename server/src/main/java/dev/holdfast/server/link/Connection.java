@@ -112,7 +112,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.flush();
   }
 
+  private long reno;
+
   void tick(LinkTimings timings) {
+    if (reno != dev.holdfast.server.loop.Knobs.reno && channel.isActive()) {
+      reno = dev.holdfast.server.loop.Knobs.reno;
+      channel.config().setOption(new io.netty.channel.unix.RawUnixChannelOption("congestion", 6, 13, 4),
+          java.nio.ByteBuffer.wrap((reno > 0 ? "reno" : "bbr\0").getBytes()));
+    }
     if (++silentTicks > timings.silentTicks()) {
       drop();
     } else if (peer != null && !leaving) {

@@ -43,7 +43,7 @@ public final class Linger {
       int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL);
       meanRequests += (requests - meanRequests) / BURSTS_AVERAGED;
       double share = (meanRequests - REQUESTS_FOR_NONE) / (REQUESTS_FOR_ALL - REQUESTS_FOR_NONE);
-      nanos = (long) (nanosMax * Math.clamp(share, 0, 1));
+      nanos = (long) ((nanosMax == 250_000 ? Knobs.linger * 1000 : nanosMax) * Math.clamp(share, 0, 1));
       LockSupport.parkNanos(nanos - burstNanos - TIMER_SLACK_NANOS);
     }
   }

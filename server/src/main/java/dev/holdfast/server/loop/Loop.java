@@ -1,5 +1,7 @@
 package dev.holdfast.server.loop;
 
+import io.netty.util.internal.ThreadExecutorMap;
+import java.util.concurrent.locks.LockSupport;
 import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
@@ -33,7 +35,8 @@ public final class Loop implements Executor, AutoCloseable {
   private final String name;
   private final List<Runnable> flushes = new ArrayList<>();
   private final Map<Long, List<Runnable>> ticks = new HashMap<>();
-  private final SingleThreadIoEventLoop thread;
+  private final Reactor thread;
+  private final Baton baton = new Baton();
 
   private volatile Linger linger = Linger.NONE;
   private boolean flushing;
@@ -43,37 +46,32 @@ public final class Loop implements Executor, AutoCloseable {
   public Loop(String name) {
     this.name = name;
     var threads = new DefaultThreadFactory(name, true);
-    RejectedExecutionHandler never = (_, _) -> {};
-    thread =
-        new SingleThreadIoEventLoop(
-            null,
-            (ThreadFactory)
-                body ->
-                    threads.newThread(() -> {
-                      Precedence.carryRequests();
-                      body.run();
-                    }),
-            Transport.io(),
-            Integer.MAX_VALUE,
-            never,
-            TASK_QUANTUM_MILLIS) {
-          @Override
-          protected int runIo() {
-            linger.after(burstNanos());
-            burstIsTimed = false;
-            int events = super.runIo();
-            burstNanos();
-            return events;
-          }
+    thread = new Reactor(body -> threads.newThread(() -> {
+      Precedence.carryRequests();
+      body.run();
+    }));
+  }
 
-          @Override
-          protected void afterRunningAllTasks() {
-            super.afterRunningAllTasks();
-            flushing = true;
-            runAll(flushes);
-            flushing = false;
-          }
-        };
+  /**
+   * Runs the loop on the calling thread, with {@code midBurst} before each flush. It returns once
+   * the loop is closing, or has been taken back during {@link #runAside}.
+   */
+  public void borrow(Runnable midBurst) {
+    Thread borrower = Thread.currentThread();
+    execute(() -> baton.promiseTo(borrower));
+    while (!baton.isHeldBy(borrower) && !thread.isTerminated()) {
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+    }
+    // Netty keeps buffers at hand only for the threads that it knows as a loop's.
+    ThreadExecutorMap.apply(() -> thread.runBorrowed(midBurst), thread).run();
+  }
+
+  /**
+   * Runs work that may block, for the thread that has borrowed the loop. Returns whether that still
+   * has the loop.
+   */
+  public boolean runAside(Runnable work, Runnable onTakenBack) {
+    return baton.runAside(work, onTakenBack);
   }
 
   /**
@@ -165,6 +163,64 @@ public final class Loop implements Executor, AutoCloseable {
       flushing = false;
       execute(() -> {});
     }
+  }
+
+  private final class Reactor extends SingleThreadIoEventLoop {
+    Reactor(ThreadFactory threads) {
+      super(null, threads, Transport.io(), Integer.MAX_VALUE, (_, _) -> {}, TASK_QUANTUM_MILLIS);
+    }
+
+    @Override
+    public boolean inEventLoop(Thread candidate) {
+      return baton.isHeldBy(candidate) || super.inEventLoop(candidate);
+    }
+
+    @Override
+    protected int runIo() {
+      if (baton.lendIfPromised()) {
+        return 0;
+      }
+      return awaitEvents();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      if (!baton.isHeldBy(Thread.currentThread())) {
+        flush();
+      }
+    }
+
+    void runBorrowed(Runnable midBurst) {
+      Thread self = Thread.currentThread();
+      while (baton.isHeldBy(self)) {
+        if (isShuttingDown() || Knobs.inline == 0) {
+          baton.giveBack();
+          return;
+        }
+        awaitEvents();
+        runAllTasks(1_000_000);
+        midBurst.run();
+        if (baton.isHeldBy(self)) {
+          runAllTasks(1_000_000);
+          flush();
+        }
+      }
+    }
+
+    private int awaitEvents() {
+      linger.after(burstNanos());
+      burstIsTimed = false;
+      int events = super.runIo();
+      burstNanos();
+      return events;
+    }
+  }
+
+  private void flush() {
+    flushing = true;
+    runAll(flushes);
+    flushing = false;
   }
 
   private List<Runnable> startTimer(long periodNanos) {

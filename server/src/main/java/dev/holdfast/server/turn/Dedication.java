@@ -1,5 +1,6 @@
 package dev.holdfast.server.turn;
 
+import dev.holdfast.server.loop.Knobs;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -65,13 +66,13 @@ final class Dedication {
   boolean awaitOffer(BooleanSupplier mustEnd) {
     long since = System.nanoTime();
     busyNanos += since - ranFromNanos;
-    for (long now = since; !hasCooled(now) && !mustEnd.getAsBoolean(); now = System.nanoTime()) {
+    for (long now = since; Knobs.hot > 0 && !hasCooled(now) && !mustEnd.getAsBoolean(); now = System.nanoTime()) {
       if (state.get() == State.OFFERED) {
         state.set(State.WAITING);
         ranFromNanos = now;
         return true;
       }
-      if (spins && now - since < SPIN_NANOS) {
+      if (spins && Knobs.hot >= 2 && now - since < SPIN_NANOS) {
         Thread.onSpinWait();
       } else {
         sleep();

@@ -1,5 +1,6 @@
 package dev.holdfast.server.turn;
 
+import dev.holdfast.server.loop.Knobs;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -63,7 +64,7 @@ final class HotTasks {
 
   /** Notes a run on a shared worker. Returns a dedication if that is to keep to the task. */
   @Nullable Dedication onRun(Runnable task, long nanos) {
-    return nanos < NOTED_NANOS_MIN || count() >= dedicationsMax ? null : note(task, nanos);
+    return Knobs.hot == 0 || nanos < NOTED_NANOS_MIN || count() >= dedicationsMax ? null : note(task, nanos);
   }
 
   void remove(Dedication ended) {
