@@ -22,8 +22,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes one attempt at each message that a shard's objects hand over, and posts the outcomes to
  * them in bulk. For the loop only, but where a method says otherwise.
+ *
+ * <p>A busy sender's messages are gathered, and leave together at the next tick. Their receivers
+ * then share wake-ups, entries and syncs. See journal/what-a-ticket-costs.md.
  */
 final class Carrier {
+  /** A sender that keeps to this never waits. */
+  private static final int PROMPT_MESSAGES_PER_TICK = 4;
+
+  /** More would keep requests from the loop for over half a millisecond. */
+  private static final int GATHERED_MESSAGES_MAX = 192;
+
   /** Each failure may have its message's row written again, and one turn must hold them all. */
   private static final int OUTCOMES_BYTES_MAX = 256 << 10;
 
@@ -33,6 +42,8 @@ final class Carrier {
   private final ArrayDeque<Shipment> held = new ArrayDeque<>();
   private final SequencedSet<Shipment> underWay = new LinkedHashSet<>();
   private final ArrayDeque<Source> withOutcomes = new ArrayDeque<>();
+  private final ArrayDeque<Source> gathering = new ArrayDeque<>();
+  private long ticks;
   private int holds;
 
   /** Takes the outcome of an attempt, in a turn of its sender. */
@@ -59,7 +70,10 @@ final class Carrier {
   private final class Source implements Sink<Outgoing> {
     private final Postbox postbox;
     private final Listener listener;
+    private final List<Outgoing> gathered = new ArrayList<>();
     private List<Finished> finished = new ArrayList<>();
+    private long releasedInTick;
+    private int releasedSinceTick;
 
     Source(Postbox postbox, Listener listener) {
       this.postbox = postbox;
@@ -68,8 +82,28 @@ final class Carrier {
 
     @Override
     public void release(List<Outgoing> attempts) {
-      held.add(new Shipment(this, attempts));
-      sendUnlessHeld();
+      releasedSinceTick = releasedInTick == ticks ? releasedSinceTick : 0;
+      releasedInTick = ticks;
+      boolean waits = releasedSinceTick >= PROMPT_MESSAGES_PER_TICK && !outlet.isCrowded();
+      boolean isListed = !gathered.isEmpty();
+      for (Outgoing attempt : attempts) {
+        waits &= attempt.canWait();
+        releasedSinceTick += attempt.canWait() ? 1 : 0;
+        gathered.add(attempt);
+      }
+      if (!waits || gathered.size() >= GATHERED_MESSAGES_MAX) {
+        ship();
+      } else if (!isListed) {
+        gathering.add(this);
+      }
+    }
+
+    void ship() {
+      if (!gathered.isEmpty()) {
+        held.add(new Shipment(this, gathered));
+        gathered.clear();
+        sendUnlessHeld();
+      }
     }
 
     void add(Finished outcome) {
@@ -95,7 +129,7 @@ final class Carrier {
     }
   }
 
-  /** The messages of one batch. */
+  /** Messages of one sender that leave together. */
   private final class Shipment {
     private final Source source;
 
@@ -157,8 +191,20 @@ final class Carrier {
     return new Source(sender.postbox(), listener);
   }
 
-  /** Gives up on slow receivers early if others may need the room that their messages hold. */
   void tick(long nowNanos) {
+    ticks++;
+    while (!gathering.isEmpty()) {
+      gathering.remove().ship();
+    }
+    giveUpIfCrowded(nowNanos);
+  }
+
+  boolean isGathering() {
+    return !gathering.isEmpty();
+  }
+
+  /** Gives up on slow receivers early if others may need the room that their messages hold. */
+  private void giveUpIfCrowded(long nowNanos) {
     while (!underWay.isEmpty()
         && nowNanos - underWay.getFirst().sentAtNanos > host.limits().burstNanos()
         && outlet.isCrowded()) {

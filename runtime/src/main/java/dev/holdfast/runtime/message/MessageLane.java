@@ -36,6 +36,9 @@ final class MessageLane implements Runner {
   /** A few hundred slow receivers could otherwise take all of the outlet's room. */
   private static final int CROWDED_FLIGHT_MESSAGES_MAX = 16;
 
+  /** About eight small messages. */
+  private static final int WAITING_FLIGHT_BYTES_MAX = 4 << 10;
+
   /** Messages that were set aside may hold this part of the outlet: half of an object's share. */
   private static final int ASIDE_PART = 4;
 
@@ -74,7 +77,7 @@ final class MessageLane implements Runner {
     var lane = (MessageLane) queues.runnerOf(queues.books().lane(Lane.Kind.MESSAGES, ""));
     ItemNumber number = queues.nextNumber();
     var message = new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace());
-    lane.outbox.add(new Outgoing(message, ItemNumber.NONE, false), Outgoing.encode(message));
+    lane.outbox.add(new Outgoing(message, ItemNumber.NONE, false, false), Outgoing.encode(message));
     lane.brake.onSent(message);
     turn.state().endChange();
     return number;
@@ -164,12 +167,20 @@ final class MessageLane implements Runner {
 
   private void handOver(Envelope message, boolean isAside) {
     Flight flight = flightTo(message.receiver());
-    var attempt = new Outgoing(message, flight.last(), isAside);
+    var attempt =
+        new Outgoing(message, flight.last(), isAside, !isAside && canWait(message, flight));
     setFlight(message.receiver(), flight.with(attempt));
     outbox.handOver(attempt);
     if (isAside) {
       addAsideBytes(attempt.weightBytes());
     }
+  }
+
+  /** A wait would slow an exchange of messages, and could fill a busy receiver's flight. */
+  private boolean canWait(Envelope message, Flight flight) {
+    return message.kind() == Envelope.Kind.MESSAGE
+        && !turn.handlesMessage()
+        && flight.bytes() + message.payload().length < WAITING_FLIGHT_BYTES_MAX;
   }
 
   private void finish(Outgoing attempt, boolean isAccepted) {

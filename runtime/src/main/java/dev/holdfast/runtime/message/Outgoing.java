@@ -12,8 +12,10 @@ import dev.holdfast.runtime.queue.Outbox;
  * A message that has not been accepted yet, while it is in its sender's memory.
  *
  * @param predecessor the last earlier message to the same receiver that may still be open
+ * @param canWait whether it may leave a few milliseconds late, in company
  */
-record Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside) implements Outbox.Item {
+record Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside, boolean canWait)
+    implements Outbox.Item {
   /** Its objects, and their places in the outbox and the forwarder. */
   private static final int OVERHEAD_BYTES = 384;
 

@@ -56,6 +56,11 @@ public final class ShardMessages implements Runner.Factory {
     backlog.tick(nowNanos);
   }
 
+  /** Returns whether any message waits for the next tick. */
+  public boolean isGathering() {
+    return carrier.isGathering();
+  }
+
   /** Tells the senders of the outcomes that have come. */
   public void flush() {
     carrier.flush();

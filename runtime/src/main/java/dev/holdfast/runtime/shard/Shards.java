@@ -116,7 +116,8 @@ public final class Shards implements Tenant.Factory, Reception {
     return forwarder.pendingCount() > 0
         || dispatchers.areBusy()
         || activations.supervision().hasWork()
-        || served.values().stream().anyMatch(tenant -> tenant.queues().isWaking());
+        || served.values().stream()
+            .anyMatch(tenant -> tenant.queues().isWaking() || tenant.messages().isGathering());
   }
 
   /** Returns whether the answer to a call would be lost if the node stopped now. */

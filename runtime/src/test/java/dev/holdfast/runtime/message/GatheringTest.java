@@ -1,0 +1,89 @@
+package dev.holdfast.runtime.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Message;
+import dev.holdfast.api.Sender;
+import dev.holdfast.runtime.rig.Rig;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A busy sender's messages leave together at the next tick. */
+class GatheringTest {
+  private final Rig rig = new Rig();
+
+  @Test
+  void aSenderWaitsForTheTickOnlyWhileItIsBusy() {
+    makeBusy();
+    rig.turn("x", x -> x.notes.send("y", "gathered"));
+    rig.turn("quiet", it -> it.notes.send("y", "a neighbour's"));
+
+    assertThat(rig.diary("y")).containsExactly("a neighbour's");
+    assertThat(rig.tenant().messages().isGathering()).isTrue();
+
+    rig.passMillis(10);
+    rig.turn("x", x -> x.notes.send("y", "prompt"));
+
+    assertThat(rig.diary("y")).containsExactly("a neighbour's", "gathered", "prompt");
+  }
+
+  @Test
+  void aQuestionLeavesAtOnceAndTakesEarlierMessagesAlong() {
+    makeBusy();
+    rig.turn("x", x -> x.notes.send("y", "earlier"));
+    rig.turn("x", x -> x.lengths.send("y", "four"));
+
+    assertThat(rig.diary("y")).containsExactly("earlier");
+    assertThat(rig.diary("x")).containsExactly("four=4");
+  }
+
+  @Test
+  void aChainOfMessagesWaitsForNoTick() {
+    var step = new Message<>("thing", "step", Integer.class);
+    var senders = new ArrayList<Sender<Integer>>();
+    var steps = new ArrayList<Integer>();
+    rig.declarations =
+        self -> {
+          senders.add(self.sender(step));
+          self.on(
+              step,
+              number -> {
+                steps.add(number);
+                if (number < 100) {
+                  senders.getFirst().send("x", number + 1);
+                }
+              });
+        };
+
+    rig.turn("x", _ -> senders.getFirst().send("x", 1));
+
+    assertThat(steps).hasSize(100);
+  }
+
+  @Test
+  void aStreamToOneReceiverLeavesOnlyItsLastFewWaiting() {
+    for (int i = 0; i < 1000; i++) {
+      rig.turn("x", x -> x.notes.send("y", ""));
+    }
+
+    assertThat(rig.diary("y")).hasSizeGreaterThan(985);
+  }
+
+  @Test
+  void aBackupsHoldKeepsTheMessagesThatWereGathered() {
+    makeBusy();
+    rig.turn("x", x -> x.notes.send("y", "gathered"));
+    rig.tenant().messages().hold();
+    rig.passMillis(100);
+    assertThat(rig.diary("y")).isEmpty();
+
+    rig.tenant().messages().resume();
+    rig.passMillis(10);
+    assertThat(rig.diary("y")).containsExactly("gathered");
+  }
+
+  private void makeBusy() {
+    rig.turn("x", x -> IntStream.range(0, 10).forEach(i -> x.notes.send("other" + i, "")));
+  }
+}
