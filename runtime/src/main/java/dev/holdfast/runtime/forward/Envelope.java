@@ -8,7 +8,7 @@ import dev.holdfast.runtime.queue.ItemNumber;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A message from one object to another, as it is stored and sent.
+ * A message from one object to another.
  *
  * @param handler the name under which the receiver declares it
  */
@@ -41,7 +41,7 @@ public record Envelope(
         Trace.readIfAny(in));
   }
 
-  /** Returns the envelope's binary form. */
+  /** Returns the form in which a receiver parks it. */
   public byte[] encode() {
     var out = new Encoder(128 + payload.length);
     sender.write(out);

@@ -34,7 +34,7 @@ public sealed interface Errand {
    */
   static Errand read(Decoder in, @Nullable Errand before) {
     return switch (in.tag()) {
-      case 0 -> new Delivery(Envelope.decode(in.bytes()), ItemNumber.decode(in));
+      case 0 -> Delivery.read(in, before instanceof Delivery like ? like.envelope : null);
       case 1 -> Request.read(in, before instanceof Request(var like) ? like : null);
       case 2 -> new Answer(ObjectAddress.read(in), in.bytes(), in.bytes());
       default -> throw new MalformedException("unknown kind of errand");
@@ -130,6 +130,19 @@ public sealed interface Errand {
    *     has no receipt as it makes this attempt, or {@link ItemNumber#NONE}
    */
   record Delivery(Envelope envelope, ItemNumber predecessor) implements Errand {
+    private static Delivery read(Decoder in, @Nullable Envelope like) {
+      var envelope =
+          new Envelope(
+              like == null ? ObjectAddress.read(in) : ObjectAddress.read(in, like.sender()),
+              like == null ? ObjectAddress.read(in) : ObjectAddress.read(in, like.receiver()),
+              ItemNumber.decode(in),
+              in.choice(Envelope.Kind.values()),
+              like == null ? in.text() : in.text(like.handler()),
+              in.bytes(),
+              in.flag() ? Trace.read(in) : null);
+      return new Delivery(envelope, ItemNumber.decode(in));
+    }
+
     @Override
     public ObjectAddress object() {
       return envelope.receiver();
@@ -147,7 +160,11 @@ public sealed interface Errand {
 
     @Override
     public void write(Encoder out) {
-      predecessor.encode(out.tag(0).bytes(envelope.encode()));
+      envelope.sender().write(out.tag(0));
+      envelope.receiver().write(out);
+      envelope.number().encode(out).choice(envelope.kind());
+      out.text(envelope.handler()).bytes(envelope.payload()).flag(envelope.trace() != null);
+      predecessor.encode(Trace.write(envelope.trace(), out));
     }
   }
 }
