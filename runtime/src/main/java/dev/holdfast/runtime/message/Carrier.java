@@ -17,21 +17,24 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one attempt at each message that a shard's objects hand over, and posts the outcomes to
  * them in bulk. For the loop only, but where a method says otherwise.
  *
- * <p>A busy sender's messages are gathered, and leave together at the next tick. Their receivers
- * then share wake-ups, entries and syncs. See journal/what-a-ticket-costs.md.
+ * <p>A busy sender's messages are gathered for a moment, and leave together. Their receivers then
+ * share wake-ups, entries and syncs. See journal/what-a-ticket-costs.md.
  */
 final class Carrier {
-  /** A sender that keeps to this never waits. */
-  private static final int PROMPT_MESSAGES_PER_TICK = 4;
+  /** A sender that leaves this long between its messages, on average, never waits. */
+  private static final long QUIET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** More would keep requests from the loop for over half a millisecond. */
-  private static final int GATHERED_MESSAGES_MAX = 192;
+  private static final int GATHERED_MESSAGES_MAX = 128;
 
   /** Each failure may have its message's row written again, and one turn must hold them all. */
   private static final int OUTCOMES_BYTES_MAX = 256 << 10;
@@ -42,8 +45,7 @@ final class Carrier {
   private final ArrayDeque<Shipment> held = new ArrayDeque<>();
   private final SequencedSet<Shipment> underWay = new LinkedHashSet<>();
   private final ArrayDeque<Source> withOutcomes = new ArrayDeque<>();
-  private final ArrayDeque<Source> gathering = new ArrayDeque<>();
-  private long ticks;
+  private final SequencedSet<Source> gathering = new LinkedHashSet<>();
   private int holds;
 
   /** Takes the outcome of an attempt, in a turn of its sender. */
@@ -72,8 +74,8 @@ final class Carrier {
     private final Listener listener;
     private final List<Outgoing> gathered = new ArrayList<>();
     private List<Finished> finished = new ArrayList<>();
-    private long releasedInTick;
-    private int releasedSinceTick;
+    private long quietAtNanos = host.ports().clock().nanos();
+    private long gatheringSinceNanos;
 
     Source(Postbox postbox, Listener listener) {
       this.postbox = postbox;
@@ -82,28 +84,27 @@ final class Carrier {
 
     @Override
     public void release(List<Outgoing> attempts) {
-      releasedSinceTick = releasedInTick == ticks ? releasedSinceTick : 0;
-      releasedInTick = ticks;
-      boolean waits = releasedSinceTick >= PROMPT_MESSAGES_PER_TICK && !outlet.isCrowded();
-      boolean isListed = !gathered.isEmpty();
+      long nowNanos = host.ports().clock().nanos();
+      long debtNanos = Math.max(0, quietAtNanos - nowNanos);
+      boolean waits = debtNanos > GATHER_NANOS && !outlet.isCrowded();
       for (Outgoing attempt : attempts) {
         waits &= attempt.canWait();
-        releasedSinceTick += attempt.canWait() ? 1 : 0;
+        debtNanos += attempt.canWait() ? QUIET_INTERVAL_NANOS : 0;
         gathered.add(attempt);
       }
+      quietAtNanos = nowNanos + Math.min(debtNanos, 2 * GATHER_NANOS);
       if (!waits || gathered.size() >= GATHERED_MESSAGES_MAX) {
         ship();
-      } else if (!isListed) {
-        gathering.add(this);
+      } else if (gathering.add(this)) {
+        gatheringSinceNanos = nowNanos;
       }
     }
 
     void ship() {
-      if (!gathered.isEmpty()) {
-        held.add(new Shipment(this, gathered));
-        gathered.clear();
-        sendUnlessHeld();
-      }
+      gathering.remove(this);
+      held.add(new Shipment(this, gathered));
+      gathered.clear();
+      sendUnlessHeld();
     }
 
     void add(Finished outcome) {
@@ -192,9 +193,9 @@ final class Carrier {
   }
 
   void tick(long nowNanos) {
-    ticks++;
-    while (!gathering.isEmpty()) {
-      gathering.remove().ship();
+    while (!gathering.isEmpty()
+        && nowNanos - gathering.getFirst().gatheringSinceNanos >= GATHER_NANOS) {
+      gathering.getFirst().ship();
     }
     giveUpIfCrowded(nowNanos);
   }

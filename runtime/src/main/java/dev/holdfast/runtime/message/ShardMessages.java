@@ -56,7 +56,7 @@ public final class ShardMessages implements Runner.Factory {
     backlog.tick(nowNanos);
   }
 
-  /** Returns whether any message waits for the next tick. */
+  /** Returns whether any message waits for others to leave with. */
   public boolean isGathering() {
     return carrier.isGathering();
   }

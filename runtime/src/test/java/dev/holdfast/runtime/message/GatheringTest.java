@@ -9,12 +9,12 @@ import java.util.ArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A busy sender's messages leave together at the next tick. */
+/** A busy sender's messages wait a moment, and leave together. */
 class GatheringTest {
   private final Rig rig = new Rig();
 
   @Test
-  void aSenderWaitsForTheTickOnlyWhileItIsBusy() {
+  void aSenderWaitsOnlyWhileItIsBusy() {
     makeBusy();
     rig.turn("x", x -> x.notes.send("y", "gathered"));
     rig.turn("quiet", it -> it.notes.send("y", "a neighbour's"));
@@ -22,7 +22,7 @@ class GatheringTest {
     assertThat(rig.diary("y")).containsExactly("a neighbour's");
     assertThat(rig.tenant().messages().isGathering()).isTrue();
 
-    rig.passMillis(10);
+    rig.passMillis(20);
     rig.turn("x", x -> x.notes.send("y", "prompt"));
 
     assertThat(rig.diary("y")).containsExactly("a neighbour's", "gathered", "prompt");
@@ -39,7 +39,7 @@ class GatheringTest {
   }
 
   @Test
-  void aChainOfMessagesWaitsForNoTick() {
+  void aChainOfMessagesNeverWaits() {
     var step = new Message<>("thing", "step", Integer.class);
     var senders = new ArrayList<Sender<Integer>>();
     var steps = new ArrayList<Integer>();
@@ -67,7 +67,7 @@ class GatheringTest {
       rig.turn("x", x -> x.notes.send("y", ""));
     }
 
-    assertThat(rig.diary("y")).hasSizeGreaterThan(985);
+    assertThat(rig.diary("y")).hasSizeGreaterThan(980);
   }
 
   @Test
@@ -84,6 +84,6 @@ class GatheringTest {
   }
 
   private void makeBusy() {
-    rig.turn("x", x -> IntStream.range(0, 10).forEach(i -> x.notes.send("other" + i, "")));
+    rig.turn("x", x -> IntStream.range(0, 20).forEach(i -> x.notes.send("other" + i, "")));
   }
 }
