@@ -40,6 +40,8 @@ public final class Copy {
   private long writableBytes = NO_LIMIT;
   private long truncations;
   private long revision;
+  private long foldBeganAt = Long.MIN_VALUE / 2;
+  private boolean hasReaders;
   private boolean installing;
   private boolean dropped;
 
@@ -139,6 +141,11 @@ public final class Copy {
     durable = Math.max(durable, position);
   }
 
+  /** Says whether anybody on this node reads the shard from the store, and so waits for folds. */
+  public void setHasReaders(boolean any) {
+    hasReaders = any;
+  }
+
   /** Has an owner's writes wait once they have added {@code bytes} to the log as it is now. */
   public void limitWrites(long bytes) {
     writableBytes = bytes;
@@ -222,16 +229,25 @@ public final class Copy {
    * The next entries for the store, if any. They must be synced here as well as durable, so that
    * the store never runs ahead of a truncation that the write-ahead log might lose.
    */
-  Store.@Nullable Fold beginFold(long bytesMax) {
+  Store.@Nullable Fold beginFold(long bytesMax, long now) {
     if (!hasMoreToFold()) {
       return null;
     }
     List<Entry> entries = log.slice(folding, Math.min(durable, synced), bytesMax);
     revision++;
     folding += entries.size();
+    foldBeganAt = now;
     ledger.append(new LogRecord.Durable(shard, log.pointAt(folding)));
     return new Store.Fold(
         shard, entries.stream().map(Entry::changes).toList(), log.pointAt(folding));
+  }
+
+  boolean hasReaders() {
+    return hasReaders;
+  }
+
+  long foldBeganAt() {
+    return foldBeganAt;
   }
 
   boolean hasMoreToFold() {

@@ -110,8 +110,9 @@ public final class WriteBuffer {
     return found;
   }
 
+  /** Tiers rise with age, so the first and the last run speak for all. */
   private static boolean isWorthMerging(List<SortedRun> newest) {
-    return newest.stream().allMatch(run -> run.tier() == newest.getFirst().tier())
+    return newest.getFirst().tier() == newest.getLast().tier()
         && bytesOf(newest) <= MERGE_BYTES_MAX;
   }
 
