@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,13 @@ import java.util.function.Consumer;
 public final class SegmentedLog implements WriteAheadLog {
   /** Replication's windows keep far below this. A disk that is so far behind has failed. */
   private static final long UNSYNCED_BYTES_MAX = 512 << 20;
+
+  /**
+   * The least time between the starts of two syncs, once requests come faster than syncs end. A
+   * sync costs three wake-ups whatever its size, and its acknowledgments cost more. A lone writer
+   * never waits.
+   */
+  private static final long LINGER_NANOS = Long.getLong("lg", 500) * 1000;
 
   private static final long IDLE = Long.MIN_VALUE;
   private static final Request CLOSE = new Request(List.of(), () -> {});
@@ -108,9 +116,13 @@ public final class SegmentedLog implements WriteAheadLog {
         batch.add(requests.take());
         requests.drainTo(batch);
         open = !batch.removeIf(request -> request == CLOSE);
+        long began = System.nanoTime();
         write(batch);
         if (open) {
           loop.execute(() -> batch.forEach(request -> request.synced().run()));
+        }
+        if (batch.size() > 1 || !requests.isEmpty()) {
+          LockSupport.parkNanos(began + LINGER_NANOS - System.nanoTime());
         }
       }
     } catch (Throwable failure) {
