@@ -17,9 +17,9 @@ final class KeyRanges {
     return boundsThrough(key) % 2 == 1;
   }
 
-  boolean beginsAt(Key key) {
-    int found = Arrays.binarySearch(bounds, key);
-    return found >= 0 && found % 2 == 0;
+  /** Returns whether a range begins at this key, or has just ended. */
+  boolean isBound(Key key) {
+    return Arrays.binarySearch(bounds, key) >= 0;
   }
 
   boolean containsAll(Key from, Key to) {

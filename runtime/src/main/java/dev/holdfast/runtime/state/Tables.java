@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * So what a scan has once stepped over, deleted rows included, costs nothing again.
  */
 final class Tables {
-  /** A read of the store takes this many small rows, since they cost less than another seek. */
+  /** A scan that goes on from a known range takes this many small rows, to save later seeks. */
   private static final int READ_AHEAD_ROWS = 16;
 
   private static final int READ_AHEAD_BYTES = 4 << 10;
@@ -134,7 +134,8 @@ final class Tables {
         }
         next = bound;
       } else {
-        var _ = read(next, bound, read -> isEnough(read, rows));
+        boolean goesOn = known.isBound(next);
+        var _ = read(next, bound, read -> rows.wouldBeFullWith(read) && (!goesOn || isAmple(read)));
       }
     }
     trim();
@@ -226,9 +227,8 @@ final class Tables {
     return !read.list().isEmpty();
   }
 
-  private static boolean isEnough(Rows read, Rows wanted) {
-    return wanted.wouldBeFullWith(read)
-        && (read.list().size() >= READ_AHEAD_ROWS || read.bytes() >= READ_AHEAD_BYTES);
+  private static boolean isAmple(Rows read) {
+    return read.list().size() >= READ_AHEAD_ROWS || read.bytes() >= READ_AHEAD_BYTES;
   }
 
   private void cache(Table table, Key key, byte @Nullable [] value) {
@@ -297,7 +297,7 @@ final class Tables {
     }
     boolean follows =
         evictedUpTo.isIn(table.prefix, from)
-            && known.beginsAt(evictedUpTo)
+            && known.isBound(evictedUpTo)
             && known.containsAll(evictedUpTo, from);
     known.remove(follows ? evictedUpTo : from, to);
     evictedUpTo = to;
