@@ -32,11 +32,6 @@ public final class Head {
     return head;
   }
 
-  /** Returns the record that describes the keys under {@code prefix}, if one was ever saved. */
-  public Optional<Decoder> recordOf(Key prefix) {
-    return record(Layout.headOf(prefix));
-  }
-
   /** Returns the record with this key, if one was ever saved. */
   public Optional<Decoder> record(Key key) {
     return Optional.ofNullable(records.get(key)).map(Decoder::new);

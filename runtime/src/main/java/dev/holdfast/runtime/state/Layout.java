@@ -9,16 +9,27 @@ import java.nio.ByteBuffer;
 /**
  * Where everything lies among a shard's keys. Stored data depends on these bytes.
  *
- * <pre>
- * 0 head           the prefix described                what a new owner reads before it serves
- * 2 request keys   generation, object, key             fingerprint, reply
- * 7 restrictions   object                              why it is suspect or stopped
- * </pre>
+ * <p>A key's first byte is its kind. In the store, an object's <em>label</em> comes next: its hash,
+ * type and id. So a range of hashes is one range of keys in each kind. The object itself uses the
+ * keys given here, which leave the label out.
  *
- * <p>A tenure is given by its {@linkplain Origin#ordinalOf ordinal}.
+ * <pre>
+ * 0       head          no label      what a new owner reads before it serves
+ * 1 to 7                              the layout of formats 1 to 5, until it is converted
+ * 8       state         table, key    cells, maps, and what describes them
+ * 9       work          table, key    calls, messages, timers and parked events
+ * 10      wake                        when the object next has work
+ * 11      directory     no label      the objects of each type
+ * 12      attention     what, name    what an operator is shown
+ * 13-15   request keys  generation, key
+ * 16      restrictions                why the object is suspect or stopped
+ * </pre>
  */
 public final class Layout {
   public static final Key HEAD = space(0);
+
+  /** See {@link Origin}. */
+  static final Key ORIGIN = HEAD.tag(0);
 
   /** The present generation of request keys, and its age. */
   public static final Key KEY_GENERATION = HEAD.tag(2);
@@ -93,11 +104,6 @@ public final class Layout {
   public static final Key END = space(0xFF);
 
   private Layout() {}
-
-  /** Returns the key of the head record that describes the keys under {@code prefix}. */
-  public static Key headOf(Key prefix) {
-    return HEAD.raw(prefix.bytes());
-  }
 
   /** Returns the key under which the store has what {@code object} calls {@code key}. */
   public static Key qualify(ObjectAddress object, Key key) {

@@ -19,7 +19,7 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
 
   /** Reads a shard's origin. */
   public static Origin of(Head head) {
-    return head.recordOf(Layout.HEAD).map(Origin::read).orElse(NONE);
+    return head.record(Layout.ORIGIN).map(Origin::read).orElse(NONE);
   }
 
   /** Reads what {@link #write} wrote. */
@@ -62,6 +62,6 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
   }
 
   private Changes putInto(Changes entry) {
-    return entry.put(Layout.headOf(Layout.HEAD).bytes(), write(new Encoder()).toBytes());
+    return entry.put(Layout.ORIGIN.bytes(), write(new Encoder()).toBytes());
   }
 }
