@@ -21,7 +21,7 @@ final class Page {
   /** A longer value is kept in the array that it came in, so that repacking never copies it. */
   private static final int PACKED_VALUE_BYTES_MAX = 512;
 
-  /** The key's {@link Key#headAfter}, so that a search seldom looks at a record. */
+  /** The key's {@linkplain Stem head}, so that a search seldom looks at a record. */
   private static final int HEAD = 0;
 
   /** See {@link Section}. */
@@ -43,6 +43,7 @@ final class Page {
   /** Whether a row was read since eviction last came by, which then spares the page once. */
   boolean wasRead;
 
+  private final Stem stem;
   private final int prefixLength;
   private long[] slots;
   private byte[] records;
@@ -52,9 +53,10 @@ final class Page {
   private int valueCount;
   private int largeBytes;
 
-  Page(Key low, int prefixLength, int rows, int bytes) {
+  Page(Key low, Stem stem, int rows, int bytes) {
     this.low = low;
-    this.prefixLength = prefixLength;
+    this.stem = stem;
+    prefixLength = stem.tableLength();
     slots = new long[SLOT * rows];
     records = bytes == 0 ? NO_RECORDS : new byte[bytes];
   }
@@ -73,7 +75,8 @@ final class Page {
   }
 
   /** Returns the key's row, or else the complement of where it belongs. */
-  int find(Key key, long head) {
+  int find(Key key) {
+    long head = stem.headOf(key);
     int first = 0;
     int last = count - 1;
     // Most new keys belong at the end.
@@ -116,12 +119,13 @@ final class Page {
   }
 
   /** Adds a row at the place that {@link #find} gave. The page must not be full. */
-  void insert(int row, Key key, long head, byte @Nullable [] value, long stamp) {
+  void insert(int row, Key key, byte @Nullable [] value, long stamp) {
     if (SLOT * count == slots.length) {
       slots = Arrays.copyOf(slots, SLOT * Math.min(ROWS_MAX, 2 * count + 2));
     }
     byte[] large = largeOf(value);
     long place = append(key, value);
+    long head = stem.headOf(key);
     int slot = SLOT * row;
     if (row < count) {
       System.arraycopy(slots, slot, slots, slot + SLOT, SLOT * count - slot);
@@ -160,20 +164,24 @@ final class Page {
 
   /** Returns an empty page to follow this one, with room for as much. */
   Page next(Key itsLow) {
-    return new Page(itsLow, prefixLength, ROWS_MAX, end + end / 8);
+    return new Page(itsLow, stem.between(key(0), itsLow), ROWS_MAX, end + end / 8);
   }
 
   /** Returns a page with the rows that pass a test, and room for {@code growth} times as much. */
   Page copy(Key itsLow, int growth, IntPredicate keeps) {
     int rows = 0;
     int bytes = 0;
+    int first = 0;
+    int last = 0;
     for (int row = 0; row < count; row++) {
       if (keeps.test(row)) {
-        rows++;
+        first = rows++ == 0 ? row : first;
+        last = row;
         bytes += recordLength(row);
       }
     }
-    var copy = new Page(itsLow, prefixLength, Math.min(ROWS_MAX, growth * rows), growth * bytes);
+    Stem itsStem = rows == 0 ? stem : stem.between(key(first), key(last));
+    var copy = new Page(itsLow, itsStem, Math.min(ROWS_MAX, growth * rows), growth * bytes);
     for (int row = 0; copy.count < rows; row++) {
       if (keeps.test(row)) {
         copy.add(this, row);
@@ -188,7 +196,11 @@ final class Page {
       largeValues[count] = large;
       largeBytes += large.length;
     }
-    end = source.copyRow(row, slots, count++, records, end);
+    end = source.copyRow(row, slots, count, records, end);
+    if (!stem.equals(source.stem)) {
+      slots[SLOT * count + HEAD] = stem.headOf(source.key(row));
+    }
+    count++;
     valueCount += source.hasValue(row) ? 1 : 0;
   }
 
@@ -259,7 +271,7 @@ final class Page {
   private int compare(Key key, int row) {
     int length = keyLength(row);
     int sought = key.length() - prefixLength;
-    if (Math.min(length, sought) <= Long.BYTES) {
+    if (prefixLength + Math.min(length, sought) <= stem.bytesSharedWith(slots[SLOT * row + HEAD])) {
       return sought - length; // Their heads are equal, so the shorter begins the longer.
     }
     int from = offset(row);

@@ -29,9 +29,10 @@ final class Table {
   /** In order, and never none. The first also takes the keys below its own least. */
   private Page[] pages;
 
-  /** The {@link Key#headAfter} of each page's least key, so that a search visits only one page. */
+  /** The {@linkplain Stem head} of each page's least key, so that a search visits only one page. */
   private long[] heads = new long[1];
 
+  private Stem stem;
   private int pageCount = 1;
   private long weightBytes;
   private int nextToEvict;
@@ -40,7 +41,8 @@ final class Table {
   Table(Key prefix) {
     this.prefix = prefix;
     end = prefix.end();
-    pages = new Page[] {new Page(prefix, prefix.length(), 1, 0)};
+    stem = Stem.of(prefix);
+    pages = new Page[] {new Page(prefix, stem, 1, 0)};
     weightBytes = pages[0].weightBytes();
   }
 
@@ -54,9 +56,8 @@ final class Table {
 
   /** Returns a key's value, null if it is absent, or {@link #UNKNOWN}. */
   byte @Nullable [] get(Key key) {
-    long head = key.headAfter(prefix.length());
-    Page page = pages[pageOf(key, head)];
-    int row = page.find(key, head);
+    Page page = pages[pageOf(key)];
+    int row = page.find(key);
     page.wasRead = true;
     return row < 0 ? UNKNOWN : page.value(row);
   }
@@ -66,10 +67,9 @@ final class Table {
    * section already.
    */
   long put(Key key, byte @Nullable [] value, long stamp, long applied) {
-    long head = key.headAfter(prefix.length());
-    int index = pageOf(key, head);
+    int index = pageOf(key);
     Page page = pages[index];
-    int row = page.find(key, head);
+    int row = page.find(key);
     if (row >= 0 && stamp == Section.STORED) {
       return page.stamp(row);
     }
@@ -81,7 +81,7 @@ final class Table {
     long before = page.weightBytes();
     long kept = row >= 0 && Section.isSame(page.stamp(row), stamp) ? page.stamp(row) : stamp;
     if (row < 0) {
-      page.insert(~row, key, head, value, kept);
+      page.insert(~row, key, value, kept);
     } else {
       page.replace(row, key, value, kept);
     }
@@ -101,9 +101,8 @@ final class Table {
   /** Adds the values from {@code from} up to but not {@code to}, until {@code into} is full. */
   void scan(Key from, Key to, Rows into) {
     Key start = from.max(prefix);
-    long head = start.headAfter(prefix.length());
-    int index = pageOf(start, head);
-    int found = pages[index].find(start, head);
+    int index = pageOf(start);
+    int found = pages[index].find(start);
     boolean isBounded = to.isBelow(end);
     for (int first = found < 0 ? ~found : found; ; first = 0) {
       Page page = pages[index++];
@@ -126,7 +125,7 @@ final class Table {
   /** Drops every row from {@code from} up to but not {@code to}. */
   void clear(Key from, Key to) {
     if (prefix.isIn(from, to) && !to.isBelow(end)) {
-      pages = new Page[] {new Page(prefix, prefix.length(), 1, 0)};
+      pages = new Page[] {new Page(prefix, stem, 1, 0)};
       pageCount = 1;
       weightBytes = pages[0].weightBytes();
       return;
@@ -148,7 +147,7 @@ final class Table {
 
   /** Returns the page that a key belongs in if that is full, or else -1. */
   int fullPageOf(Key key) {
-    int index = pageOf(key, key.headAfter(prefix.length()));
+    int index = pageOf(key);
     return pages[index].count() == Page.ROWS_MAX ? index : -1;
   }
 
@@ -204,7 +203,8 @@ final class Table {
     }
   }
 
-  private int pageOf(Key key, long head) {
+  private int pageOf(Key key) {
+    long head = pageCount == 1 ? 0 : stem.headOf(key);
     int first = 0;
     int last = pageCount - 1;
     // The newest rows are the busiest, and most tables grow at their end.
@@ -230,7 +230,7 @@ final class Table {
       pages = Arrays.copyOf(pages, 2 * pageCount);
     }
     weightBytes += lower.weightBytes() + upper.weightBytes() - page.weightBytes();
-    long upperHead = upper.low.headAfter(prefix.length());
+    long upperHead = stem.headOf(upper.low);
     System.arraycopy(pages, index, pages, index + 1, pageCount - index);
     for (int i = pageCount; i > index; i--) {
       heads[i] = heads[i - 1];
@@ -239,6 +239,19 @@ final class Table {
     pages[index] = lower;
     pages[index + 1] = upper;
     pageCount++;
+    fitStem();
+  }
+
+  private void fitStem() {
+    Stem fitting = stem.between(pages[1].low, pages[pageCount - 1].low);
+    if (!fitting.equals(stem)) {
+      var fitted = new long[heads.length];
+      for (int index = 1; index < pageCount; index++) {
+        fitted[index] = fitting.headOf(pages[index].low);
+      }
+      heads = fitted;
+      stem = fitting;
+    }
   }
 
   /** Replaces a page with one that has fewer of its rows, or removes it if that has none. */

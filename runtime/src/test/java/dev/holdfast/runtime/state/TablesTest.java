@@ -22,10 +22,11 @@ import org.junit.jupiter.api.Test;
 class TablesTest {
   private static final ObjectAddress X = new ObjectAddress("thing", "x");
   private static final Key QUEUE = Layout.MAPS.name("queue");
+  private static final Key NAMES = Layout.MAPS.name("z");
   private static final Key LANES = Layout.WORK.tag('x');
   private static final Key KEYS = Layout.requestKeysOf(1);
   private static final List<Key> PREFIXES =
-      List.of(QUEUE, Layout.MAPS.name("z"), LANES.name("a long name"), LANES.name("b"), KEYS);
+      List.of(QUEUE, NAMES, LANES.name("a long name"), LANES.name("b"), KEYS);
 
   private final MemoryStore store = new MemoryStore();
   private final ArrayDeque<byte[]> unapplied = new ArrayDeque<>();
@@ -175,7 +176,8 @@ class TablesTest {
 
   private void step(Random random, int keys, SortedMap<Key, byte[]> model) {
     Key prefix = PREFIXES.get(random.nextInt(PREFIXES.size()));
-    Key key = prefix.number(random.nextInt(keys)).raw(new byte[random.nextInt(3) * 4]);
+    Key stem = prefix.equals(NAMES) && random.nextInt(500) > 0 ? prefix.name("customer") : prefix;
+    Key key = stem.number(random.nextInt(keys)).raw(new byte[random.nextInt(3) * 4]);
     int choice = random.nextInt(4_000);
     if (choice < 1_600) {
       var value = new byte[random.nextInt(random.nextInt(10) == 0 ? 1_500 : 30)];
