@@ -31,6 +31,7 @@ final class Page {
   private static final int PLACE = 2;
 
   private static final int SLOT = 3;
+  private static final int STRIDE = 8;
   private static final int NO_VALUE = -1;
   private static final int LARGE_VALUE = -2;
   private static final int OVERHEAD_BYTES = 160;
@@ -77,10 +78,10 @@ final class Page {
   /** Returns the key's row, or else the complement of where it belongs. */
   int find(Key key) {
     long head = stem.headOf(key);
-    int first = 0;
     int last = count - 1;
     // Most new keys belong at the end.
-    for (int row = last; first <= last; row = (first + last) >>> 1) {
+    int first = count == 0 || slots[SLOT * last + HEAD] < head ? count : rowsBelow(head);
+    for (int row = first; first <= last; row = (first + last) >>> 1) {
       long found = slots[SLOT * row + HEAD];
       int order = head == found ? compare(key, row) : Long.compare(head, found);
       if (order == 0) {
@@ -266,6 +267,21 @@ final class Page {
     records = packed;
     slots = moved;
     end = packedEnd;
+  }
+
+  /**
+   * Counts the lesser heads in two rounds. The loads of a round do not depend on each other, so on
+   * a cold page this waits for memory twice, where a binary search waits five times.
+   */
+  private int rowsBelow(long head) {
+    int below = 0;
+    for (int row = STRIDE - 1; row < count; row += STRIDE) {
+      below += slots[SLOT * row + HEAD] < head ? STRIDE : 0;
+    }
+    for (int row = below, stop = Math.min(count, row + STRIDE - 1); row < stop; row++) {
+      below += slots[SLOT * row + HEAD] < head ? 1 : 0;
+    }
+    return below;
   }
 
   private int compare(Key key, int row) {
