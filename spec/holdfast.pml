@@ -69,7 +69,7 @@ byte epoch, voters, settledBy;
 short log[NODES];
 byte promise[NODES], trust[NODES];
 
-typedef Tenure {
+typedef Ownership {
   byte state, node, sets, barrier, durable, jointFrom;
   short entries;
   byte said[3];           /* who answered the fence, by trust */
@@ -77,7 +77,7 @@ typedef Tenure {
   byte trustAt[NODES];
   byte metNewDiskAt
 }
-Tenure tenures[EPOCHS + 1];
+Ownership tenures[EPOCHS + 1];
 #define T tenures[e]
 
 /* The longest log that any output has revealed. */

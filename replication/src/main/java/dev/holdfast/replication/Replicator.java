@@ -7,7 +7,7 @@ import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
@@ -65,7 +65,7 @@ public final class Replicator {
       FoundDisk disk,
       Ports ports,
       Settings settings,
-      Tenant.Factory tenants,
+      OwnershipListener.Factory tenants,
       LongSupplier nanoClock) {
     self = registration.self();
     previousRun = registration.previousRun();
@@ -78,7 +78,7 @@ public final class Replicator {
     balancer = new Balancer(host, replicas.values());
     var recovery = new Recovery(registration, disk, ports.mark().read());
     host.keeper().startWith(Remembered.on(disk).records(), registration.roster());
-    for (ShardRecord record : registration.records()) {
+    for (ShardMetadata record : registration.records()) {
       map.learnFromCoordinator(record);
       replicas.put(record.shard(), new Replica(host, record, recovery.recover(record)));
     }
@@ -194,7 +194,7 @@ public final class Replicator {
   }
 
   /** The records of the shards of which this node has a replica. */
-  public List<ShardRecord> records() {
+  public List<ShardMetadata> records() {
     return replicas.values().stream().map(Replica::record).toList();
   }
 
@@ -272,12 +272,12 @@ public final class Replicator {
     }
     if (message instanceof Message.WithRecord carrier) {
       map.learn(carrier.record());
-      if (message instanceof Message.News) {
+      if (message instanceof Message.MetadataUpdate) {
         return;
       }
     }
     Replica replica = replicas.get(message.shard());
-    ShardRecord record = map.record(message.shard());
+    ShardMetadata record = map.record(message.shard());
     if (replica != null) {
       replica.onMessage(from, message);
       if (replica.isDisowned()) {
@@ -285,11 +285,11 @@ public final class Replicator {
         drop(replica);
       }
     } else if (record != null) {
-      host.send(from.node(), new Message.News(record));
+      host.send(from.node(), new Message.MetadataUpdate(record));
     }
   }
 
-  private void onRecord(ShardRecord record) {
+  private void onRecord(ShardMetadata record) {
     Replica replica = replicas.get(record.shard());
     if (replica == null) {
       if (isMember(record)) {
@@ -318,7 +318,7 @@ public final class Replicator {
         fresh -> {
           map.learnFromCoordinator(fresh);
           beingRead.remove(shard);
-          ShardRecord record = Objects.requireNonNull(map.record(shard));
+          ShardMetadata record = Objects.requireNonNull(map.record(shard));
           if (isMember(record)) {
             var empty = new Recovery.Recovered(new ShardLog(LogPoint.ORIGIN), Trust.LOST);
             replicas.put(shard, new Replica(host, record, empty));
@@ -330,7 +330,7 @@ public final class Replicator {
    * D7: a peer's word is enough to stop taking part. The copy, and the record that this node
    * remembers, are the evidence against a second history, and go only on the coordinator's word.
    */
-  private void leave(Replica replica, ShardRecord without) {
+  private void leave(Replica replica, ShardMetadata without) {
     retire(replica);
     Runnable dropIfVouchedFor =
         () -> {
@@ -369,7 +369,7 @@ public final class Replicator {
     });
   }
 
-  private boolean isMember(ShardRecord record) {
+  private boolean isMember(ShardMetadata record) {
     return record.seats().anyMatch(seat -> seat.node().equals(self.node()));
   }
 }

@@ -1,7 +1,7 @@
 package dev.holdfast.replication;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.List;
  * @param hearsOwner this node follows, and the owner's heartbeats say that it is in charge
  */
 public record ShardStatus(
-    ShardRecord record,
+    ShardMetadata record,
     Trust trust,
     LogPoint end,
     long durable,

@@ -1,9 +1,9 @@
 package dev.holdfast.runtime;
 
+import dev.holdfast.replication.Ownership;
+import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.Settings;
-import dev.holdfast.replication.Tenant;
-import dev.holdfast.replication.Tenure;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
@@ -26,7 +26,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
-import dev.holdfast.runtime.request.FrontDesk;
+import dev.holdfast.runtime.request.Ingress;
 import dev.holdfast.runtime.shard.Shards;
 import java.util.function.Consumer;
 
@@ -43,7 +43,7 @@ public final class Node {
   private final Detours detours;
   private final Reachability reachability;
   private final Shards shards;
-  private final FrontDesk desk;
+  private final Ingress desk;
   private final Feeds feeds;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
@@ -84,7 +84,7 @@ public final class Node {
             runtimePorts,
             limits);
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
-    desk = new FrontDesk(shards.forwarder(), runtimePorts);
+    desk = new Ingress(shards.forwarder(), runtimePorts);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -204,7 +204,7 @@ public final class Node {
     }
   }
 
-  private Tenant open(Tenure tenure) {
+  private OwnershipListener open(Ownership tenure) {
     return shards.open(tenure);
   }
 }

@@ -7,7 +7,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -124,7 +124,7 @@ final class LossSimulation {
     victims.forEach(victim -> cluster.machine(victim).start());
   }
 
-  private void acceptLoss(ShardRecord record, long lastSerial) {
+  private void acceptLoss(ShardMetadata record, long lastSerial) {
     story.tell("operator", () -> "accepts the loss in shard " + record.shard());
     List<ReplicaId> voters =
         record.voters().stream().map(voter -> cluster.machine(voter.node()).replica()).toList();

@@ -7,7 +7,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
@@ -65,7 +65,7 @@ final class Trials {
   private void coordinatorDiesAmidHandovers(Crowd crowd) {
     letIn(crowd);
     world.story.tell("trial", () -> "the coordinator dies amid handovers");
-    for (ShardRecord record : cluster.coordinator().records()) {
+    for (ShardMetadata record : cluster.coordinator().records()) {
       NodeId successor = dice.pick(record.electors());
       cluster
           .claimantOf(record.shard())

@@ -187,7 +187,7 @@ class HandoverStoriesTest extends Stories {
   @Test
   void aClaimantWhoseCopyIsStuckStandsInNobodysWay() {
     List<String> holds = bClaimsLateAndFarBehind();
-    Withheld invitations = withhold(any(Message.Invite.class));
+    Withheld invitations = withhold(any(Message.TimeoutNow.class));
     letAFewPartsThrough();
     withhold(to(b));
     invitations.stop();
@@ -345,7 +345,7 @@ class HandoverStoriesTest extends Stories {
   @Test
   void aClaimThatHasBegunToCopyNoticesThatAVoterIsDeclaredLost() {
     List<String> holds = bClaimsLateAndFarBehind();
-    withhold(any(Message.Invite.class));
+    withhold(any(Message.TimeoutNow.class));
     Machine lender = copySlowly();
     Machine lost = lender == a ? c : a;
     lost.cutPower();

@@ -4,7 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.core.Moment;
 import java.util.List;
@@ -37,7 +37,7 @@ class LateReturnStoryTest extends Stories {
     itEndsWell();
   }
 
-  private boolean hasThreeTrustedVoters(ShardRecord record) {
+  private boolean hasThreeTrustedVoters(ShardMetadata record) {
     return record.voters().stream()
             .flatMap(it -> world.cluster.machine(it.node()).status(record.shard()).stream())
             .filter(status -> status.trust() == Trust.TRUSTED)
@@ -53,7 +53,7 @@ class LateReturnStoryTest extends Stories {
     return world.story.countOf(Moment.CHANGE_SETTLED);
   }
 
-  private List<ShardRecord> records() {
+  private List<ShardMetadata> records() {
     return IntStream.range(0, shards).mapToObj(world.cluster.coordinator()::record).toList();
   }
 }

@@ -5,7 +5,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.ShardStatus;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
@@ -169,7 +169,7 @@ class LostWitnessStoriesTest extends Stories {
 
   private void overtake() {
     long reached =
-        coordinator().history(0).stream().mapToLong(ShardRecord::version).max().orElse(0);
+        coordinator().history(0).stream().mapToLong(ShardMetadata::version).max().orElse(0);
     await(() -> world.cluster.service(0).isPresent());
     while (record().version() <= reached) {
       restart(owner());

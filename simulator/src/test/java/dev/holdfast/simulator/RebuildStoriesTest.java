@@ -4,7 +4,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Member;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
@@ -350,7 +350,7 @@ class RebuildStoriesTest extends Stories {
     d.wipeDisk();
     rebuildWithout();
     pass(seconds(2));
-    List<ShardRecord> open =
+    List<ShardMetadata> open =
         coordinator().records().stream().filter(it -> !it.provisional()).toList();
     assertThat(open).isNotEmpty().noneMatch(it -> it.members().contains(d.id()));
 
@@ -456,7 +456,7 @@ class RebuildStoriesTest extends Stories {
   /** Leaves every node stopped, and returns a hold that only a, d and e have. */
   private String replaceTwoVotersAndRollTheCoordinatorBack() {
     givenReplicasAndSpares(3, 2);
-    List<ShardRecord> old = coordinator().records();
+    List<ShardMetadata> old = coordinator().records();
     b.kill();
     move(a, c, d);
     c.kill();

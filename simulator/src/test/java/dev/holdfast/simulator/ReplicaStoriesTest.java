@@ -46,7 +46,7 @@ class ReplicaStoriesTest extends Stories {
   void aLateOrderToRemoveACopyIsIgnoredOnceItHasBeenAddedAgain() {
     givenReplicasAndSpares(3, 1);
     String hold = hold(a, 14);
-    Withheld removal = withhold(to(c).and(any(Message.News.class)));
+    Withheld removal = withhold(to(c).and(any(Message.MetadataUpdate.class)));
     move(a, b, d);
     removal.stop();
     move(a, b, c);

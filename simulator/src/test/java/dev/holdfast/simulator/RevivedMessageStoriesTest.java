@@ -5,7 +5,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.core.Dice;
@@ -75,7 +75,7 @@ class RevivedMessageStoriesTest {
   @Test
   void norIfAsManyOwnersHaveFollowedAsTheRecordRemembers() {
     killTheOwnerWithANoteThatOnlyItHas();
-    goOnAndThenGoBack(ShardRecord.FORKS_MAX);
+    goOnAndThenGoBack(ShardMetadata.FORKS_MAX);
     assertThatAllThatWasSentArrivedOnceAndInOrder();
   }
 
@@ -83,7 +83,7 @@ class RevivedMessageStoriesTest {
   @KnownBug("a-revived-message-passed-for-a-repeat")
   void norIfMoreOwnersHaveFollowedThanTheRecordRemembers() {
     killTheOwnerWithANoteThatOnlyItHas();
-    goOnAndThenGoBack(ShardRecord.FORKS_MAX + 1);
+    goOnAndThenGoBack(ShardMetadata.FORKS_MAX + 1);
     assertThatAllThatWasSentArrivedOnceAndInOrder();
   }
 

@@ -5,7 +5,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
@@ -192,7 +192,7 @@ class StarvationStoriesTest extends Stories {
     givenReplicas(3);
     stall(b);
     loseCoordinator(c);
-    List<Frame> invitations = overhear(any(Message.Invite.class));
+    List<Frame> invitations = overhear(any(Message.TimeoutNow.class));
 
     a.node().orElseThrow().post(node -> node.replicator().handOverAll());
     await(() -> status(b).serving());
@@ -282,6 +282,6 @@ class StarvationStoriesTest extends Stories {
   }
 
   private long ownerChanges() {
-    return world.cluster.coordinator().records().stream().mapToLong(ShardRecord::epoch).sum();
+    return world.cluster.coordinator().records().stream().mapToLong(ShardMetadata::epoch).sum();
   }
 }

@@ -9,7 +9,7 @@ import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
 import dev.holdfast.runtime.port.Limits;
@@ -194,7 +194,7 @@ abstract class Stories {
     return world.cluster.claimantOf(0).orElseThrow();
   }
 
-  ShardRecord record() {
+  ShardMetadata record() {
     return world.cluster.coordinator().record(0);
   }
 

@@ -309,7 +309,7 @@ class TakeoverStoriesTest extends Stories {
     String hold = hold(second, 14);
     loseCoordinator(best);
     second.kill();
-    withhold(to(best).and(any(Message.News.class).or(any(Message.Invite.class))));
+    withhold(to(best).and(any(Message.MetadataUpdate.class).or(any(Message.TimeoutNow.class))));
     healLinks();
     await(() -> owner() == best);
 

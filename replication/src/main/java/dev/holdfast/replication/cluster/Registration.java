@@ -18,4 +18,4 @@ public record Registration(
     boolean isNew,
     int shardCount,
     Roster roster,
-    List<ShardRecord> records) {}
+    List<ShardMetadata> records) {}

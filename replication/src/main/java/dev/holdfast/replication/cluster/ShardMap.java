@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * never a wrong answer. Only the loop changes it; any thread may read it.
  */
 public final class ShardMap {
-  private final @Nullable ShardRecord[] records;
-  private final @Nullable ShardRecord[] vouched;
-  private final List<Consumer<ShardRecord>> listeners = new ArrayList<>();
+  private final @Nullable ShardMetadata[] records;
+  private final @Nullable ShardMetadata[] vouched;
+  private final List<Consumer<ShardMetadata>> listeners = new ArrayList<>();
 
   public ShardMap(int shardCount) {
-    records = new ShardRecord[shardCount];
-    vouched = new ShardRecord[shardCount];
+    records = new ShardMetadata[shardCount];
+    vouched = new ShardMetadata[shardCount];
   }
 
   public int shardCount() {
@@ -29,7 +29,7 @@ public final class ShardMap {
     return (int) Math.unsignedMultiplyHigh(hash, records.length);
   }
 
-  public @Nullable ShardRecord record(int shard) {
+  public @Nullable ShardMetadata record(int shard) {
     return records[shard];
   }
 
@@ -37,7 +37,7 @@ public final class ShardMap {
    * Takes a record from anywhere, and tells the listeners if it is news. A higher version is not
    * enough, since a coordinator that was rolled back counts versions a second time (D7).
    */
-  public void learn(ShardRecord record) {
+  public void learn(ShardMetadata record) {
     if (record.shard() >= records.length) {
       throw new MalformedException("no such shard: " + record.shard());
     }
@@ -51,7 +51,7 @@ public final class ShardMap {
    * Takes a record that this node has from the coordinator itself. Only those have been checked
    * against a rollback: a peer's may be of a second history that has overtaken the true one (D7).
    */
-  public void learnFromCoordinator(ShardRecord record) {
+  public void learnFromCoordinator(ShardMetadata record) {
     if (isNews(record, vouched[record.shard()])) {
       vouched[record.shard()] = record;
     }
@@ -59,22 +59,22 @@ public final class ShardMap {
   }
 
   /** Whether the coordinator itself has shown this node that record, or one made from it. */
-  public boolean isVouchedFor(ShardRecord record) {
-    ShardRecord shown = vouched[record.shard()];
+  public boolean isVouchedFor(ShardMetadata record) {
+    ShardMetadata shown = vouched[record.shard()];
     return shown != null && shown.mayFollow(record);
   }
 
   /** The same for the record's epoch and owner, whatever has changed within that epoch. */
-  public boolean isEpochVouchedFor(ShardRecord record) {
-    ShardRecord shown = vouched[record.shard()];
+  public boolean isEpochVouchedFor(ShardMetadata record) {
+    ShardMetadata shown = vouched[record.shard()];
     return shown != null && shown.epoch() == record.epoch() && record.mayFollow(shown);
   }
 
-  public void onChange(Consumer<ShardRecord> listener) {
+  public void onChange(Consumer<ShardMetadata> listener) {
     listeners.add(listener);
   }
 
-  private static boolean isNews(ShardRecord record, @Nullable ShardRecord known) {
+  private static boolean isNews(ShardMetadata record, @Nullable ShardMetadata known) {
     return known == null || (known.version() < record.version() && record.mayFollow(known));
   }
 }

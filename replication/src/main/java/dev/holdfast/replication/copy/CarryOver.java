@@ -16,9 +16,9 @@ final class CarryOver {
     OVERTAKEN
   }
 
-  private record Waiting(Copy copy, long revision) {}
+  private record Waiting(ReplicaLog copy, long revision) {}
 
-  private final Ledger ledger;
+  private final GroupCommit ledger;
   private final long windowBytes;
   private final ArrayDeque<Waiting> left = new ArrayDeque<>();
 
@@ -26,7 +26,7 @@ final class CarryOver {
   private long reached;
 
   /** All that the copies hold must have been written before the checkpoint's offset. */
-  CarryOver(Ledger ledger, long windowBytes, List<Copy> copies) {
+  CarryOver(GroupCommit ledger, long windowBytes, List<ReplicaLog> copies) {
     this.ledger = ledger;
     this.windowBytes = windowBytes;
     copies.forEach(copy -> left.add(new Waiting(copy, copy.revision())));
@@ -38,7 +38,7 @@ final class CarryOver {
     }
     long windowEnd = ledger.here().offset() + windowBytes;
     for (; !left.isEmpty(); left.remove()) {
-      Copy copy = left.element().copy;
+      ReplicaLog copy = left.element().copy;
       reached = Math.max(reached, copy.folding());
       while (reached < copy.log().end()) {
         if (ledger.here().offset() >= windowEnd) {

@@ -2,7 +2,7 @@ package dev.holdfast.replication.copy;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.LogRecord;
 import java.util.List;
 import java.util.SortedMap;
@@ -17,29 +17,29 @@ import java.util.TreeMap;
  * went. So there is at most one for each shard of the cluster.
  */
 public final class RecordKeeper {
-  private final Ledger ledger;
-  private final SortedMap<Integer, ShardRecord> records = new TreeMap<>();
+  private final GroupCommit ledger;
+  private final SortedMap<Integer, ShardMetadata> records = new TreeMap<>();
   private List<Member> members = List.of();
 
-  RecordKeeper(Ledger ledger) {
+  RecordKeeper(GroupCommit ledger) {
     this.ledger = ledger;
   }
 
   /** Takes what a starting node knows, which its first checkpoint will save. */
-  public void startWith(List<ShardRecord> known, Roster roster) {
+  public void startWith(List<ShardMetadata> known, Roster roster) {
     known.forEach(record -> records.put(record.shard(), record));
     members = List.copyOf(roster.members().values());
   }
 
   /** R6: a rebuild's guess must not replace what the next rebuild needs to guess better. */
-  public void keep(ShardRecord record) {
+  public void keep(ShardMetadata record) {
     if (!record.provisional()) {
       keepOwned(record);
     }
   }
 
   /** Keeps a record under which an owner has passed T3, even if it is still provisional. */
-  public void keepOwned(ShardRecord record) {
+  public void keepOwned(ShardMetadata record) {
     if (!record.equals(records.put(record.shard(), record))) {
       save(new LogRecord.RecordSeen(record));
     }

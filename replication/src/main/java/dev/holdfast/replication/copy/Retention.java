@@ -12,14 +12,14 @@ import java.util.List;
  */
 final class Retention {
 
-  private final List<Copy> copies;
+  private final List<ReplicaLog> copies;
   private final Archiver archiver;
   private final long memoryBytesMax;
   private final long bytesMax;
   private boolean isArchiveBehind;
 
   /** {@code copies} is a live view of the node's copies. */
-  Retention(List<Copy> copies, Archiver archiver, Settings settings) {
+  Retention(List<ReplicaLog> copies, Archiver archiver, Settings settings) {
     this.copies = copies;
     this.archiver = archiver;
     memoryBytesMax = settings.unfoldedBytesMax();
@@ -33,16 +33,17 @@ final class Retention {
 
   void tick() {
     long unpinnedBytes = 0;
-    for (Copy copy : copies) {
+    for (ReplicaLog copy : copies) {
       copy.retained().trim(copy.folded());
       unpinnedBytes += unpinnedBytes(copy);
     }
     if (unpinnedBytes > bytesMax) {
-      Copy largest = Collections.max(copies, Comparator.comparingLong(Retention::unpinnedBytes));
+      ReplicaLog largest =
+          Collections.max(copies, Comparator.comparingLong(Retention::unpinnedBytes));
       largest.retained().shed(largest.folded());
     }
     long memoryBytes = 0;
-    for (Copy copy : copies) {
+    for (ReplicaLog copy : copies) {
       memoryBytes += copy.retainedInMemory();
     }
     isArchiveBehind = memoryBytes > memoryBytesMax && archiver.isWriting();
@@ -54,13 +55,14 @@ final class Retention {
   /** The copies that hold least keep theirs, since they would make many small blocks. */
   private void evictLargest(long bytes) {
     for (long left = bytes; left > 0; ) {
-      Copy largest = Collections.max(copies, Comparator.comparingLong(Copy::retainedInMemory));
+      ReplicaLog largest =
+          Collections.max(copies, Comparator.comparingLong(ReplicaLog::retainedInMemory));
       left -= largest.retainedInMemory();
       largest.retained().evict(largest.folded());
     }
   }
 
-  private static long unpinnedBytes(Copy copy) {
+  private static long unpinnedBytes(ReplicaLog copy) {
     return copy.retained().unpinnedBytes(copy.folded());
   }
 }

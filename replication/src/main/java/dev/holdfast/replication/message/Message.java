@@ -2,7 +2,7 @@ package dev.holdfast.replication.message;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
@@ -20,7 +20,7 @@ public sealed interface Message {
 
   /** A message that carries its sender's record, which the receiver learns before all else. */
   sealed interface WithRecord extends AboutShard {
-    ShardRecord record();
+    ShardMetadata record();
 
     @Override
     default int shard() {
@@ -53,22 +53,22 @@ public sealed interface Message {
   record ShardLoad(int shard, long writesPerSecond) {}
 
   /** The balancer proposes other voters to the owner. It lapses when the record changes. */
-  record Move(ShardRecord record, List<ReplicaId> voters) implements WithRecord {}
+  record Move(ShardMetadata record, List<ReplicaId> voters) implements WithRecord {}
 
   /** The balancer proposes a successor to the owner. It lapses when the record changes. */
-  record HandOver(ShardRecord record, NodeId successor) implements WithRecord {}
+  record HandOver(ShardMetadata record, NodeId successor) implements WithRecord {}
 
   /** The record has changed. This is also how a message from an old epoch is rejected. */
-  record News(ShardRecord record) implements WithRecord {}
+  record MetadataUpdate(ShardMetadata record) implements WithRecord {}
 
   /** The sender has lost the owner, and would report this in a takeover. */
-  record Doubt(ShardRecord record, LogPoint end, Trust trust) implements WithRecord {}
+  record PreVote(ShardMetadata record, LogPoint end, Trust trust) implements WithRecord {}
 
   /** Whoever holds the epoch asks the receiver to claim the next. */
-  record Invite(ShardRecord record) implements WithRecord {}
+  record TimeoutNow(ShardMetadata record) implements WithRecord {}
 
   /** T2. An owner also sends it whenever it does not know where a follower's log stands. */
-  record Fence(ShardRecord record) implements WithRecord {}
+  record Fence(ShardMetadata record) implements WithRecord {}
 
   /**
    * Answers a fence.
@@ -137,7 +137,7 @@ public sealed interface Message {
   record Lagging(int shard, long epoch) implements AboutShard {}
 
   /** An append did not fit: something before it went missing. */
-  record Gap(int shard, long epoch) implements AboutShard {}
+  record AppendRejected(int shard, long epoch) implements AboutShard {}
 
   /**
    * Rows to stage, in order.

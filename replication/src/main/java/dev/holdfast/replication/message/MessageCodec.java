@@ -2,31 +2,31 @@ package dev.holdfast.replication.message;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message.Ack;
 import dev.holdfast.replication.message.Message.Addressee;
 import dev.holdfast.replication.message.Message.Append;
-import dev.holdfast.replication.message.Message.Doubt;
+import dev.holdfast.replication.message.Message.AppendRejected;
 import dev.holdfast.replication.message.Message.Fence;
 import dev.holdfast.replication.message.Message.Fetch;
 import dev.holdfast.replication.message.Message.FetchSnapshot;
-import dev.holdfast.replication.message.Message.Gap;
 import dev.holdfast.replication.message.Message.HandOver;
 import dev.holdfast.replication.message.Message.Heartbeat;
-import dev.holdfast.replication.message.Message.Invite;
 import dev.holdfast.replication.message.Message.Lagging;
 import dev.holdfast.replication.message.Message.Load;
+import dev.holdfast.replication.message.Message.MetadataUpdate;
 import dev.holdfast.replication.message.Message.Move;
-import dev.holdfast.replication.message.Message.News;
 import dev.holdfast.replication.message.Message.OnProbation;
+import dev.holdfast.replication.message.Message.PreVote;
 import dev.holdfast.replication.message.Message.Promise;
 import dev.holdfast.replication.message.Message.Serving;
 import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.message.Message.SnapshotPart;
 import dev.holdfast.replication.message.Message.SnapshotReceipt;
 import dev.holdfast.replication.message.Message.Tail;
+import dev.holdfast.replication.message.Message.TimeoutNow;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -81,10 +81,10 @@ public final class MessageCodec {
         m.record().write(out.tag(HAND_OVER));
         m.successor().write(out);
       }
-      case News m -> m.record().write(out.tag(NEWS));
-      case Invite m -> m.record().write(out.tag(INVITE));
+      case MetadataUpdate m -> m.record().write(out.tag(NEWS));
+      case TimeoutNow m -> m.record().write(out.tag(INVITE));
       case Fence m -> m.record().write(out.tag(FENCE));
-      case Doubt m -> {
+      case PreVote m -> {
         m.record().write(out.tag(DOUBT));
         m.end().write(out);
         out.choice(m.trust());
@@ -119,7 +119,7 @@ public final class MessageCodec {
               .number(m.mark())
               .choice(m.trust());
       case Lagging m -> writeSubject(m, out.tag(LAGGING));
-      case Gap m -> writeSubject(m, out.tag(GAP));
+      case AppendRejected m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
         writeSubject(m, out.tag(SNAPSHOT_PART)).number(m.to().run()).number(m.to().incarnation());
         out.number(m.transfer()).number(m.sequence()).bytes(m.rows());
@@ -152,12 +152,12 @@ public final class MessageCodec {
           new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())), in.number());
       case ON_PROBATION -> new OnProbation(in.number());
       case LOAD -> new Load(in.list(_ -> new ShardLoad(in.count(), in.number())));
-      case MOVE -> new Move(ShardRecord.read(in), in.list(ReplicaId::read));
-      case HAND_OVER -> new HandOver(ShardRecord.read(in), NodeId.read(in));
-      case NEWS -> new News(ShardRecord.read(in));
-      case DOUBT -> new Doubt(ShardRecord.read(in), LogPoint.read(in), in.choice(TRUSTS));
-      case INVITE -> new Invite(ShardRecord.read(in));
-      case FENCE -> new Fence(ShardRecord.read(in));
+      case MOVE -> new Move(ShardMetadata.read(in), in.list(ReplicaId::read));
+      case HAND_OVER -> new HandOver(ShardMetadata.read(in), NodeId.read(in));
+      case NEWS -> new MetadataUpdate(ShardMetadata.read(in));
+      case DOUBT -> new PreVote(ShardMetadata.read(in), LogPoint.read(in), in.choice(TRUSTS));
+      case INVITE -> new TimeoutNow(ShardMetadata.read(in));
+      case FENCE -> new Fence(ShardMetadata.read(in));
       case PROMISE ->
           new Promise(
               in.count(),
@@ -193,7 +193,7 @@ public final class MessageCodec {
               in.number(),
               in.choice(TRUSTS));
       case LAGGING -> new Lagging(in.count(), in.number());
-      case GAP -> new Gap(in.count(), in.number());
+      case GAP -> new AppendRejected(in.count(), in.number());
       case SNAPSHOT_PART ->
           new SnapshotPart(
               in.count(),

@@ -2,7 +2,7 @@ package dev.holdfast.replication.placement;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -70,7 +70,8 @@ public final class Copysets {
   }
 
   /** Every shard's first record, in order. Its first voter is the preferred owner. */
-  public static List<ShardRecord> place(Collection<Member> members, int shardCount, int replicas) {
+  public static List<ShardMetadata> place(
+      Collection<Member> members, int shardCount, int replicas) {
     if (members.size() < replicas) {
       throw new IllegalArgumentException(
           replicas + " replicas need as many nodes, but there are " + members.size());
@@ -78,16 +79,16 @@ public final class Copysets {
     return new Copysets(members, replicas).place(shardCount);
   }
 
-  private List<ShardRecord> place(int shardCount) {
+  private List<ShardMetadata> place(int shardCount) {
     int setsPerHost = NEIGHBOURS / (replicas - 1);
     int setCount = Math.min(shardCount, Math.ceilDiv(size * setsPerHost, replicas));
-    var records = new ArrayList<ShardRecord>(shardCount);
+    var records = new ArrayList<ShardMetadata>(shardCount);
     // Neighbouring shards share a set, which is what lets a page of the map compress.
     for (int set = 1; set <= setCount; set++) {
       int end = (int) ((long) set * shardCount / setCount);
       List<Host> copyset = nextCopyset(end - records.size());
       while (records.size() < end) {
-        records.add(ShardRecord.initial(records.size(), votersOfNextShard(copyset)));
+        records.add(ShardMetadata.initial(records.size(), votersOfNextShard(copyset)));
       }
     }
     return records;

@@ -5,7 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ public final class Replacements {
     this.roster = roster;
     this.map = map;
     for (int shard = 0; shard < map.shardCount(); shard++) {
-      ShardRecord record = map.record(shard);
+      ShardMetadata record = map.record(shard);
       if (record != null) {
         record.members().forEach(node -> loads.merge(node, 1, Integer::sum));
       }
@@ -47,7 +47,7 @@ public final class Replacements {
    * @return empty if every active, available node already has a seat
    */
   public Optional<ReplicaId> choose(
-      ShardRecord record, NodeId leaving, Predicate<NodeId> available) {
+      ShardMetadata record, NodeId leaving, Predicate<NodeId> available) {
     List<NodeId> electors = record.electors();
     List<NodeId> staying = electors.stream().filter(node -> !node.equals(leaving)).toList();
     List<Member> active =
@@ -96,7 +96,7 @@ public final class Replacements {
   private Set<NodeId> findNeighbours(NodeId node) {
     var found = new HashSet<NodeId>();
     for (int shard = 0; shard < map.shardCount(); shard++) {
-      ShardRecord record = map.record(shard);
+      ShardMetadata record = map.record(shard);
       List<NodeId> members = record == null ? List.of() : record.members();
       if (members.contains(node)) {
         found.addAll(members);

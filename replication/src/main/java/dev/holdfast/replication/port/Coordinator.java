@@ -1,6 +1,6 @@
 package dev.holdfast.replication.port;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Progress;
 import java.util.function.Consumer;
 
@@ -16,14 +16,14 @@ public interface Coordinator {
    * <p>An unknown outcome is the implementation's to settle: it repeats the attempt for as long as
    * it takes to get a definite answer, after which no earlier attempt can still succeed.
    *
-   * <p>A {@linkplain ShardRecord#successorIn reseating} is written only if the node's latest run is
-   * on that disk. Otherwise the record is written {@linkplain ShardRecord#unchanged unchanged}: a
-   * late request must not take the seat from a disk that has come back (D3).
+   * <p>A {@linkplain ShardMetadata#successorIn reseating} is written only if the node's latest run
+   * is on that disk. Otherwise the record is written {@linkplain ShardMetadata#unchanged
+   * unchanged}: a late request must not take the seat from a disk that has come back (D3).
    *
    * @param settled gets {@code proposed} if that is known to have been written; otherwise the
    *     record as it stands afterwards, whose version is at least {@code proposed}'s
    */
-  void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled);
+  void compareAndSet(ShardMetadata proposed, Consumer<ShardMetadata> settled);
 
   /**
    * Notes that this node is about to answer its peers, so that none of its later runs is
@@ -36,7 +36,7 @@ public interface Coordinator {
    * Reads a record that is at least as new as any written before this call (so the read follows a
    * write of one's own), however long that takes.
    */
-  void readFresh(int shard, Consumer<ShardRecord> done);
+  void readFresh(int shard, Consumer<ShardMetadata> done);
 
   /** Keeps {@code progress} for the node's next start, if it can. Nothing waits for that. */
   void noteProgress(Progress progress);

@@ -4,7 +4,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,9 +22,9 @@ import java.util.function.Predicate;
  */
 final class Conflicts {
   private final Map<NodeId, DiskReport> reports = new TreeMap<>();
-  private final Map<Integer, ShardRecord> newest = new TreeMap<>();
+  private final Map<Integer, ShardMetadata> newest = new TreeMap<>();
 
-  Conflicts(Collection<DiskReport> reports, Collection<ShardRecord> newest) {
+  Conflicts(Collection<DiskReport> reports, Collection<ShardMetadata> newest) {
     reports.forEach(report -> this.reports.put(report.self().node(), report));
     newest.forEach(record -> this.newest.put(record.shard(), record));
   }
@@ -35,8 +35,8 @@ final class Conflicts {
         reports.values().stream()
             .map(report -> report.self().replica())
             .filter(disk -> isBarred.test(disk.node()))
-            .filter(
-                disk -> newest.values().stream().flatMap(ShardRecord::seats).anyMatch(disk::equals))
+            .filter(disk ->
+                newest.values().stream().flatMap(ShardMetadata::seats).anyMatch(disk::equals))
             .map(ReplicaId::node)
             .toList();
     return holders.isEmpty()
@@ -52,7 +52,7 @@ final class Conflicts {
    */
   Optional<String> replacedDisks(Predicate<ReplicaId> isInDoubt) {
     Map<Long, Set<NodeId>> disputed = disputedByGeneration();
-    for (ShardRecord record : newest.values()) {
+    for (ShardMetadata record : newest.values()) {
       Set<NodeId> nodes = disputed.getOrDefault(Generation.numberOf(record.epoch()), Set.of());
       for (List<ReplicaId> voters : record.electorates()) {
         List<NodeId> replaced =
@@ -107,18 +107,18 @@ final class Conflicts {
     return disputed;
   }
 
-  private boolean hasParted(ShardRecord record) {
-    ShardRecord latest = newestOf(record);
+  private boolean hasParted(ShardMetadata record) {
+    ShardMetadata latest = newestOf(record);
     return record.isOfGenerationOf(latest)
         && !latest.mayFollow(record)
         && !record.voters().equals(latest.voters());
   }
 
-  private ShardRecord newestOf(ShardRecord record) {
+  private ShardMetadata newestOf(ShardMetadata record) {
     return Objects.requireNonNull(newest.get(record.shard()));
   }
 
-  private List<NodeId> holdersOf(Predicate<ShardRecord> which) {
+  private List<NodeId> holdersOf(Predicate<ShardMetadata> which) {
     return reports.values().stream()
         .filter(report -> report.remembered().records().stream().anyMatch(which))
         .map(report -> report.self().node())

@@ -5,7 +5,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.placement.Copysets;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,9 +29,9 @@ import java.util.stream.IntStream;
  */
 public final class Rebuild {
   /** Versions start again with each generation, but epochs only rise. */
-  private static final BinaryOperator<ShardRecord> NEWER =
+  private static final BinaryOperator<ShardMetadata> NEWER =
       BinaryOperator.maxBy(
-          Comparator.comparingLong(ShardRecord::epoch).thenComparingLong(ShardRecord::version));
+          Comparator.comparingLong(ShardMetadata::epoch).thenComparingLong(ShardMetadata::version));
 
   /** Stands in for the zone of a lost node that no disk's roster has. */
   private static final String UNKNOWN_ZONE = "unknown";
@@ -41,7 +41,7 @@ public final class Rebuild {
   private final Set<NodeId> declaredLost;
   private final Set<NodeId> found;
   private final SortedMap<NodeId, DiskReport> reports = new TreeMap<>();
-  private final SortedMap<Integer, ShardRecord> newest = new TreeMap<>();
+  private final SortedMap<Integer, ShardMetadata> newest = new TreeMap<>();
   private final SortedMap<NodeId, Member> members = new TreeMap<>();
 
   /**
@@ -65,7 +65,7 @@ public final class Rebuild {
       report.remembered().members().forEach(it -> members.merge(it.node(), it, Rebuild::barredOf));
     }
     newest.values().stream()
-        .flatMap(ShardRecord::seats)
+        .flatMap(ShardMetadata::seats)
         .forEach(seat ->
             members.putIfAbsent(seat.node(), new Member(seat, UNKNOWN_ZONE, Member.State.ACTIVE)));
     this.reports.forEach((node, report) -> members.merge(node, report.self(), Rebuild::barredOf));
@@ -138,14 +138,14 @@ public final class Rebuild {
   }
 
   /** Every shard's first record in a generation that has been promised, in order. */
-  public List<ShardRecord> records(Generation generation) {
+  public List<ShardMetadata> records(Generation generation) {
     Invariant.check(obstacle().isEmpty() && isPromised(generation), "the rebuild is not ready");
     List<Member> living = members().stream().filter(it -> !isBarred(it.node())).toList();
     // A shard that no disk remembers has lost every copy. It needs voters only for accept-loss.
     return Copysets.place(living.size() < replicas ? members() : living, shardCount, replicas)
         .stream()
         .map(placed -> {
-          ShardRecord known = newest.get(placed.shard());
+          ShardMetadata known = newest.get(placed.shard());
           return known == null
               ? placed.rebuilt(generation, _ -> false)
               : known.rebuilt(generation, this::hasReported);
@@ -154,14 +154,14 @@ public final class Rebuild {
   }
 
   private boolean hasMajority(int shard) {
-    ShardRecord record = newest.get(shard);
+    ShardMetadata record = newest.get(shard);
     return record != null
         && record.electorates().stream()
             .allMatch(set -> set.stream().filter(this::hasReported).count() > set.size() / 2);
   }
 
   private boolean hasEveryVoter(int shard) {
-    ShardRecord record = newest.get(shard);
+    ShardMetadata record = newest.get(shard);
     return record != null
         && record.electorates().stream().flatMap(List::stream).allMatch(this::hasReported);
   }

@@ -1,6 +1,6 @@
 package dev.holdfast.replication.recovery;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.Shelf;
@@ -86,7 +86,7 @@ public record FoundDisk(
         default -> {}
       }
     }
-    for (ShardRecord record : Remembered.on(this).records()) {
+    for (ShardMetadata record : Remembered.on(this).records()) {
       long epoch = epochs.getOrDefault(record.shard(), 0L);
       if (epoch > 0 && epoch < record.epoch()) {
         behind.add(record.shard());

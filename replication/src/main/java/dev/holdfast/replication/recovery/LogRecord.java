@@ -1,7 +1,7 @@
 package dev.holdfast.replication.recovery;
 
 import dev.holdfast.replication.cluster.Member;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.wire.Decoder;
@@ -32,7 +32,7 @@ public sealed interface LogRecord {
   record Durable(int shard, LogPoint through) implements OfCopy {}
 
   /** Kept for a rebuild of the coordinator (R1). */
-  record RecordSeen(ShardRecord record) implements LogRecord {}
+  record RecordSeen(ShardMetadata record) implements LogRecord {}
 
   /** Kept for a rebuild of the coordinator (R1). */
   record RosterSeen(List<Member> members) implements LogRecord {}
@@ -64,7 +64,7 @@ public sealed interface LogRecord {
           case 2 -> new TrustChanged(in.count(), in.choice(Trust.values()));
           case 3 -> new Installed(in.count(), in.number());
           case 4 -> new Dropped(in.count());
-          case 5 -> new RecordSeen(ShardRecord.read(in));
+          case 5 -> new RecordSeen(ShardMetadata.read(in));
           case 6 -> new RosterSeen(in.list(Member::read));
           case 7 -> new Durable(in.count(), LogPoint.read(in));
           default -> throw new MalformedException("unknown kind of log record");

@@ -2,7 +2,7 @@ package dev.holdfast.replication.recovery;
 
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.Registration;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.port.MarkFile.Mark;
@@ -22,7 +22,7 @@ public final class Recovery {
   private final boolean isNew;
   private final Trust diskTrust;
   private final SortedMap<Integer, Replay> shards;
-  private final SortedMap<Integer, ShardRecord> remembered = new TreeMap<>();
+  private final SortedMap<Integer, ShardMetadata> remembered = new TreeMap<>();
 
   /** One shard, as the disk has it. */
   public record Recovered(ShardLog log, Trust trust) {}
@@ -34,8 +34,8 @@ public final class Recovery {
     Remembered.on(disk).records().forEach(record -> remembered.put(record.shard(), record));
   }
 
-  public Recovered recover(ShardRecord record) {
-    ShardRecord known = remembered.get(record.shard());
+  public Recovered recover(ShardMetadata record) {
+    ShardMetadata known = remembered.get(record.shard());
     Invariant.check(
         known == null || !known.isOfGenerationOf(record) || record.mayFollow(known),
         "the coordinator's record is older than this node's: run holdfast rebuild-coordinator");

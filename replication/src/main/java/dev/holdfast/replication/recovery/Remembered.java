@@ -1,7 +1,7 @@
 package dev.holdfast.replication.recovery;
 
 import dev.holdfast.replication.cluster.Member;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.List;
@@ -16,13 +16,13 @@ import java.util.TreeMap;
  * @param records the newest of each shard that the disk holds or once held
  * @param members the roster
  */
-public record Remembered(long lastRun, List<ShardRecord> records, List<Member> members) {
+public record Remembered(long lastRun, List<ShardMetadata> records, List<Member> members) {
   public static Remembered on(FoundDisk disk) {
-    var records = new TreeMap<Integer, ShardRecord>();
+    var records = new TreeMap<Integer, ShardMetadata>();
     List<Member> members = List.of();
     for (byte[] bytes : disk.records()) {
       switch (LogRecord.decode(bytes)) {
-        case LogRecord.RecordSeen(ShardRecord record) -> records.put(record.shard(), record);
+        case LogRecord.RecordSeen(ShardMetadata record) -> records.put(record.shard(), record);
         case LogRecord.RosterSeen seen -> members = seen.members();
         case LogRecord.OfCopy _ -> {}
       }
@@ -31,10 +31,10 @@ public record Remembered(long lastRun, List<ShardRecord> records, List<Member> m
   }
 
   public static Remembered read(Decoder in) {
-    return new Remembered(in.number(), in.list(ShardRecord::read), in.list(Member::read));
+    return new Remembered(in.number(), in.list(ShardMetadata::read), in.list(Member::read));
   }
 
   public void write(Encoder out) {
-    out.number(lastRun).list(records, ShardRecord::write).list(members, Member::write);
+    out.number(lastRun).list(records, ShardMetadata::write).list(members, Member::write);
   }
 }

@@ -2,7 +2,7 @@ package dev.holdfast.replication.recovery;
 
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +16,8 @@ import java.util.function.IntFunction;
  */
 public record Rollback(String evidence) {
   /** Those of a disk's records that this generation's coordinator wrote, and so must still know. */
-  public static List<ShardRecord> writtenIn(Generation generation, List<ShardRecord> remembered) {
+  public static List<ShardMetadata> writtenIn(
+      Generation generation, List<ShardMetadata> remembered) {
     return remembered.stream()
         .filter(record -> Generation.numberOf(record.epoch()) == generation.number())
         .toList();
@@ -28,9 +29,9 @@ public record Rollback(String evidence) {
    * @param fresh each shard's record, read fresh after all of {@code seen} were seen
    */
   public static Optional<Rollback> find(
-      NodeId witness, Collection<ShardRecord> seen, IntFunction<ShardRecord> fresh) {
-    for (ShardRecord known : seen) {
-      ShardRecord held = fresh.apply(known.shard());
+      NodeId witness, Collection<ShardMetadata> seen, IntFunction<ShardMetadata> fresh) {
+    for (ShardMetadata known : seen) {
+      ShardMetadata held = fresh.apply(known.shard());
       if (!held.mayFollow(known)) {
         return Optional.of(
             new Rollback(
@@ -50,8 +51,8 @@ public record Rollback(String evidence) {
    */
   public static Optional<Rollback> findOvertaken(
       NodeId witness,
-      Collection<ShardRecord> seen,
-      IntFunction<ShardRecord> fresh,
+      Collection<ShardMetadata> seen,
+      IntFunction<ShardMetadata> fresh,
       boolean hasLostNotes) {
     return seen.stream()
         .filter(known -> hasLostNotes && !fresh.apply(known.shard()).equals(known))
@@ -97,7 +98,7 @@ public record Rollback(String evidence) {
         + " \"Rebuilding the coordinator\" in the runbook)";
   }
 
-  private static String describe(ShardRecord record) {
+  private static String describe(ShardMetadata record) {
     return "epoch %d, version %d, on %s"
         .formatted(record.epoch(), record.version(), record.electors());
   }

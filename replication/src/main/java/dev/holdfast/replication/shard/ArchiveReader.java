@@ -4,7 +4,10 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.Entry;
 import java.util.List;
 
-/** Reads archived entries for one {@link Shipper}, and gives them out at the pace of repair. */
+/**
+ * Reads archived entries for one {@link FollowerProgress}, and gives them out at the pace of
+ * repair.
+ */
 final class ArchiveReader {
   private final Replica replica;
   private final NodeId node;

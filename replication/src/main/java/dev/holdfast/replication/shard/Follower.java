@@ -3,7 +3,7 @@ package dev.holdfast.replication.shard;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class Follower implements Role {
   private final Replica replica;
   private final Host host;
-  private final Copy copy;
-  private final OwnerWatch watch;
+  private final ReplicaLog copy;
+  private final FailureDetector watch;
   private final SnapshotReceiver snapshots;
-  private final Lender lender;
+  private final LogServer lender;
 
   /** The log is known to be the same as this epoch's owner's up to here. */
   private long matched;
@@ -38,9 +38,9 @@ final class Follower implements Role {
     this.replica = replica;
     this.host = replica.host;
     this.copy = replica.copy;
-    watch = new OwnerWatch(replica);
+    watch = new FailureDetector(replica);
     snapshots = new SnapshotReceiver(replica, () -> {});
-    lender = new Lender(replica);
+    lender = new LogServer(replica);
   }
 
   @Override
@@ -52,9 +52,9 @@ final class Follower implements Role {
       case Message.FetchSnapshot fetch -> lender.onFetchSnapshot(from.node(), fetch);
       case Message.SnapshotReceipt receipt -> lender.onReceipt(receipt);
       case Message.SnapshotPart part -> onSnapshotPart(from, part);
-      case Message.Doubt doubt -> watch.onDoubt(from, doubt);
+      case Message.PreVote doubt -> watch.onDoubt(from, doubt);
       case Message.Lagging _ -> watch.onOwnerLagging();
-      case Message.Invite _ -> onInvite();
+      case Message.TimeoutNow _ -> onInvite();
       default -> {}
     }
   }
@@ -98,7 +98,7 @@ final class Follower implements Role {
     LogPoint previous = append.previous();
     // What lies before the base is durable, so every owner has the same there.
     if (previous.position() >= log.base().position() && !log.contains(previous)) {
-      host.send(from, new Message.Gap(replica.shard(), replica.epoch()));
+      host.send(from, new Message.AppendRejected(replica.shard(), replica.epoch()));
       return;
     }
     if (wouldCutTail(append) && !replica.mayYieldTo(from)) {

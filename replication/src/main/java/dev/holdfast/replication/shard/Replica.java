@@ -6,8 +6,8 @@ import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
-import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Recovery;
 import java.util.List;
@@ -18,10 +18,10 @@ import java.util.List;
  */
 public final class Replica {
   final Host host;
-  final Copy copy;
+  final ReplicaLog copy;
   final long incarnation;
 
-  private ShardRecord record;
+  private ShardMetadata record;
   private Role role;
   private boolean flushWanted;
   private boolean retired;
@@ -30,7 +30,7 @@ public final class Replica {
   private boolean disowned;
   private boolean reading;
 
-  public Replica(Host host, ShardRecord record, Recovery.Recovered recovered) {
+  public Replica(Host host, ShardMetadata record, Recovery.Recovered recovered) {
     this.host = host;
     this.record = record;
     host.keeper().keep(record);
@@ -40,7 +40,7 @@ public final class Replica {
     stir();
   }
 
-  public ShardRecord record() {
+  public ShardMetadata record() {
     return record;
   }
 
@@ -86,13 +86,13 @@ public final class Replica {
     }
   }
 
-  public void onRecord(ShardRecord newer) {
+  public void onRecord(ShardMetadata newer) {
     boolean newEpoch = newer.epoch() > record.epoch();
     record = newer;
     host.keeper().keep(newer);
     stir();
     if (newEpoch) {
-      become(host.self.equals(newer.owner()) ? new Claimant(this) : new Follower(this));
+      become(host.self.equals(newer.owner()) ? new Candidate(this) : new Follower(this));
     } else {
       role.onRecord();
     }
@@ -224,7 +224,7 @@ public final class Replica {
   }
 
   /** Asks the coordinator for a change, and runs {@code settled} once the outcome is learned. */
-  void propose(ShardRecord proposed, Runnable settled) {
+  void propose(ShardMetadata proposed, Runnable settled) {
     host.ports
         .coordinator()
         .compareAndSet(
@@ -274,7 +274,7 @@ public final class Replica {
   /** T2: only the promised epoch is heard, and whoever is behind it is told the news. */
   private boolean admitEpoch(Peer from, long theirs) {
     if (theirs < epoch()) {
-      host.send(from.node(), new Message.News(record));
+      host.send(from.node(), new Message.MetadataUpdate(record));
     }
     return theirs == epoch();
   }

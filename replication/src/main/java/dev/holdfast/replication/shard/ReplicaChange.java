@@ -5,7 +5,7 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaChange {
   private final Replica replica;
-  private final Shippers shippers;
+  private final ProgressTracker shippers;
 
   /** What this owner notes once it is established, if its takeover proved it (D10). */
   private final @Nullable Fork fork;
@@ -26,7 +26,7 @@ final class ReplicaChange {
   private final Map<NodeId, Long> refusedRuns = new HashMap<>();
 
   private List<List<ReplicaId>> electorates;
-  private @Nullable ShardRecord proposed;
+  private @Nullable ShardMetadata proposed;
 
   /** Entries up to here may have been made durable by the old voters alone. */
   private long jointFrom;
@@ -34,7 +34,7 @@ final class ReplicaChange {
   /** The newest version of the record that is known to be on this node's own disk. */
   private long savedVersion;
 
-  ReplicaChange(Replica replica, Shippers shippers, long barrier, @Nullable Fork fork) {
+  ReplicaChange(Replica replica, ProgressTracker shippers, long barrier, @Nullable Fork fork) {
     this.replica = replica;
     this.shippers = shippers;
     this.fork = fork;
@@ -60,7 +60,7 @@ final class ReplicaChange {
 
   /** C1. Naming the present voters calls off a change that has not reached C2. */
   boolean plan(List<ReplicaId> voters) {
-    ShardRecord record = replica.record();
+    ShardMetadata record = replica.record();
     long nodes = voters.stream().map(ReplicaId::node).distinct().count();
     Invariant.check(nodes > 0 && nodes == voters.size(), "voters must be on distinct nodes");
     if (!isIdle() || !record.next().isEmpty()) {
@@ -89,14 +89,14 @@ final class ReplicaChange {
     if (!isIdle() || reseat() || !established) {
       return;
     }
-    ShardRecord record = replica.record();
+    ShardMetadata record = replica.record();
     if (record.isRecovering()) {
       propose(record.recovered());
     } else if (fork != null && !record.forks().contains(fork)) {
       propose(record.noting(fork));
     } else if (!record.planned().isEmpty() && newcomersHaveCaughtUp(record)) {
       // C2. From before asking: the record may change long before this owner hears that it has.
-      ShardRecord joint = record.joint();
+      ShardMetadata joint = record.joint();
       electorates = joint.electorates();
       jointFrom = replica.copy.log().end();
       propose(joint);
@@ -112,7 +112,7 @@ final class ReplicaChange {
    * has counted nothing from the old disk since it met the new one, which holds all from before.
    */
   private boolean reseat() {
-    ShardRecord record = replica.record();
+    ShardMetadata record = replica.record();
     for (ReplicaId seat : record.seats().toList()) {
       ReplicaId disk = shippers.trustedDisk(seat.node());
       if (disk != null && !disk.equals(seat) && maySeat(seat.node())) {
@@ -135,7 +135,7 @@ final class ReplicaChange {
     }
   }
 
-  private boolean newcomersHaveCaughtUp(ShardRecord record) {
+  private boolean newcomersHaveCaughtUp(ShardMetadata record) {
     List<ReplicaId> planned = record.planned();
     // Without a working majority of the new set, the joint step would stop the shard.
     return planned.stream().allMatch(v -> record.voters().contains(v) || shippers.isInSync(v))
@@ -148,20 +148,20 @@ final class ReplicaChange {
 
   /** R2. Otherwise the old voters could tell a rebuild that they are still in charge. */
   private boolean isRecordSavedInBoth() {
-    return shippers.majority(electorates, savedVersion, Shipper::savedVersion)
+    return shippers.majority(electorates, savedVersion, FollowerProgress::savedVersion)
         >= replica.record().version();
   }
 
   private boolean isDurableInBoth() {
-    return shippers.majority(electorates, replica.copy.synced(), Shipper::acknowledged)
+    return shippers.majority(electorates, replica.copy.synced(), FollowerProgress::acknowledged)
         >= jointFrom;
   }
 
-  private void propose(ShardRecord record) {
+  private void propose(ShardMetadata record) {
     propose(record, () -> {});
   }
 
-  private void propose(ShardRecord record, Runnable settled) {
+  private void propose(ShardMetadata record, Runnable settled) {
     proposed = record;
     replica.propose(
         record,

@@ -5,7 +5,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.message.Message;
 
 /** What a replica does during one epoch, or part of one. Once ended, a role never acts again. */
-sealed interface Role permits Follower, Claimant, Owner {
+sealed interface Role permits Follower, Candidate, Owner {
   /** A message from this epoch. Those that are meant for another role are ignored. */
   void onMessage(Peer from, Message.AboutShard message);
 

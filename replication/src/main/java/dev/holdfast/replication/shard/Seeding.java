@@ -2,7 +2,7 @@ package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.log.ShardLog;
 
 /**
@@ -132,10 +132,10 @@ final class Seeding {
 
   /** How much more the shard may write for now. */
   long writableBytes() {
-    return setsPace() ? allowanceBytes : Copy.NO_LIMIT;
+    return setsPace() ? allowanceBytes : ReplicaLog.NO_LIMIT;
   }
 
   private boolean isLosingGround() {
-    return leadBytes > settings.retainedBytesMax() + Shipper.catchUpWindowBytes(settings);
+    return leadBytes > settings.retainedBytesMax() + FollowerProgress.catchUpWindowBytes(settings);
   }
 }

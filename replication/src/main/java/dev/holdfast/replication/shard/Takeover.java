@@ -3,7 +3,7 @@ package dev.holdfast.replication.shard;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.Collection;
@@ -21,7 +21,7 @@ final class Takeover {
    * if they had not answered yet, so it is the best among those that count.
    */
   static boolean allows(
-      LogPoint end, ShardRecord record, Collection<Report> reports, Roster roster) {
+      LogPoint end, ShardMetadata record, Collection<Report> reports, Roster roster) {
     for (List<ReplicaId> voters : record.electorates()) {
       int trusted = 0;
       int unproven = 0;
@@ -50,7 +50,7 @@ final class Takeover {
    * disks do not: they may all have gone back in time, and the newer ones may yet be put back.
    */
   static boolean proves(
-      LogPoint end, ShardRecord record, Collection<Report> reports, Roster roster) {
+      LogPoint end, ShardMetadata record, Collection<Report> reports, Roster roster) {
     return !record.isRecovering()
         && record.electorates().stream()
             .allMatch(voters ->
@@ -61,7 +61,7 @@ final class Takeover {
   }
 
   /** The voter with the best log; of equals, the first in the record. */
-  static Report best(ShardRecord record, Collection<Report> reports) {
+  static Report best(ShardMetadata record, Collection<Report> reports) {
     List<NodeId> electors = record.electors();
     return Collections.max(
         reports,
@@ -69,7 +69,7 @@ final class Takeover {
             .thenComparingInt(r -> -electors.indexOf(r.from().node())));
   }
 
-  private static boolean isEnoughLeft(LogPoint end, ShardRecord record, int lost, int majority) {
+  private static boolean isEnoughLeft(LogPoint end, ShardMetadata record, int lost, int majority) {
     LogPoint waiver = record.waiver();
     if (waiver != null) {
       return end.compareTo(waiver) >= 0;

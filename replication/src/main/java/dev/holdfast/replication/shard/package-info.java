@@ -3,7 +3,7 @@
  * from the coordinator moves it to the right:
  *
  * <pre>
- * Follower ──T1: its claim is in the record──► Claimant ──T2, T3──► Owner ──T4──► serves
+ * Follower ──T1: its claim is in the record──► Candidate ──T2, T3──► Owner ──T4──► serves
  *     ▲                                            │                  │
  *     └────────── a higher epoch, or it steps down ┴──────────────────┘
  * </pre>

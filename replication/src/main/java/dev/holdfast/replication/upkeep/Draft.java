@@ -5,7 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,8 +33,8 @@ final class Draft {
   /** One available node. */
   static final class Station {
     final Member member;
-    final List<ShardRecord> held = new ArrayList<>();
-    final List<ShardRecord> owned = new ArrayList<>();
+    final List<ShardMetadata> held = new ArrayList<>();
+    final List<ShardMetadata> owned = new ArrayList<>();
     final Set<NodeId> neighbours = new HashSet<>();
 
     /** Replicas that it will have once the changes under way are done. */
@@ -68,7 +68,7 @@ final class Draft {
     int typical = Member.typicalCapacity(available);
     available.forEach(member -> stations.put(member.node(), new Station(member, typical)));
     for (int shard = 0; shard < map.shardCount(); shard++) {
-      ShardRecord record = map.record(shard);
+      ShardMetadata record = map.record(shard);
       mayBeRebuiltAgain |= record == null || record.provisional();
       if (record != null) {
         add(record);
@@ -85,12 +85,12 @@ final class Draft {
     return Objects.requireNonNull(stations.get(voter.node()));
   }
 
-  int weight(ShardRecord record) {
+  int weight(ShardMetadata record) {
     return weights.getOrDefault(record.shard(), 1);
   }
 
   /** A shard that is short of a voter is left to repair, and one that is moving is left alone. */
-  boolean isMovable(ShardRecord record) {
+  boolean isMovable(ShardMetadata record) {
     return record.owner() != null
         && !moving.contains(record.shard())
         && record.voters().stream().allMatch(voter -> stations.containsKey(voter.node()));
@@ -101,19 +101,19 @@ final class Draft {
   }
 
   /** Whether {@code to} may have {@code from}'s seat, with the spread over zones no worse. */
-  boolean maySwap(ShardRecord record, Station from, Station to) {
+  boolean maySwap(ShardMetadata record, Station from, Station to) {
     return !mayBeRebuiltAgain
         && takesMore(to)
         && staying(record, from).noneMatch(to::equals)
         && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
   }
 
-  Stream<Station> staying(ShardRecord record, Station leaving) {
+  Stream<Station> staying(ShardMetadata record, Station leaving) {
     return record.voters().stream().map(this::stationOf).filter(s -> !s.equals(leaving));
   }
 
   /** Notes a move, and returns its proposal. */
-  Message.Move swap(ShardRecord record, Station from, Station to) {
+  Message.Move swap(ShardMetadata record, Station from, Station to) {
     markMoving(record);
     staying(record, from).forEach(other -> to.neighbours.add(other.member.node()));
     from.seats--;
@@ -125,7 +125,7 @@ final class Draft {
   }
 
   /** Notes a handover, and returns its proposal. */
-  Message.HandOver handOver(ShardRecord record, Station from, Station to) {
+  Message.HandOver handOver(ShardMetadata record, Station from, Station to) {
     markMoving(record);
     from.load -= weight(record);
     to.load += weight(record);
@@ -133,16 +133,16 @@ final class Draft {
   }
 
   /** How many of the copies that would stay are in the zone of {@code station}. */
-  long inZoneOf(Station station, ShardRecord record, Station leaving) {
+  long inZoneOf(Station station, ShardMetadata record, Station leaving) {
     String zone = station.member.zone();
     return staying(record, leaving).filter(other -> other.member.zone().equals(zone)).count();
   }
 
-  private void markMoving(ShardRecord record) {
+  private void markMoving(ShardMetadata record) {
     moving.add(record.shard());
   }
 
-  private void add(ShardRecord record) {
+  private void add(ShardMetadata record) {
     if (record.isChanging()) {
       markMoving(record);
     }

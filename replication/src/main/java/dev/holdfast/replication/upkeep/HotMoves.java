@@ -1,6 +1,6 @@
 package dev.holdfast.replication.upkeep;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.upkeep.Draft.Station;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ final class HotMoves {
 
   private final Draft draft;
 
-  private record Owned(ShardRecord record, Station owner) {}
+  private record Owned(ShardMetadata record, Station owner) {}
 
   HotMoves(Draft draft) {
     this.draft = draft;
@@ -54,7 +54,7 @@ final class HotMoves {
   }
 
   private Optional<Message.WithRecord> replaceFollower(Owned shard) {
-    ShardRecord record = shard.record();
+    ShardMetadata record = shard.record();
     return draft
         .staying(record, shard.owner())
         .filter(from -> isHotFor(from, shard))
@@ -63,7 +63,7 @@ final class HotMoves {
         .map(pair -> draft.swap(record, pair.getFirst(), pair.getLast()));
   }
 
-  private Optional<Station> roomier(ShardRecord record, Station from) {
+  private Optional<Station> roomier(ShardMetadata record, Station from) {
     int heat = draft.weight(record) - 1;
     return draft.stations().stream()
         .filter(to -> to.size > from.size && draft.maySwap(record, from, to))

@@ -5,7 +5,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.placement.Replacements;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
@@ -74,7 +74,7 @@ public final class Repair {
     long begun = 0;
     for (Iterator<Replica> each = needy.iterator(); each.hasNext() && begun < changesMax; ) {
       Replica replica = each.next();
-      ShardRecord record = replica.record();
+      ShardMetadata record = replica.record();
       ReplicaId leaving = toReplace(replica).orElseThrow();
       Optional<ReplicaId> newcomer =
           replacements.choose(
@@ -94,7 +94,7 @@ public final class Repair {
     var missed = new HashSet<NodeId>();
     var seated = new HashSet<ReplicaId>();
     for (int shard = 0; shard < host.map().shardCount(); shard++) {
-      ShardRecord record = host.map().record(shard);
+      ShardMetadata record = host.map().record(shard);
       if (record == null && Generation.numberOf(host.self().run()) > 0) {
         return host.roster().members().keySet();
       }
@@ -129,7 +129,7 @@ public final class Repair {
    * How long after the grace period it is this shard's turn. When a whole zone is lost, all periods
    * end at once, and the stampede would hurt more than the loss did. One node's shards hardly wait.
    */
-  private long turnNanos(ShardRecord record) {
+  private long turnNanos(ShardMetadata record) {
     Roster roster = host.roster();
     double seats = (double) host.map().shardCount() * record.voters().size();
     double lost = seats * roster.absent().size() / Math.max(1, roster.members().size());
@@ -139,7 +139,7 @@ public final class Repair {
   }
 
   private void callOffIfStuck(Replica replica) {
-    ShardRecord record = replica.record();
+    ShardMetadata record = replica.record();
     for (ReplicaId planned : record.planned()) {
       if (!record.voters().contains(planned)
           && isMissing(planned.node(), NEWCOMER_PATIENCE * settings.silenceNanos())) {

@@ -33,7 +33,7 @@ class CopiesTest {
 
   private final Copies copies =
       new Copies(
-          new Ledger(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0),
+          new GroupCommit(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0),
           stuck(Store.class),
           stuck(LogArchive.class),
           Settings.DEFAULTS,
@@ -41,9 +41,9 @@ class CopiesTest {
 
   @Test
   void whatFollowersHoldForAStuckStoreIsBoundedForTheWholeNode() {
-    List<Copy> followed = IntStream.range(0, 48).mapToObj(this::open).toList();
+    List<ReplicaLog> followed = IntStream.range(0, 48).mapToObj(this::open).toList();
 
-    for (Copy copy : followed) {
+    for (ReplicaLog copy : followed) {
       while (!copies.isStoreBehind(copy)) {
         copy.append(ENTRY);
         copy.advanceDurable(copy.log().end());
@@ -51,7 +51,7 @@ class CopiesTest {
       }
     }
 
-    assertThat(followed.stream().mapToLong(Copy::unfoldedBytes).sum())
+    assertThat(followed.stream().mapToLong(ReplicaLog::unfoldedBytes).sum())
         .isBetween(4 * SHARD_BYTES_MAX, 5 * SHARD_BYTES_MAX);
   }
 
@@ -70,9 +70,9 @@ class CopiesTest {
           @Override
           public void delete(long block) {}
         };
-    var ledger = new Ledger(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0);
+    var ledger = new GroupCommit(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0);
     var node = new Copies(ledger, stuck(Store.class), archive, Settings.DEFAULTS, () -> 0);
-    Copy copy = node.open(0, recovered(0), () -> {});
+    ReplicaLog copy = node.open(0, recovered(0), () -> {});
     copy.retained().pinAfter(0);
     long bytesMax = Settings.DEFAULTS.retainedBytesMax();
 
@@ -92,7 +92,7 @@ class CopiesTest {
 
   @Test
   void whatWaitsInMemoryForAStuckArchiveIsBoundedForTheWholeNode() {
-    List<Copy> owned = IntStream.range(0, 48).mapToObj(this::open).toList();
+    List<ReplicaLog> owned = IntStream.range(0, 48).mapToObj(this::open).toList();
     owned.forEach(copy -> copy.retained().pinAfter(0));
 
     long writtenBytes = owned.stream().mapToLong(copy -> writeWhile(copy, copies::hasRoom)).sum();
@@ -102,7 +102,7 @@ class CopiesTest {
 
   @Test
   void whatIsOwedMayOverdrawAShardsPaceByAReserve() {
-    Copy copy = open(0);
+    ReplicaLog copy = open(0);
     copy.limitWrites(0);
     assertThat(copies.hasRoomForNewWrites(copy)).isFalse();
 
@@ -113,7 +113,7 @@ class CopiesTest {
 
   @Test
   void butThereIsNoReserveForWhatTheStoreHasYetToTake() {
-    Copy copy = open(0);
+    ReplicaLog copy = open(0);
 
     while (copies.hasRoomForNewWrites(copy)) {
       copy.append(ENTRY);
@@ -127,7 +127,7 @@ class CopiesTest {
   void whatFollowersHoldForAStuckLogIsBoundedForTheWholeNode() {
     var log = new SlowLog();
     long[] now = {0};
-    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> now[0]);
+    var ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> now[0]);
     var node =
         new Copies(
             ledger,
@@ -137,7 +137,7 @@ class CopiesTest {
             () -> now[0]);
 
     for (int shard = 0; shard < 160; shard++) {
-      Copy copy = node.open(shard, recovered(0), () -> {});
+      ReplicaLog copy = node.open(shard, recovered(0), () -> {});
       if (!node.isStoreBehind(copy)) {
         copy.append(ENTRY);
         copy.write();
@@ -152,7 +152,7 @@ class CopiesTest {
   @Test
   void aStartCopiesItsUndecidedEntriesForwardAWindowAtATime() {
     var log = new SlowLog();
-    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
+    var ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
     var node =
         new Copies(ledger, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
     IntStream.range(0, 3).forEach(shard -> node.open(shard, recovered(200), () -> {}));
@@ -171,7 +171,7 @@ class CopiesTest {
   @Test
   void andWritesAShardsVerdictOnlyAfterThem() {
     var log = new SlowLog();
-    var ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
+    var ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
     var node =
         new Copies(ledger, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
     node.open(0, recovered(10), () -> {});
@@ -223,10 +223,10 @@ class CopiesTest {
   /** A node that is due a checkpoint, with one copy whose entries are all shelved. */
   private static final class ShelvingNode {
     final SlowLog log = new SlowLog();
-    final Ledger ledger = new Ledger(log, stuck(MarkFile.class), 1, () -> 0);
+    final GroupCommit ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
     final List<Object> checkpoints = new ArrayList<>();
     final Copies copies;
-    final Copy shut;
+    final ReplicaLog shut;
     private long synced;
 
     ShelvingNode(int entries) {
@@ -301,7 +301,7 @@ class CopiesTest {
   }
 
   /** Returns how much was written. The store takes each entry at once. */
-  private long writeWhile(Copy copy, Predicate<Copy> hasRoom) {
+  private long writeWhile(ReplicaLog copy, Predicate<ReplicaLog> hasRoom) {
     long bytes = 0;
     for (; hasRoom.test(copy) && bytes < 8 * SHARD_BYTES_MAX; bytes += ENTRY.weight()) {
       copy.append(ENTRY);
@@ -311,7 +311,7 @@ class CopiesTest {
     return bytes;
   }
 
-  private Copy open(int shard) {
+  private ReplicaLog open(int shard) {
     return copies.open(shard, recovered(0), () -> {});
   }
 

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -31,9 +31,9 @@ class CopysetsTest {
     "1000,5,5"
   })
   void replicasAndOwnersAreSpreadEvenly(int nodes, int zones, int replicas) {
-    List<ShardRecord> records = Copysets.place(Fleets.of(nodes, zones), 16 * nodes, replicas);
+    List<ShardMetadata> records = Copysets.place(Fleets.of(nodes, zones), 16 * nodes, replicas);
 
-    assertThat(records.stream().map(ShardRecord::shard))
+    assertThat(records.stream().map(ShardMetadata::shard))
         .containsExactlyElementsOf(IntStream.range(0, 16 * nodes).boxed().toList());
     assertThat(records).allSatisfy(record -> assertThat(record.members()).hasSize(replicas));
     assertEven(records.stream().flatMap(r -> r.members().stream()), nodes, 16 * replicas);
@@ -56,7 +56,7 @@ class CopysetsTest {
     List<Member> fleet = Fleets.of(nodes, zones);
     Map<NodeId, String> zoneOf = fleet.stream().collect(toMap(Member::node, Member::zone));
 
-    for (ShardRecord record : Copysets.place(fleet, 16 * nodes, replicas)) {
+    for (ShardMetadata record : Copysets.place(fleet, 16 * nodes, replicas)) {
       var seats = record.members().stream().collect(groupingBy(zoneOf::get, counting()));
       assertThat(seats.values()).allMatch(count -> count <= mostInAZone);
     }

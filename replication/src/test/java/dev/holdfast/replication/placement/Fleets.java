@@ -3,7 +3,7 @@ package dev.holdfast.replication.placement;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -24,9 +24,9 @@ final class Fleets {
   }
 
   /** With how many others each node shares a shard. */
-  static IntSummaryStatistics neighbours(List<ShardRecord> records) {
+  static IntSummaryStatistics neighbours(List<ShardMetadata> records) {
     Map<NodeId, Set<NodeId>> shared = new HashMap<>();
-    for (ShardRecord record : records) {
+    for (ShardMetadata record : records) {
       for (NodeId node : record.members()) {
         shared.computeIfAbsent(node, _ -> new HashSet<>()).addAll(record.members());
       }

@@ -9,7 +9,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,17 +21,17 @@ class ReplacementsTest {
   void ownersThatChooseApartSpreadALostNodesShardsWithinItsZone() {
     List<Member> fleet = Fleets.of(300, 3);
     Roster roster = Roster.of(fleet);
-    List<ShardRecord> records = new ArrayList<>(Copysets.place(fleet, 4_800, 3));
+    List<ShardMetadata> records = new ArrayList<>(Copysets.place(fleet, 4_800, 3));
     ShardMap map = mapOf(records);
 
     var newcomers = new ArrayList<NodeId>();
-    for (ShardRecord record : List.copyOf(records)) {
+    for (ShardMetadata record : List.copyOf(records)) {
       if (record.members().contains(LOST)) {
         ReplicaId newcomer =
             new Replacements(roster, map).choose(record, LOST, n -> !n.equals(LOST)).orElseThrow();
         newcomers.add(newcomer.node());
         var voters = record.voters().stream().map(v -> v.node().equals(LOST) ? newcomer : v);
-        records.set(record.shard(), ShardRecord.initial(record.shard(), voters.toList()));
+        records.set(record.shard(), ShardMetadata.initial(record.shard(), voters.toList()));
       }
     }
 
@@ -44,10 +44,10 @@ class ReplacementsTest {
   @Test
   void anEmptyNodeIsPreferredToOverloadedOnes() {
     var fleet = new ArrayList<>(Fleets.of(4, 1));
-    List<ShardRecord> records = Copysets.place(fleet, 64, 3);
+    List<ShardMetadata> records = Copysets.place(fleet, 64, 3);
     Member empty = Fleets.member("empty", "z0");
     fleet.add(empty);
-    ShardRecord record = records.getFirst();
+    ShardMetadata record = records.getFirst();
 
     var replacements = new Replacements(Roster.of(fleet), mapOf(records));
 
@@ -58,7 +58,7 @@ class ReplacementsTest {
   @Test
   void drainingBarredAndAbsentNodesAreNeverChosen() {
     var fleet = new ArrayList<>(Fleets.of(3, 1));
-    List<ShardRecord> records = Copysets.place(fleet, 4, 3);
+    List<ShardMetadata> records = Copysets.place(fleet, 4, 3);
     fleet.add(new Member(new ReplicaId(new NodeId("draining"), 1), "z1", Member.State.DRAINING));
     fleet.add(new Member(new ReplicaId(new NodeId("barred"), 1), "z1", Member.State.BARRED));
     fleet.add(Fleets.member("absent", "z1"));
@@ -69,7 +69,7 @@ class ReplacementsTest {
         .isEmpty();
   }
 
-  private static ShardMap mapOf(List<ShardRecord> records) {
+  private static ShardMap mapOf(List<ShardMetadata> records) {
     var map = new ShardMap(records.size());
     records.forEach(map::learn);
     return map;

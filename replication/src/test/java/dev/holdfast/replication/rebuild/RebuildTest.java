@@ -10,7 +10,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.recovery.FoundDisk;
@@ -27,12 +27,12 @@ class RebuildTest {
   private static final Member B = member("b", 2);
   private static final Member C = member("c", 3);
   private static final Member D = member("d", 4);
-  private static final ShardRecord FIRST = ShardRecord.initial(0, seats(A, B, C));
+  private static final ShardMetadata FIRST = ShardMetadata.initial(0, seats(A, B, C));
 
   @Test
   void aRecordOfALaterGenerationWinsThoughItsVersionIsLower() {
-    ShardRecord old = FIRST.claimedBy(new Peer(A.node(), 1, 1)).planning(seats(A, B, D));
-    ShardRecord later = FIRST.rebuilt(new Generation(1, 5), _ -> true);
+    ShardMetadata old = FIRST.claimedBy(new Peer(A.node(), 1, 1)).planning(seats(A, B, D));
+    ShardMetadata later = FIRST.rebuilt(new Generation(1, 5), _ -> true);
 
     var rebuild = rebuild(report(A, old), report(B, later), report(C, old), report(D));
 
@@ -41,9 +41,9 @@ class RebuildTest {
 
   @Test
   void anAcceptedLossIsRememberedButExcusesNoOther() {
-    ShardRecord accepted = FIRST.acceptingLoss(seats(A, B, C), LogPoint.ORIGIN);
+    ShardMetadata accepted = FIRST.acceptingLoss(seats(A, B, C), LogPoint.ORIGIN);
 
-    ShardRecord rebuilt = rebuild(report(A, accepted), report(B), report(C)).records(NEW).get(0);
+    ShardMetadata rebuilt = rebuild(report(A, accepted), report(B), report(C)).records(NEW).get(0);
 
     assertThat(rebuilt.lossAccepted()).isFalse();
     assertThat(rebuilt.lossEpoch()).isEqualTo(accepted.lossEpoch());
@@ -53,7 +53,8 @@ class RebuildTest {
   void seatsAreEmptiedIfTheirDisksDidNotReportOrNoDiskKnowsTheShard() {
     var reports = List.of(report(A, FIRST), report(member("b", 9)), report(D));
 
-    List<ShardRecord> records = new Rebuild(2, 3, reports, Set.of(C.node()), Set.of()).records(NEW);
+    List<ShardMetadata> records =
+        new Rebuild(2, 3, reports, Set.of(C.node()), Set.of()).records(NEW);
 
     assertThat(records.get(0).voters()).extracting(ReplicaId::disk).containsExactly(1L, 0L, 0L);
     assertThat(records.get(1).voters()).extracting(ReplicaId::disk).containsExactly(0L, 0L, 0L);
@@ -61,7 +62,7 @@ class RebuildTest {
 
   @Test
   void aPlannedMoveIsCalledOffIfADiskThatItCountsOnDidNotReport() {
-    ShardRecord moving = FIRST.planning(seats(A, B, D));
+    ShardMetadata moving = FIRST.planning(seats(A, B, D));
 
     var whole = rebuild(report(A, moving), report(B), report(C), report(D));
     var unmounted = rebuild(report(A, moving), report(B), report(C), report(member("d", 9)));
@@ -108,9 +109,9 @@ class RebuildTest {
 
   @Test
   void twoHistoriesOfAShardAreLeftToTheOperatorUnlessTheyHaveTheSameVoters() {
-    ShardRecord planned = FIRST.planning(seats(A, B, D));
-    ShardRecord moved = planned.joint().settled();
-    ShardRecord rival = FIRST.claimedBy(new Peer(C.node(), 3, 1));
+    ShardMetadata planned = FIRST.planning(seats(A, B, D));
+    ShardMetadata moved = planned.joint().settled();
+    ShardMetadata rival = FIRST.claimedBy(new Peer(C.node(), 3, 1));
 
     assertThat(obstacle(List.of(report(A, moved), report(B), report(C, rival), report(D, moved))))
         .contains("two histories, one on [a, d] and one on [c]");
@@ -161,7 +162,7 @@ class RebuildTest {
     return new Rebuild(1, 3, List.of(reports), Set.of(), Set.of());
   }
 
-  private static DiskReport report(Member self, ShardRecord... records) {
+  private static DiskReport report(Member self, ShardMetadata... records) {
     return new DiskReport(self, NEW, new Remembered(1, List.of(records), List.of()));
   }
 

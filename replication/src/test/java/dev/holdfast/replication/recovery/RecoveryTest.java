@@ -7,7 +7,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.MarkFile.Mark;
@@ -127,8 +127,8 @@ class RecoveryTest {
     return new Recovery(registration, disk, mark);
   }
 
-  private static ShardRecord claimedTwice() {
-    return ShardRecord.initial(0, List.of(SELF.replica())).claimedBy(SELF).claimedBy(SELF);
+  private static ShardMetadata claimedTwice() {
+    return ShardMetadata.initial(0, List.of(SELF.replica())).claimedBy(SELF).claimedBy(SELF);
   }
 
   private static List<Entry> entries(long... epochs) {

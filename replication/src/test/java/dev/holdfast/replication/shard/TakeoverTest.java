@@ -10,7 +10,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.List;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class TakeoverTest {
   private static final LogPoint END = new LogPoint(2, 10);
-  private static final ShardRecord ABC = ShardRecord.initial(0, voters("a", "b", "c"));
+  private static final ShardMetadata ABC = ShardMetadata.initial(0, voters("a", "b", "c"));
   private static final Roster NOBODY_BARRED = Roster.of(List.of());
 
   @Test
@@ -52,7 +52,7 @@ class TakeoverTest {
 
   @Test
   void underARebuiltRecordNoVoterMayBeLost() {
-    ShardRecord rebuilt = ABC.rebuilt(new Generation(1, 1), _ -> true);
+    ShardMetadata rebuilt = ABC.rebuilt(new Generation(1, 1), _ -> true);
 
     assertThat(allows(rebuilt, says("a", UNPROVEN), says("b", UNPROVEN), says("c", LOST)))
         .isFalse();
@@ -86,14 +86,14 @@ class TakeoverTest {
 
   @Test
   void duringAChangeBothSetsMustAllowIt() {
-    ShardRecord joint = ABC.planning(voters("a", "b", "d")).joint();
+    ShardMetadata joint = ABC.planning(voters("a", "b", "d")).joint();
 
     assertThat(allows(joint, says("a", TRUSTED), says("c", TRUSTED))).isFalse();
     assertThat(allows(joint, says("a", TRUSTED), says("d", TRUSTED))).isFalse();
     assertThat(allows(joint, says("a", TRUSTED), says("b", TRUSTED))).isTrue();
   }
 
-  private static boolean allows(ShardRecord record, Report... reports) {
+  private static boolean allows(ShardMetadata record, Report... reports) {
     return Takeover.allows(END, record, List.of(reports), NOBODY_BARRED);
   }
 

@@ -8,7 +8,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.placement.Copysets;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ class BalancingTest {
     for (Draft.Station station : draft.stations()) {
       assertThat(station.seats).isBetween(38, 47);
       assertThat(station.load).isBetween(11, 17);
-      for (ShardRecord record : station.held) {
+      for (ShardMetadata record : station.held) {
         assertThat(record.voters().stream().map(v -> draft.stationOf(v).member.zone()))
             .doesNotHaveDuplicates();
       }
@@ -161,9 +161,9 @@ class BalancingTest {
   @Test
   void noReplicaMovesUntilEveryRebuiltRecordIsConfirmed() {
     found(members(3));
-    ShardRecord old = map.record(0);
+    ShardMetadata old = map.record(0);
     var shut =
-        new ShardRecord(
+        new ShardMetadata(
             0,
             old.version() + 1,
             9,
@@ -207,7 +207,7 @@ class BalancingTest {
         return draft;
       }
       for (Message.Move move : moves) {
-        ShardRecord moved = move.record().planning(move.voters()).joint().settled();
+        ShardMetadata moved = move.record().planning(move.voters()).joint().settled();
         boolean ownerStays = moved.members().contains(moved.owner().node());
         map.learn(ownerStays ? moved : ownedBy(moved, moved.members().getFirst()));
       }
@@ -216,7 +216,7 @@ class BalancingTest {
     throw new AssertionError("the balancer never settled");
   }
 
-  private static ShardRecord ownedBy(ShardRecord record, NodeId node) {
+  private static ShardMetadata ownedBy(ShardMetadata record, NodeId node) {
     return record.claimedBy(new Peer(node, 1, 1));
   }
 

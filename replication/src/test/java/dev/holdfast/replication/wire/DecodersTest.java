@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 /** Round trips, and mutation fuzzing, of all that this module reads from a socket or a disk. */
 class DecodersTest {
   private static final Peer PEER = new Peer(new NodeId("n1"), -7, 3);
-  private static final ShardRecord RECORD =
-      ShardRecord.initial(5, List.of(PEER.replica())).claimedBy(PEER);
+  private static final ShardMetadata RECORD =
+      ShardMetadata.initial(5, List.of(PEER.replica())).claimedBy(PEER);
   private static final byte[] CHANGES =
       new Changes()
           .put(new byte[] {1}, new byte[] {2, 3})
@@ -40,10 +40,10 @@ class DecodersTest {
           new Message.Load(List.of(new Message.ShardLoad(5, 20_000))),
           new Message.Move(RECORD, RECORD.voters()),
           new Message.HandOver(RECORD, PEER.node()),
-          new Message.News(RECORD),
+          new Message.MetadataUpdate(RECORD),
           new Message.OnProbation(10_000_000_000L),
-          new Message.Doubt(RECORD, POINT, Trust.UNPROVEN),
-          new Message.Invite(RECORD),
+          new Message.PreVote(RECORD, POINT, Trust.UNPROVEN),
+          new Message.TimeoutNow(RECORD),
           new Message.Fence(RECORD),
           new Message.Promise(5, 2, 7, 9, List.of(POINT), Trust.LOST),
           new Message.Append(5, 2, TO, POINT, ENTRIES, 290, 280, 7, 100, true),
@@ -51,7 +51,7 @@ class DecodersTest {
           new Message.Fetch(5, 2, POINT),
           new Message.Tail(5, 2, POINT, 3, ENTRIES),
           new Message.FetchSnapshot(5, 2, new Message.Addressee(7, 1)),
-          new Message.Gap(5, 2),
+          new Message.AppendRejected(5, 2),
           new Message.Lagging(5, 2),
           new Message.SnapshotPart(5, 2, TO, 11, 4, CHANGES, true, POINT),
           new Message.SnapshotReceipt(5, 2, 11, 4));

@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.admission;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 
 /** One shard's share of its {@link NodeRoom}, and the room in its log, for one tenure. */
 public final class ShardRoom {
@@ -9,13 +9,13 @@ public final class ShardRoom {
   final Budget results;
   final Budget busyObjects;
   final long ownedSinceNanos;
-  private final Tenure tenure;
+  private final Ownership tenure;
 
   private volatile boolean logHasRoom = true;
   private volatile boolean logTakesNewWrites = true;
 
   /** Makes the share of a tenure that begins now. */
-  public ShardRoom(NodeRoom node, Tenure tenure, long nowNanos) {
+  public ShardRoom(NodeRoom node, Ownership tenure, long nowNanos) {
     this.node = node;
     this.tenure = tenure;
     arrivals = node.arrivals.shareForShard();

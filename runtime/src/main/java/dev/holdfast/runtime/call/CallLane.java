@@ -2,7 +2,7 @@ package dev.holdfast.runtime.call;
 
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Cancellation;
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.queue.CallId;
 import dev.holdfast.runtime.queue.Chore;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallLane implements Runner, Guarded {
   /** A call's row moves at its first failure, and that entry has a few small rows besides. */
-  private static final int BYTES_MAX = Tenure.ENTRY_BYTES_MAX - (64 << 10);
+  private static final int BYTES_MAX = Ownership.ENTRY_BYTES_MAX - (64 << 10);
 
   /** A dropped answer is asked for with no longer a pause than so many failures cause. */
   private static final int FAILURES_WHILE_DROPPED_MAX = 4;

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.call;
 
-import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
@@ -26,7 +26,7 @@ final class Courier {
   private final ArrayDeque<Load> pausing = new ArrayDeque<>();
   private long bytes;
 
-  private record Load(Errand.Answer answer, long takenAtNanos, long pausedAtNanos) {}
+  private record Load(Invocation.Answer answer, long takenAtNanos, long pausedAtNanos) {}
 
   Courier(Forwarder forwarder, Clock clock, Limits limits) {
     this.forwarder = forwarder;
@@ -35,7 +35,7 @@ final class Courier {
   }
 
   /** Has an answer carried from the next flush on, if there is room. */
-  void add(Errand.Answer answer) {
+  void add(Invocation.Answer answer) {
     if (bytes < bytesMax) {
       bytes += answer.weightBytes();
       pausing.addFirst(new Load(answer, clock.nanos(), clock.nanos() - PAUSE_NANOS));

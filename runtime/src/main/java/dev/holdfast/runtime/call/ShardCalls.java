@@ -6,7 +6,7 @@ import dev.holdfast.api.Cancellation;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.HttpCaller;
 import dev.holdfast.runtime.codec.SchemaConflictException;
-import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.queue.CallId;
@@ -123,7 +123,7 @@ public final class ShardCalls implements Runner.Factory {
   }
 
   /** Takes an earlier owner's answer, or returns false if it should be brought again later. */
-  public boolean take(Errand.Answer errand) {
+  public boolean take(Invocation.Answer errand) {
     AnswerBudget.Share room = node.answers().shareFor(errand.object());
     Answer answer = Answer.passedOn(errand, room, node.courier());
     if (node.dispatcherOf(answer.destination()) == null) {

@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.containment;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
@@ -27,13 +27,13 @@ final class CrashLoop {
 
   private static final int DOUBLINGS_MAX = 6;
 
-  private final Tenure tenure;
+  private final Ownership tenure;
   private final long beganAtNanos;
   private long lastingEpoch;
   private volatile boolean lasting;
   private boolean used;
 
-  CrashLoop(Tenure tenure, Head head, long beganAtNanos) {
+  CrashLoop(Ownership tenure, Head head, long beganAtNanos) {
     this.tenure = tenure;
     this.beganAtNanos = beganAtNanos;
     lastingEpoch = head.record(Layout.LASTING_EPOCH).map(Decoder::number).orElse(FIRST_EPOCH);

@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.containment;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.containment.Restriction.State;
 import dev.holdfast.runtime.port.Clock;
@@ -52,7 +52,7 @@ public final class Quarantine {
   /** An event that has not come again in this time was a request that nobody repeats. */
   private static final long SUSPICION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  final Tenure tenure;
+  final Ownership tenure;
   final CrashLoop crashLoop;
   private final Clock clock;
   private final Function<ObjectAddress, @Nullable Supervisor> supervisors;
@@ -70,7 +70,7 @@ public final class Quarantine {
    * @param retryParked has the parked events of an object tried again
    */
   public Quarantine(
-      Tenure tenure,
+      Ownership tenure,
       Clock clock,
       Head head,
       Function<ObjectAddress, @Nullable Supervisor> supervisors,

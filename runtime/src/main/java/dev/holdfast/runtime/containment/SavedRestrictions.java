@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.containment;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.StoppedObject;
 import java.util.ArrayDeque;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Quarantine} acts on it at once. For the loop only.
  */
 final class SavedRestrictions {
-  private final Tenure tenure;
+  private final Ownership tenure;
   private final Map<ObjectAddress, Change> stopped = new LinkedHashMap<>();
 
   /** Each has an entry in the log that is not known to be durable. */
@@ -25,7 +25,7 @@ final class SavedRestrictions {
   private record Change(
       ObjectAddress object, @Nullable Restriction restriction, long position, long atNanos) {}
 
-  SavedRestrictions(Tenure tenure) {
+  SavedRestrictions(Ownership tenure) {
     this.tenure = tenure;
   }
 

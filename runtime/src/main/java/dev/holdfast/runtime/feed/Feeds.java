@@ -3,7 +3,7 @@ package dev.holdfast.runtime.feed;
 import dev.holdfast.api.Feed;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Clock;
@@ -213,7 +213,7 @@ public final class Feeds {
   }
 
   /** A new owner knows of no relays, and the sooner it does, the less the watchers wait. */
-  private void onRecord(ShardRecord record) {
+  private void onRecord(ShardMetadata record) {
     movedShards.set(record.shard());
   }
 

@@ -3,7 +3,7 @@ package dev.holdfast.runtime.forward;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.forward.Channel.Reading;
@@ -69,7 +69,7 @@ public final class Forwarder {
    *
    * @return what to run if nobody waits for the outcome any more, which still comes
    */
-  public Runnable carry(Errand errand, Consumer<Outcome> done) {
+  public Runnable carry(Invocation errand, Consumer<Outcome> done) {
     int shard = errand.object().shard(map);
     long now = ports.clock().nanos();
     Route route = routeTo(shard, now);
@@ -77,7 +77,7 @@ public final class Forwarder {
       done.accept(new Outcome.Refused(Refusal.NODE_FULL));
       return () -> {};
     }
-    var invocation = new Invocation(errand, done, now);
+    var invocation = new PendingInvocation(errand, done, now);
     route.add(invocation);
     return () -> route.cancel(invocation);
   }
@@ -151,7 +151,7 @@ public final class Forwarder {
   }
 
   void inquire(int shard) {
-    ShardRecord record = map.record(shard);
+    ShardMetadata record = map.record(shard);
     if (record != null) {
       record.members().forEach(member -> send(member, new Note.Inquiry(shard)));
     }
@@ -159,7 +159,7 @@ public final class Forwarder {
 
   /** Errands have waited long, which may be the fault of this node's link to the owner. */
   void suspectLink(int shard) {
-    ShardRecord record = map.record(shard);
+    ShardMetadata record = map.record(shard);
     if (record != null && record.owner() != null) {
       network.suspect(record.owner().node(), record.electors());
     }
@@ -206,7 +206,7 @@ public final class Forwarder {
    * errands leave the last quarter to small ones, which are not refused for their shard's large
    * ones either. Otherwise a few that wait for a blocked handler would shut everybody out.
    */
-  private boolean hasRoomIn(Route route, Errand errand) {
+  private boolean hasRoomIn(Route route, Invocation errand) {
     long leftBytes = limits.nodeWaitingBytes() - pendingBytes;
     return errand.weightBytes() > Route.LARGE_BYTES
         ? route.bytes() < leftBytes - limits.nodeWaitingBytes() / 4
@@ -222,7 +222,7 @@ public final class Forwarder {
     return route;
   }
 
-  private void onRecord(ShardRecord record) {
+  private void onRecord(ShardMetadata record) {
     withRoute(record.shard(), route -> route.onClaim(record.epoch()));
   }
 

@@ -1,51 +1,179 @@
 package dev.holdfast.runtime.forward;
 
-import dev.holdfast.runtime.forward.Outcome.Miss;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.Refusal;
-import java.util.function.Consumer;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.RequestDetails;
+import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.ItemNumber;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Errand} on the node where it starts, until it has an outcome. For the loop only. */
-final class Invocation {
-  final Consumer<Outcome> done;
-  final long startedAtNanos;
+/** Something to take to an object's owner. It has its effect once, however often it is taken. */
+public sealed interface Invocation {
+  /** Returns whom it is for. */
+  ObjectAddress object();
 
-  // Copied from the errand, whose parts have left the cache by the time that its outcome comes.
-  final ObjectAddress object;
-  final int weightBytes;
-  final boolean urgent;
+  /** Returns roughly how much memory it takes while it waits. */
+  int weightBytes();
 
-  Errand errand;
-
-  /** The number of its last attempt, or 0. */
-  long attempt;
-
-  long attemptedAtNanos;
-
-  /** The last attempt may have run, or may yet. */
-  boolean outstanding;
-
-  /** So may some attempt before it. */
-  boolean repeated;
-
-  /** Its client has gone, so it gets no further attempt. */
-  boolean cancelled;
-
-  /** The window in which it took a place, if it had to. */
-  Throttle.@Nullable Window window;
-
-  Invocation(Errand errand, Consumer<Outcome> done, long startedAtNanos) {
-    this.errand = errand;
-    this.done = done;
-    object = errand.object();
-    weightBytes = errand.weightBytes();
-    urgent = errand.isUrgent();
-    this.startedAtNanos = startedAtNanos;
+  /** Returns whether it passes a crowd at its object, here as at the owner. */
+  default boolean isUrgent() {
+    return this instanceof Request(var request) && request.isProbe();
   }
 
-  /** A caller takes "not run" to be true of every attempt, so it is said only if it is. */
-  Outcome refusal(Refusal reason) {
-    return outstanding || repeated ? Miss.UNKNOWN : new Outcome.Refused(reason);
+  /** Returns what to send when an earlier attempt may have run, or may yet. */
+  Invocation repeated();
+
+  /** Writes what {@link #read} reads. */
+  void write(Encoder out);
+
+  /**
+   * Reads an errand from a peer. A crowd's requests are alike, so it shares what it can with the
+   * one {@code before}.
+   */
+  static Invocation read(Decoder in, @Nullable Invocation before) {
+    return switch (in.tag()) {
+      case 0 -> Delivery.read(in, before instanceof Delivery like ? like.envelope : null);
+      case 1 -> Request.read(in, before instanceof Request(var like) ? like : null);
+      case 2 -> new Answer(ObjectAddress.read(in), in.bytes(), in.bytes());
+      default -> throw new MalformedException("unknown kind of errand");
+    };
+  }
+
+  /** A client's request. If it may write, it has a key. */
+  record Request(ObjectRequest request) implements Invocation {
+    private static Request read(Decoder in, @Nullable ObjectRequest like) {
+      var request =
+          new ObjectRequest(
+              like == null ? ObjectAddress.read(in) : ObjectAddress.read(in, like.object()),
+              like == null ? in.text() : in.text(like.method()),
+              like == null ? in.text() : in.text(like.target()),
+              in.bytes(),
+              in.flag() ? in.text() : null,
+              in.flag(),
+              in.flag() ? in.text() : null,
+              in.flag() ? Trace.read(in) : null,
+              in.flag() ? RequestDetails.read(in) : null);
+      String key = request.idempotencyKey();
+      if (key == null ? !request.readOnly() : key.length() > ObjectRequest.KEY_LENGTH_MAX) {
+        throw new MalformedException("a forwarded request lacks a proper key");
+      }
+      return new Request(request);
+    }
+
+    @Override
+    public ObjectAddress object() {
+      return request.object();
+    }
+
+    @Override
+    public int weightBytes() {
+      return request.weightBytes();
+    }
+
+    @Override
+    public Invocation repeated() {
+      String key = request.idempotencyKey();
+      return key == null ? this : new Request(request.withKey(key, true));
+    }
+
+    @Override
+    public void write(Encoder out) {
+      request.object().write(out.tag(1));
+      out.text(request.method()).text(request.target()).bytes(request.body());
+      String key = request.idempotencyKey();
+      out.flag(key != null);
+      if (key != null) {
+        out.text(key);
+      }
+      String caller = request.caller();
+      out.flag(request.mayHaveDuplicates()).flag(caller != null);
+      if (caller != null) {
+        out.text(caller);
+      }
+      Trace.write(request.trace(), out.flag(request.trace() != null));
+      RequestDetails details = request.details();
+      out.flag(details != null);
+      if (details != null) {
+        details.write(out);
+      }
+    }
+  }
+
+  /**
+   * A service's answer, which reached an owner that has been fenced.
+   *
+   * @param call the key of the call's row
+   */
+  record Answer(ObjectAddress object, byte[] call, byte[] body) implements Invocation {
+    @Override
+    public int weightBytes() {
+      return 256 + body.length;
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return true;
+    }
+
+    @Override
+    public Invocation repeated() {
+      return this;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      object.write(out.tag(2));
+      out.bytes(call).bytes(body);
+    }
+  }
+
+  /**
+   * A message.
+   *
+   * @param predecessor the last earlier message between the same two objects for which the sender
+   *     has no receipt as it makes this attempt, or {@link ItemNumber#NONE}
+   * @param canWait whether the receiver's entry may wait to share a sync
+   */
+  record Delivery(Envelope envelope, ItemNumber predecessor, boolean canWait)
+      implements Invocation {
+    private static Delivery read(Decoder in, @Nullable Envelope like) {
+      var envelope =
+          new Envelope(
+              like == null ? ObjectAddress.read(in) : ObjectAddress.read(in, like.sender()),
+              like == null ? ObjectAddress.read(in) : ObjectAddress.read(in, like.receiver()),
+              ItemNumber.decode(in),
+              in.choice(Envelope.Kind.values()),
+              like == null ? in.text() : in.text(like.handler()),
+              in.bytes(),
+              in.flag() ? Trace.read(in) : null);
+      return new Delivery(envelope, ItemNumber.decode(in), in.flag());
+    }
+
+    @Override
+    public ObjectAddress object() {
+      return envelope.receiver();
+    }
+
+    @Override
+    public int weightBytes() {
+      return 256 + envelope.payload().length;
+    }
+
+    @Override
+    public Invocation repeated() {
+      return this;
+    }
+
+    @Override
+    public void write(Encoder out) {
+      envelope.sender().write(out.tag(0));
+      envelope.receiver().write(out);
+      envelope.number().encode(out).choice(envelope.kind());
+      out.text(envelope.handler()).bytes(envelope.payload()).flag(envelope.trace() != null);
+      predecessor.encode(Trace.write(envelope.trace(), out)).flag(canWait);
+    }
   }
 }

@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.forward;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
@@ -11,7 +11,7 @@ sealed interface Note {
   int shard();
 
   /** Run this, but only in this epoch. */
-  record Run(int shard, long epoch, long attempt, Errand errand) implements Note {}
+  record Run(int shard, long epoch, long attempt, Invocation errand) implements Note {}
 
   /** The answer to {@link Run}. */
   record Done(int shard, long attempt, Outcome outcome) implements Note {}
@@ -25,7 +25,7 @@ sealed interface Note {
   /**
    * The answer to {@link Inquiry}: the epoch that the sender serves, or 0, and what it has heard.
    */
-  record Status(int shard, long servedEpoch, @Nullable ShardRecord record) implements Note {}
+  record Status(int shard, long servedEpoch, @Nullable ShardMetadata record) implements Note {}
 
   static Note read(Decoder in, @Nullable Note before) {
     int shard = in.count();
@@ -35,10 +35,10 @@ sealed interface Note {
               shard,
               in.number(),
               in.number(),
-              Errand.read(in, before instanceof Run run ? run.errand : null));
+              Invocation.read(in, before instanceof Run run ? run.errand : null));
       case 1 -> new Done(shard, in.number(), Outcome.read(in));
       case 2 -> new Inquiry(shard);
-      case 3 -> new Status(shard, in.number(), in.flag() ? ShardRecord.read(in) : null);
+      case 3 -> new Status(shard, in.number(), in.flag() ? ShardMetadata.read(in) : null);
       case 4 -> new Cancel(shard, in.number());
       default -> throw new MalformedException("unknown kind of note");
     };

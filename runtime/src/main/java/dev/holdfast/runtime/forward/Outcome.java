@@ -8,7 +8,7 @@ import dev.holdfast.runtime.port.HeaderCodec;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 
-/** What became of an {@link Errand}. */
+/** What became of an {@link Invocation}. */
 public sealed interface Outcome {
   /** The object's answer to a request. */
   record Answered(Response response) implements Outcome {}

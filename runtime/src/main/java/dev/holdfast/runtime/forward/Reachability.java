@@ -3,7 +3,7 @@ package dev.holdfast.runtime.forward;
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.port.Clock;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -79,7 +79,7 @@ public final class Reachability {
    * owner. It listens for those that are not its peers only while somebody keeps asking.
    */
   public boolean isCutOffFrom(int shard) {
-    ShardRecord record = replicator.map().record(shard);
+    ShardMetadata record = replicator.map().record(shard);
     List<NodeId> voters = record == null ? List.of() : votersOf(record);
     askedAboutSinceCheck.addAll(voters);
     return !voters.isEmpty() && 2 * onOwnLink.countHeard(voters) <= voters.size();
@@ -110,7 +110,7 @@ public final class Reachability {
   }
 
   /** Each node starts elsewhere in the map, so that no few nodes are pinged by all. */
-  private Stream<ShardRecord> allShards() {
+  private Stream<ShardMetadata> allShards() {
     ShardMap map = replicator.map();
     int count = map.shardCount();
     int first = map.shardOf(replicator.self().node().toString().hashCode() * GOLDEN_RATIO);
@@ -120,7 +120,7 @@ public final class Reachability {
   }
 
   /** A node that was declared lost is known to be off, so its silence says nothing of this one. */
-  private List<NodeId> votersOf(ShardRecord shard) {
+  private List<NodeId> votersOf(ShardMetadata shard) {
     return shard.electors().stream().filter(node -> !replicator.isBarred(node)).toList();
   }
 

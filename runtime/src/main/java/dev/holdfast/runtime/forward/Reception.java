@@ -6,5 +6,5 @@ public interface Reception {
   long servedEpoch(int shard);
 
   /** Runs an errand whose shard is being served, and reports its outcome once, perhaps inline. */
-  void receive(int shard, Errand errand, Sender done);
+  void receive(int shard, Invocation errand, Sender done);
 }

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.forward;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
@@ -39,13 +39,13 @@ final class Route {
   private final long deadlineNanos;
   private final Throttle throttle;
   private final Forwarder forwarder;
-  private final ArrayDeque<Invocation> unsent = new ArrayDeque<>();
+  private final ArrayDeque<PendingInvocation> unsent = new ArrayDeque<>();
 
   /**
    * By attempt. Only the last attempt's answer counts: if "seat taken" were passed on from an
    * earlier one, the last could still run, and charge the buyer.
    */
-  private final SequencedMap<Long, Invocation> sent = new LinkedHashMap<>();
+  private final SequencedMap<Long, PendingInvocation> sent = new LinkedHashMap<>();
 
   private long bytes;
   private long smallBytes;
@@ -62,7 +62,7 @@ final class Route {
   Route(
       int shard,
       Forwarder forwarder,
-      @Nullable ShardRecord hint,
+      @Nullable ShardMetadata hint,
       long deadlineNanos,
       long nowNanos) {
     this.deadlineNanos = deadlineNanos;
@@ -78,7 +78,7 @@ final class Route {
     }
   }
 
-  void add(Invocation invocation) {
+  void add(PendingInvocation invocation) {
     account(invocation.weightBytes, 1);
     throttle.offer(invocation);
     drainSoon();
@@ -86,7 +86,7 @@ final class Route {
   }
 
   /** Spares the owner an invocation whose client has gone, if its turn has yet to begin. */
-  void cancel(Invocation invocation) {
+  void cancel(PendingInvocation invocation) {
     invocation.cancelled = true;
     if (owner != null && sent.containsKey(invocation.attempt)) {
       forwarder.send(owner, new Note.Cancel(shard, invocation.attempt));
@@ -94,7 +94,7 @@ final class Route {
   }
 
   void onOutcome(long attempt, Outcome outcome) {
-    Invocation invocation = sent.get(attempt);
+    PendingInvocation invocation = sent.get(attempt);
     if (invocation == null) {
       return;
     }
@@ -147,7 +147,7 @@ final class Route {
       heard = false;
       heardAtNanos = nowNanos;
     }
-    Invocation oldest = oldest();
+    PendingInvocation oldest = oldest();
     // One that is cancelled has no owner to end it meanwhile, and must not keep its room.
     while (oldest != null
         && (nowNanos - oldest.startedAtNanos >= deadlineNanos
@@ -208,7 +208,7 @@ final class Route {
         && (owner == null || (silent && sinceLastNanos >= SILENCE_NANOS / 2));
   }
 
-  private @Nullable Invocation oldest() {
+  private @Nullable PendingInvocation oldest() {
     return sent.isEmpty() ? unsent.peek() : sent.firstEntry().getValue();
   }
 
@@ -223,7 +223,7 @@ final class Route {
   private void reviewLateAttempts(long nowNanos) {
     reviewedAtNanos = nowNanos;
     var late = new HashMap<ObjectAddress, Integer>();
-    for (Invocation invocation : List.copyOf(sent.values())) {
+    for (PendingInvocation invocation : List.copyOf(sent.values())) {
       ObjectAddress object = invocation.object;
       if (nowNanos - invocation.startedAtNanos >= deadlineNanos) {
         giveUp(invocation);
@@ -234,7 +234,7 @@ final class Route {
     }
   }
 
-  private void giveUp(Invocation overdue) {
+  private void giveUp(PendingInvocation overdue) {
     cancel(overdue);
     if (sent.remove(overdue.attempt) != null || unsent.remove(overdue)) {
       end(overdue, Miss.UNKNOWN);
@@ -250,7 +250,7 @@ final class Route {
 
   private void send(long nowNanos) {
     while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
-      Invocation invocation = unsent.remove();
+      PendingInvocation invocation = unsent.remove();
       if (invocation.cancelled) {
         end(invocation, new Outcome.Refused(Refusal.CANCELLED));
         continue;
@@ -269,7 +269,7 @@ final class Route {
   }
 
   /** Finishes an invocation that has passed the throttle. */
-  private void end(Invocation invocation, Outcome outcome) {
+  private void end(PendingInvocation invocation, Outcome outcome) {
     throttle.onOutcome(invocation, outcome, forwarder.nanos());
     drainSoon();
     finish(
@@ -277,7 +277,7 @@ final class Route {
         outcome instanceof Outcome.Refused(var reason) ? invocation.refusal(reason) : outcome);
   }
 
-  private void finish(Invocation invocation, Outcome outcome) {
+  private void finish(PendingInvocation invocation, Outcome outcome) {
     account(-invocation.weightBytes, -1);
     invocation.done.accept(outcome);
   }

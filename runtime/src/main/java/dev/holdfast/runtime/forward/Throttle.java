@@ -50,15 +50,17 @@ final class Throttle {
 
   private final Map<ObjectAddress, Window> windows = new LinkedHashMap<>();
   private final long deadlineNanos;
-  private final Consumer<Invocation> onward;
-  private final BiConsumer<Invocation, Outcome> finish;
+  private final Consumer<PendingInvocation> onward;
+  private final BiConsumer<PendingInvocation, Outcome> finish;
 
   /**
    * @param onward takes the invocations that may go to the owner
    * @param finish takes those that end here
    */
   Throttle(
-      long deadlineNanos, Consumer<Invocation> onward, BiConsumer<Invocation, Outcome> finish) {
+      long deadlineNanos,
+      Consumer<PendingInvocation> onward,
+      BiConsumer<PendingInvocation, Outcome> finish) {
     this.deadlineNanos = deadlineNanos;
     this.onward = onward;
     this.finish = finish;
@@ -69,7 +71,7 @@ final class Throttle {
   }
 
   /** Passes an invocation on, or keeps it for a {@link #drain}. */
-  void offer(Invocation invocation) {
+  void offer(PendingInvocation invocation) {
     Window window = windowOf(invocation);
     if (window == null) {
       onward.accept(invocation);
@@ -79,7 +81,7 @@ final class Throttle {
   }
 
   /** An invocation that was passed on has ended. */
-  void onOutcome(Invocation invocation, Outcome outcome, long nowNanos) {
+  void onOutcome(PendingInvocation invocation, Outcome outcome, long nowNanos) {
     boolean refused = outcome instanceof Refused(Refusal reason) && showsOverload(reason);
     if (refused) {
       open(invocation.object, nowNanos);
@@ -118,7 +120,7 @@ final class Throttle {
     windows.clear();
   }
 
-  private @Nullable Window windowOf(Invocation invocation) {
+  private @Nullable Window windowOf(PendingInvocation invocation) {
     return windows.isEmpty() || invocation.urgent ? null : windows.get(invocation.object);
   }
 
@@ -129,7 +131,7 @@ final class Throttle {
 
   /** One object's limit, and the invocations that wait for a place within it. */
   final class Window {
-    private final ArrayDeque<Invocation> waiting = new ArrayDeque<>();
+    private final ArrayDeque<PendingInvocation> waiting = new ArrayDeque<>();
     private double width = FIRST_WIDTH;
     private int inFlight;
     private double refusals;
@@ -158,7 +160,7 @@ final class Throttle {
     private void drain(long nowNanos) {
       // Whoever is told an outcome may offer another invocation at once.
       for (int left = waiting.size(); left > 0; left--) {
-        Invocation oldest = waiting.element();
+        PendingInvocation oldest = waiting.element();
         long waitedNanos = nowNanos - oldest.startedAtNanos;
         if (oldest.cancelled) {
           finish.accept(waiting.remove(), new Refused(Refusal.CANCELLED));

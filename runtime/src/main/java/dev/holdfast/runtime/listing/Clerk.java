@@ -3,7 +3,7 @@ package dev.holdfast.runtime.listing;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.forward.ErrandEvent;
+import dev.holdfast.runtime.forward.InvocationEvent;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.guard.ApplicationException;
@@ -71,7 +71,7 @@ public final class Clerk {
 
   /** A page leaves through a turn, so that it waits at the gate like any read (G3). */
   private record Answer(ObjectRequest request, byte[] page, Consumer<Outcome> done)
-      implements ErrandEvent {
+      implements InvocationEvent {
     @Override
     public void run(Turn turn) {
       answer(turn, new Response(200, page));

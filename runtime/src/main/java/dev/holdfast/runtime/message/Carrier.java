@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.message;
 
-import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.queue.Chore;
@@ -162,7 +162,7 @@ final class Carrier {
         Outgoing attempt = Objects.requireNonNull(attempts[i]);
         cancellers.add(
             forwarder.carry(
-                new Errand.Delivery(attempt.envelope(), attempt.predecessor(), canWait),
+                new Invocation.Delivery(attempt.envelope(), attempt.predecessor(), canWait),
                 outcome -> finish(place, outcome == Outcome.Receipt.ACCEPTED)));
       }
     }

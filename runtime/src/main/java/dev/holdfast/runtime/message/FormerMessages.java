@@ -10,7 +10,7 @@ import dev.holdfast.runtime.state.Key;
 
 /** Converts the messages that data formats 1 to 5 kept in their shard's outbox. */
 public final class FormerMessages implements Converter {
-  /** Tenure, count: the envelope. */
+  /** Ownership, count: the envelope. */
   private static final Key PREFIX = Index.START.tag(5);
 
   @Override

@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.migration;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
@@ -83,7 +83,7 @@ public final class Conversion {
   List<byte[]> toEntries() {
     deleteRun();
     var entries = new ArrayList<byte[]>();
-    if (sizeBytes() > Tenure.ENTRY_BYTES_MAX) {
+    if (sizeBytes() > Ownership.ENTRY_BYTES_MAX) {
       Key largest =
           Collections.max(
               written.keySet(),

@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.migration;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Rows;
@@ -22,11 +22,11 @@ public final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
 
   /** A row that would take an entry past this begins the next. */
-  private static final int ENTRY_BYTES = Tenure.ENTRY_BYTES_MAX / 4;
+  private static final int ENTRY_BYTES = Ownership.ENTRY_BYTES_MAX / 4;
 
   private static final long NO_ENTRY = Long.MAX_VALUE;
 
-  private final Tenure tenure;
+  private final Ownership tenure;
   private final ShardStore store;
   private final RuntimePorts ports;
   private final ArrayDeque<Converter> converters;
@@ -43,7 +43,7 @@ public final class Migration {
 
   /** Makes a migration that runs {@code converters} in their order, and then {@code onDone}. */
   public Migration(
-      Tenure tenure,
+      Ownership tenure,
       ShardStore store,
       RuntimePorts ports,
       List<Converter> converters,

@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,12 +20,12 @@ import java.util.TreeMap;
  * proves.
  */
 public final class Cut {
-  private final List<ShardTenant> tenants;
-  private final Map<ShardTenant, Long> positions = new LinkedHashMap<>();
-  private final Map<ShardTenant, Long> rounds = new LinkedHashMap<>();
+  private final List<ShardEngine> tenants;
+  private final Map<ShardEngine, Long> positions = new LinkedHashMap<>();
+  private final Map<ShardEngine, Long> rounds = new LinkedHashMap<>();
   private boolean holding = true;
 
-  Cut(Collection<ShardTenant> served) {
+  Cut(Collection<ShardEngine> served) {
     tenants = List.copyOf(served);
     tenants.forEach(tenant -> tenant.messages().hold());
   }
@@ -77,7 +77,7 @@ public final class Cut {
         .allMatch(it -> tenure(it.getKey()).confirmedRound() >= it.getValue());
   }
 
-  private static Tenure tenure(ShardTenant tenant) {
+  private static Ownership tenure(ShardEngine tenant) {
     return tenant.objects().tenure();
   }
 }

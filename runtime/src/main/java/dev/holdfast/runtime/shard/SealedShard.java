@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.shard;
 
 import dev.holdfast.replication.Invariant;
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.state.Origin;
 
 /**
@@ -13,7 +13,7 @@ import dev.holdfast.runtime.state.Origin;
  * have gone with an accepted loss, whereas a log that has a tenure's last entry has all before it.
  */
 public final class SealedShard {
-  private final Tenure tenure;
+  private final Ownership tenure;
   private final Runnable onRestored;
   private long lastEntry = Long.MAX_VALUE;
   private int chunksLogged;
@@ -21,7 +21,7 @@ public final class SealedShard {
   private boolean restored;
   private boolean fenced;
 
-  SealedShard(Tenure tenure, Runnable onRestored) {
+  SealedShard(Ownership tenure, Runnable onRestored) {
     this.tenure = tenure;
     this.onRestored = onRestored;
   }

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.replication.Tenant;
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
+import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
@@ -9,8 +9,8 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.Dispatchers;
 import dev.holdfast.runtime.feed.Subscribers;
 import dev.holdfast.runtime.forward.Detours;
-import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Reception;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.guard.Initializers;
@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shards that a node is serving, and what they have in common. For the loop only. */
-public final class Shards implements Tenant.Factory, Reception {
+public final class Shards implements OwnershipListener.Factory, Reception {
   static {
     Initializers.runFrom(ObjectContext.class);
   }
@@ -58,7 +58,7 @@ public final class Shards implements Tenant.Factory, Reception {
   private final Forwarder forwarder;
   private final Dispatchers dispatchers;
   private final Outlet messageOutlet;
-  private final Map<Integer, ShardTenant> served = new LinkedHashMap<>();
+  private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
   private final Map<Integer, Migration> converting = new LinkedHashMap<>();
   private Set<Integer> shortOfDisk = Set.of();
@@ -86,31 +86,31 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   @Override
-  public Tenant open(Tenure tenure) {
-    var tenancy = new Tenancy(tenure, new ShardStore(store, tenure.shard()), this);
+  public OwnershipListener open(Ownership tenure) {
+    var tenancy = new ShardLifecycle(tenure, new ShardStore(store, tenure.shard()), this);
     tenancy.start();
     return tenancy;
   }
 
   @Override
   public long servedEpoch(int shard) {
-    ShardTenant tenant = serving(shard);
+    ShardEngine tenant = serving(shard);
     if (tenant == null) {
       return 0;
     }
     // What waits at a gate never times out, and would fill the room that all shards share. So
     // errands are left with their forwarders, which have a deadline.
-    Tenure tenure = tenant.objects().tenure();
+    Ownership tenure = tenant.objects().tenure();
     return tenure.isAtStandstill() || tenure.isPaused() ? 0 : tenure.epoch();
   }
 
   @Override
-  public void receive(int shard, Errand errand, Sender done) {
+  public void receive(int shard, Invocation errand, Sender done) {
     Objects.requireNonNull(serving(shard)).receive(errand, done);
   }
 
   /** Returns a shard's tenant, if this node is serving it. */
-  public @Nullable ShardTenant serving(int shard) {
+  public @Nullable ShardEngine serving(int shard) {
     return served.get(shard);
   }
 
@@ -154,7 +154,7 @@ public final class Shards implements Tenant.Factory, Reception {
 
   /** Sends what the last burst of events has made ready. */
   public void flush() {
-    served.values().forEach(ShardTenant::flush);
+    served.values().forEach(ShardEngine::flush);
     dispatchers.flush();
     forwarder.flush();
   }
@@ -188,7 +188,7 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   private <T> void readAll(
-      BiFunction<ShardTenant, ShardStore, List<T>> reader, Consumer<List<T>> done) {
+      BiFunction<ShardEngine, ShardStore, List<T>> reader, Consumer<List<T>> done) {
     var tenants = new LinkedHashMap<>(served);
     ports
         .workers()
@@ -201,7 +201,7 @@ public final class Shards implements Tenant.Factory, Reception {
   }
 
   /** Returns the tenant of an object's shard, if this node is serving it. */
-  public Optional<ShardTenant> tenantOf(ObjectAddress object) {
+  public Optional<ShardEngine> tenantOf(ObjectAddress object) {
     return Optional.ofNullable(serving(object.shard(map)));
   }
 
@@ -286,7 +286,7 @@ public final class Shards implements Tenant.Factory, Reception {
     sealed.put(shard, seal);
   }
 
-  void onServing(int shard, ShardTenant tenant) {
+  void onServing(int shard, ShardEngine tenant) {
     converting.remove(shard);
     sealed.remove(shard);
     served.put(shard, tenant);

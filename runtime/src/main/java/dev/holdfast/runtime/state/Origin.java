@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.state;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -37,7 +37,7 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
    * again. Under those alone, new rows would overwrite the restored ones, and new messages would be
    * taken for repeats.
    */
-  public long ordinalOf(Tenure tenure) {
+  public long ordinalOf(Ownership tenure) {
     return epochs + tenure.epoch();
   }
 

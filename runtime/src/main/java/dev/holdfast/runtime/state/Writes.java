@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.state;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.log.Changes;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Writes {
   /** The rest of their entry is for what feeds note of any write. */
-  private static final int COPIES_BYTES_MAX = Tenure.ENTRY_BYTES_MAX - (64 << 10);
+  private static final int COPIES_BYTES_MAX = Ownership.ENTRY_BYTES_MAX - (64 << 10);
 
   private final Tables tables;
   private final Section section;
@@ -111,7 +111,7 @@ final class Writes {
   void put(Key key, byte @Nullable [] value) {
     long size = section.sizeOf(key, value);
     // A turn that is far too large to be saved fails before its writes have filled the heap.
-    if (bytes + size > 2L * Tenure.ENTRY_BYTES_MAX) {
+    if (bytes + size > 2L * Ownership.ENTRY_BYTES_MAX) {
       throw tooLarge(bytes + size);
     }
     beginChange();
@@ -174,7 +174,7 @@ final class Writes {
    */
   int requireFit() {
     long total = section.headerBytes() + bytes;
-    if (total > Tenure.ENTRY_BYTES_MAX) {
+    if (total > Ownership.ENTRY_BYTES_MAX) {
       throw tooLarge(total);
     }
     return (int) total;
@@ -235,6 +235,6 @@ final class Writes {
   private IllegalStateException tooLarge(long total) {
     overflowed = true;
     return new IllegalStateException(
-        "a turn may write " + Tenure.ENTRY_BYTES_MAX + " bytes, not " + total);
+        "a turn may write " + Ownership.ENTRY_BYTES_MAX + " bytes, not " + total);
   }
 }

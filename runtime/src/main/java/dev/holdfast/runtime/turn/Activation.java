@@ -101,7 +101,7 @@ final class Activation implements Postbox, Supervised {
   }
 
   /** Returns why an arrival must be refused, or null if it may be {@linkplain #add added}. */
-  @Nullable Refusal refusalOf(Arrival arrival, long nowNanos) {
+  @Nullable Refusal refusalOf(ExternalEvent arrival, long nowNanos) {
     Refusal noRoom = admission.whyNoRoomFor(arrival.weightBytes(), !arrival.isRead());
     if (noRoom != null || arrival.isUrgent()) {
       return noRoom;
@@ -319,7 +319,7 @@ final class Activation implements Postbox, Supervised {
     if (letter.queues) {
       admission.queue().onDropped();
     }
-    ((Arrival) letter.event).refused(reason);
+    ((ExternalEvent) letter.event).refused(reason);
   }
 
   private void resumeIfRoom() {

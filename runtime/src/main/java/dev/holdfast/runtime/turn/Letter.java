@@ -38,8 +38,8 @@ final class Letter implements Supervised.Work {
     this.source = source;
     this.postedAtNanos = postedAtNanos;
     beganAtNanos = postedAtNanos;
-    weightBytes = event instanceof Arrival arrival ? arrival.weightBytes() : 0;
-    queues = event instanceof Arrival arrival && !arrival.isUrgent();
+    weightBytes = event instanceof ExternalEvent arrival ? arrival.weightBytes() : 0;
+    queues = event instanceof ExternalEvent arrival && !arrival.isUrgent();
   }
 
   @Override

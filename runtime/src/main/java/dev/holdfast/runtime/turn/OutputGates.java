@@ -1,6 +1,6 @@
 package dev.holdfast.runtime.turn;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.log.Changes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import java.util.List;
  * rise, so an acknowledgment costs what it releases, however many objects wait.
  */
 final class OutputGates {
-  private final Tenure tenure;
+  private final Ownership tenure;
 
   // The next entry and round, and the batches that will share them.
   private final List<Staged> staged = new ArrayList<>();
@@ -32,7 +32,7 @@ final class OutputGates {
   /** An activation that waits for a position or a round. */
   private record Waiter(Activation activation, long until) {}
 
-  OutputGates(Tenure tenure) {
+  OutputGates(Ownership tenure) {
     this.tenure = tenure;
   }
 

@@ -6,7 +6,7 @@ import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.shard.ShardTenant;
+import dev.holdfast.runtime.shard.ShardEngine;
 import dev.holdfast.runtime.shard.Shards;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -119,7 +119,7 @@ class CallOrdersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void timersFireOnceAnAnswerThatASuspensionParkedIsHandledOrDropped(boolean dropped) {
-    ShardTenant shard = shards().tenantOf(X).orElseThrow();
+    ShardEngine shard = shards().tenantOf(X).orElseThrow();
     shard.objects().quarantine().suspend(X);
     rig.service = call -> call.answer(200, "approved");
     rig.passMillis(5000);

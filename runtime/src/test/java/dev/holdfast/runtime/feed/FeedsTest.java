@@ -3,7 +3,7 @@ package dev.holdfast.runtime.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.feed.Newsroom.Reader;
@@ -162,7 +162,7 @@ class FeedsTest {
   void aTakeoverThatSkipsNothingCostsNoWholeView() {
     Reader reader = watching();
     room.takeOver();
-    room.map.learn(ShardRecord.initial(0, List.of()));
+    room.map.learn(ShardMetadata.initial(0, List.of()));
     room.run(150);
 
     write("a");

@@ -19,7 +19,7 @@ class ThrottleTest {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final Outcome ANSWER = new Outcome.Answered(new Response(200, new byte[0]));
 
-  private final List<Invocation> sent = new ArrayList<>();
+  private final List<PendingInvocation> sent = new ArrayList<>();
   private final List<Outcome> endedHere = new ArrayList<>();
   private int waiting;
   private long now;
@@ -155,6 +155,6 @@ class ThrottleTest {
   private void offer(ObjectAddress object) {
     var request = new ObjectRequest(object, "POST", "/", new byte[0], "key", false);
     waiting++;
-    throttle.offer(new Invocation(new Errand.Request(request), _ -> {}, now));
+    throttle.offer(new PendingInvocation(new Invocation.Request(request), _ -> {}, now));
   }
 }

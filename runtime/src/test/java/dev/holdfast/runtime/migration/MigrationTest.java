@@ -2,7 +2,7 @@ package dev.holdfast.runtime.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
@@ -88,14 +88,14 @@ class MigrationTest {
   void aRowThatFilledAFormerEntryFitsTheEntriesOfItsConversion() {
     var object = new ObjectAddress("thing", "large");
     String name = "k".repeat(1_000);
-    var value = new byte[Tenure.ENTRY_BYTES_MAX - 1_100];
+    var value = new byte[Ownership.ENTRY_BYTES_MAX - 1_100];
     rig.store.put(FORMER_OBJECTS.address(object).tag('m').name("m").text(name).bytes(), value);
 
     rig.beginTakeOver(rig.b);
     rig.log.onAppend =
         () ->
             assertThat(rig.log.length() == 0 ? 0 : rig.log.bytesOfLastEntry())
-                .isLessThanOrEqualTo(Tenure.ENTRY_BYTES_MAX);
+                .isLessThanOrEqualTo(Ownership.ENTRY_BYTES_MAX);
     rig.settle();
     rig.log.onAppend.run();
 

@@ -13,7 +13,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.StoreReader;
@@ -34,8 +34,8 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.port.TurnTask;
-import dev.holdfast.runtime.request.FrontDesk;
-import dev.holdfast.runtime.shard.ShardTenant;
+import dev.holdfast.runtime.request.Ingress;
+import dev.holdfast.runtime.shard.ShardEngine;
 import dev.holdfast.runtime.shard.Shards;
 import java.net.URI;
 import java.time.Duration;
@@ -127,7 +127,7 @@ public final class Rig implements Clock {
   private final ArrayDeque<Runnable> work = new ArrayDeque<>();
   private final int shardCount;
   private final SecondShard second = new SecondShard();
-  private ShardRecord record;
+  private ShardMetadata record;
   private Runnable running;
   private long nanos;
 
@@ -176,7 +176,7 @@ public final class Rig implements Clock {
             .withCheckedState(_ -> isStateChecked);
     List<ReplicaId> voters =
         List.of(new ReplicaId(new NodeId("a"), 1), new ReplicaId(new NodeId("b"), 1));
-    record = ShardRecord.initial(0, voters);
+    record = ShardMetadata.initial(0, voters);
     a = new Site("a", 1);
     b = new Site("b", 1);
     outsider = new Site("outsider", 1);
@@ -187,7 +187,7 @@ public final class Rig implements Clock {
   /** Makes a rig with one more shard, for what shards share on a node. {@code a} owns both. */
   public static Rig withSecondShard(Destination destination) {
     var rig = new Rig(Limits.DEFAULTS, destination, 2);
-    rig.second.record = ShardRecord.initial(1, rig.record.voters());
+    rig.second.record = ShardMetadata.initial(1, rig.record.voters());
     rig.takeOverSecondShard(rig.a);
     return rig;
   }
@@ -266,7 +266,7 @@ public final class Rig implements Clock {
   }
 
   /** Returns the shard as its owner serves it, for an operator's commands. */
-  public ShardTenant tenant() {
+  public ShardEngine tenant() {
     return owner().shards.serving(0);
   }
 
@@ -451,7 +451,7 @@ public final class Rig implements Clock {
     public final Peer self;
     public final Shards shards;
     private final ShardMap map = new ShardMap(shardCount);
-    private final FrontDesk desk;
+    private final Ingress desk;
 
     private Site(String name, long run) {
       this(name, run, application);
@@ -496,7 +496,7 @@ public final class Rig implements Clock {
               feeds.subscribers(),
               ports,
               limits);
-      desk = new FrontDesk(shards.forwarder(), ports);
+      desk = new Ingress(shards.forwarder(), ports);
       sites.add(this);
     }
 
@@ -532,7 +532,7 @@ public final class Rig implements Clock {
 
   private static final class SecondShard {
     final MemoryStore store = new MemoryStore();
-    ShardRecord record;
+    ShardMetadata record;
     HandLog log;
 
     boolean advance() {

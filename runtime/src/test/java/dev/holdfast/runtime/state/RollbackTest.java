@@ -13,7 +13,7 @@ import dev.holdfast.api.Question;
 import dev.holdfast.api.Retired;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -683,7 +683,7 @@ class RollbackTest {
 
     assertThat(rig.turn("x", removal).status).isEqualTo(429);
     assertThat(rig.log.length()).isOne();
-    assertThat(rig.log.bytesOfLastEntry()).isLessThan(Tenure.ENTRY_BYTES_MAX);
+    assertThat(rig.log.bytesOfLastEntry()).isLessThan(Ownership.ENTRY_BYTES_MAX);
 
     rig.log.onAppend = () -> {};
     rig.log.room = true;

@@ -2,7 +2,7 @@ package dev.holdfast.runtime.turn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
@@ -110,7 +110,7 @@ class BatchTest {
     sizes.add(rig.log.bytesOfLastEntry());
 
     assertThat(List.of(small.body, large.body)).containsExactly("1", "2");
-    assertThat(sizes).allMatch(bytes -> bytes <= Tenure.ENTRY_BYTES_MAX);
+    assertThat(sizes).allMatch(bytes -> bytes <= Ownership.ENTRY_BYTES_MAX);
   }
 
   @Test

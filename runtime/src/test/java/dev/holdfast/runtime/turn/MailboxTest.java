@@ -39,7 +39,7 @@ class MailboxTest {
         add(new Answer(), now);
         add(new Knock(), now);
       }
-      arrivalTurns += takeAt(now) instanceof Arrival ? 1 : 0;
+      arrivalTurns += takeAt(now) instanceof ExternalEvent ? 1 : 0;
     }
 
     assertThat(arrivalTurns).isBetween(200 + 99, 200 + 100);
@@ -56,7 +56,7 @@ class MailboxTest {
         add(new Knock(), postedAt);
       }
       Letter next = requireNonNull(mailbox.take(now));
-      if (next.event instanceof Arrival) {
+      if (next.event instanceof ExternalEvent) {
         longestWait = Math.max(longestWait, now - next.postedAtNanos);
       }
     }
@@ -72,7 +72,8 @@ class MailboxTest {
     add(new Answer(), MILLI);
     add(new Knock(), 250 * MILLI);
 
-    assertThat(LongStream.range(250, 255).mapToObj(at -> takeAt(at * MILLI) instanceof Arrival))
+    assertThat(
+            LongStream.range(250, 255).mapToObj(at -> takeAt(at * MILLI) instanceof ExternalEvent))
         .containsExactly(false, false, false, true, false);
   }
 
@@ -84,7 +85,7 @@ class MailboxTest {
     add(new Answer(), 0);
     add(new Knock(), 0);
 
-    assertThat(LongStream.range(0, 5).mapToObj(at -> takeAt(at * MILLI) instanceof Arrival))
+    assertThat(LongStream.range(0, 5).mapToObj(at -> takeAt(at * MILLI) instanceof ExternalEvent))
         .containsExactly(false, false, false, true, false);
   }
 
@@ -96,7 +97,7 @@ class MailboxTest {
     for (long now = 0; now < 1000 * MILLI; now += 5 * MILLI) {
       add(new Chore(), now);
       add(new Knock(), now);
-      arrivalTurns += takeAt(now) instanceof Arrival ? 1 : 0;
+      arrivalTurns += takeAt(now) instanceof ExternalEvent ? 1 : 0;
     }
 
     assertThat(arrivalTurns).isBetween(70, 100);
@@ -120,7 +121,7 @@ class MailboxTest {
         add(new Chore(), dueAt);
       }
       Letter next = requireNonNull(mailbox.take(now));
-      boolean isTimer = !(next.event instanceof Arrival);
+      boolean isTimer = !(next.event instanceof ExternalEvent);
       if (isTimer) {
         longestWait = Math.max(longestWait, now - next.postedAtNanos);
       }
@@ -185,7 +186,7 @@ class MailboxTest {
     }
   }
 
-  private static class Knock extends Chore implements Arrival {
+  private static class Knock extends Chore implements ExternalEvent {
     @Override
     public void refused(Refusal reason) {}
 

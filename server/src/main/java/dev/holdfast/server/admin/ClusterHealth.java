@@ -2,7 +2,7 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.server.admin.ShardHealth.Diagnosis;
 import dev.holdfast.server.release.Build;
 import dev.holdfast.server.release.Rollout;
@@ -90,7 +90,7 @@ public record ClusterHealth(
         survey.shards().stream()
             .map(ShardHealth::record)
             .filter(record -> record.lossEpoch() > 0)
-            .map(ShardRecord::shard)
+            .map(ShardMetadata::shard)
             .toList());
   }
 

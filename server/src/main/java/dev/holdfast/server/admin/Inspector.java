@@ -3,7 +3,7 @@ package dev.holdfast.server.admin;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Problems;
@@ -185,12 +185,12 @@ public final class Inspector {
   }
 
   /** The node's map may lag a takeover, so it stands in only for a coordinator that is away. */
-  private CompletableFuture<@Nullable ShardRecord> newestRecord(ObjectAddress object) {
+  private CompletableFuture<@Nullable ShardMetadata> newestRecord(ObjectAddress object) {
     int shard = object.shard(map);
     return coordinator
         .read(shard)
         .orTimeout(COORDINATOR_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
-        .<@Nullable ShardRecord>handle(
+        .<@Nullable ShardMetadata>handle(
             (fresh, failure) -> failure == null ? fresh : map.record(shard));
   }
 
@@ -252,7 +252,7 @@ public final class Inspector {
     return action.apply(new ObjectAddress(type, id));
   }
 
-  private static Response placement(@Nullable ShardRecord record) {
+  private static Response placement(@Nullable ShardMetadata record) {
     Peer owner = record == null ? null : record.owner();
     if (record == null || owner == null) {
       return NO_OWNER;

@@ -2,7 +2,7 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
@@ -120,7 +120,7 @@ public final class Orders {
 
   private CompletableFuture<Response> acceptLoss(Survey survey) {
     var survivors = new Survivors(survey);
-    var proposals = new ArrayList<ShardRecord>();
+    var proposals = new ArrayList<ShardMetadata>();
     var withoutCopy = new HashSet<Integer>();
     for (ShardHealth shard : survey.shards()) {
       if (shard.awaitsAcceptedLoss()) {

@@ -8,7 +8,7 @@ import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.port.StoppedObject;
-import dev.holdfast.runtime.shard.ShardTenant;
+import dev.holdfast.runtime.shard.ShardEngine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -65,7 +65,7 @@ final class OwnerOrders {
   }
 
   private void carryOut(Order order, ObjectAddress object, String name, Consumer<Outcome> reply) {
-    ShardTenant shard = node.shards().tenantOf(object).orElse(null);
+    ShardEngine shard = node.shards().tenantOf(object).orElse(null);
     if (shard == null) {
       reply.accept(Outcome.UNKNOWN);
       return;
@@ -79,7 +79,7 @@ final class OwnerOrders {
   }
 
   private Outcome drop(ObjectAddress object, String event, List<ParkedEvent> parked) {
-    ShardTenant shard = node.shards().tenantOf(object).orElse(null);
+    ShardEngine shard = node.shards().tenantOf(object).orElse(null);
     if (shard == null) {
       return Outcome.UNKNOWN;
     }

@@ -1,7 +1,7 @@
 package dev.holdfast.server.admin;
 
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.shard.ShardTenant;
+import dev.holdfast.runtime.shard.ShardEngine;
 
 /** What an operator can do about an object that is in trouble. Sent by position. */
 enum Remedy {
@@ -12,7 +12,7 @@ enum Remedy {
   SUSPEND;
 
   /** Call it on the owner's loop. */
-  void apply(ShardTenant shard, ObjectAddress object) {
+  void apply(ShardEngine shard, ObjectAddress object) {
     switch (this) {
       case RETRY -> shard.objects().quarantine().resume(object);
       case SUSPEND -> shard.objects().quarantine().suspend(object);

@@ -1,7 +1,7 @@
 package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.ShardStatus;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
 
 /** What one node tells a {@link Census} about one of its replicas. */
 record ReplicaReport(
-    ShardRecord record,
+    ShardMetadata record,
     Trust trust,
     LogPoint end,
     boolean serving,
@@ -30,7 +30,7 @@ record ReplicaReport(
 
   static ReplicaReport read(Decoder in) {
     return new ReplicaReport(
-        ShardRecord.read(in),
+        ShardMetadata.read(in),
         in.choice(Trust.values()),
         LogPoint.read(in),
         in.flag(),

@@ -2,7 +2,7 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ public record ShardDetail(
       String node, String role, String trust, long lastEpoch, long lastPosition) {}
 
   static ShardDetail of(ShardHealth shard) {
-    ShardRecord record = shard.record();
+    ShardMetadata record = shard.record();
     Peer owner = record.owner();
     var replicas = new ArrayList<Replica>();
     for (NodeId node : record.members()) {

@@ -1,6 +1,6 @@
 package dev.holdfast.server.admin;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.inspect.StateQuery;
 import dev.holdfast.runtime.shard.Shards;
@@ -30,7 +30,7 @@ record StateReader(Loop loop, Shards shards) implements OwnerRequests.Handler {
   }
 
   private void read(ObjectHost host, StateQuery query, Consumer<byte[]> answer) {
-    Tenure tenure = host.tenure();
+    Ownership tenure = host.tenure();
     long confirmed = tenure.durable();
     // G3: an owner that has been deposed would miss its successor's writes.
     long round = tenure.nextRound();

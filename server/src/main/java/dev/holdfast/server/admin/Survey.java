@@ -4,7 +4,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,7 +46,7 @@ record Survey(
       Stream.concat(
               reports.values().stream().map(ReplicaReport::record), Stream.of(map.record(shard)))
           .filter(Objects::nonNull)
-          .max(Comparator.comparingLong(ShardRecord::version))
+          .max(Comparator.comparingLong(ShardMetadata::version))
           .ifPresent(
               newest -> shards.add(new ShardHealth(newest, reports, heard.keySet(), roster)));
     }

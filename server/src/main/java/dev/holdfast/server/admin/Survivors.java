@@ -5,7 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.placement.Replacements;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class Survivors {
    * @return empty if the nodes that are up would be no majority
    */
   Optional<List<ReplicaId>> votersFor(ShardHealth shard) {
-    ShardRecord record = shard.record();
+    ShardMetadata record = shard.record();
     int size = record.voters().size();
     Stream<ReplicaId> living =
         Stream.concat(record.members().stream(), holdersOf(shard))
@@ -54,7 +54,7 @@ final class Survivors {
     for (int seat = 0; seat < voters.size(); seat++) {
       NodeId holder = voters.get(seat).node();
       if (roster.isBarred(holder)) {
-        var soFar = ShardRecord.initial(record.shard(), voters);
+        var soFar = ShardMetadata.initial(record.shard(), voters);
         voters.set(
             seat,
             replacements.choose(soFar, holder, survey.up()::contains).orElse(voters.get(seat)));

@@ -2,7 +2,7 @@ package dev.holdfast.server.backup;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.disk.Folders;
 import java.io.BufferedInputStream;
@@ -41,7 +41,7 @@ public record BackupFolder(Path path) {
   private static final String SHARDS = "shards";
 
   /** Far more than any chunk has. It keeps a damaged length from exhausting the heap. */
-  private static final int CHUNK_BYTES_MAX = 4 * Tenure.ENTRY_BYTES_MAX;
+  private static final int CHUNK_BYTES_MAX = 4 * Ownership.ENTRY_BYTES_MAX;
 
   /** A shard whose file was found sound, with what it takes to notice any later change. */
   public record Verified(Manifest.Shard shard, List<Long> chunkChecksums) {}

@@ -1,6 +1,6 @@
 package dev.holdfast.server.backup;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.shard.SealedShard;
 import dev.holdfast.runtime.shard.Shards;
@@ -102,7 +102,7 @@ public final class Imports {
 
   /** An entry that no store can fold would stop every replica of the shard. */
   private static void requirePuts(byte[] changes) {
-    if (changes.length > Tenure.ENTRY_BYTES_MAX) {
+    if (changes.length > Ownership.ENTRY_BYTES_MAX) {
       throw new MalformedException("more than an entry may hold");
     }
     Puts.forEach(changes, (_, _) -> {});

@@ -1,7 +1,7 @@
 package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -25,7 +25,7 @@ public record Applicant(
     long markedRun,
     Addresses addresses,
     Set<Integer> shardsHeld,
-    List<ShardRecord> remembered,
+    List<ShardMetadata> remembered,
     Set<Integer> shardsBehind) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 

@@ -1,6 +1,6 @@
 package dev.holdfast.server.coordinator;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.server.process.Deflated;
@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param serial the issue's number, or for a page that of the last issue which it takes in
  */
-record Bulletin(long serial, List<Listing> nodes, List<ShardRecord> shards) {
+record Bulletin(long serial, List<Listing> nodes, List<ShardMetadata> shards) {
   /** A node, and whether it had a session with the coordinator. */
   record Listing(Registrant registrant, boolean hasSession) {
     static Listing read(Decoder in) {
@@ -26,12 +26,12 @@ record Bulletin(long serial, List<Listing> nodes, List<ShardRecord> shards) {
 
   static Bulletin read(Decoder compressed) {
     var in = new Decoder(Deflated.inflate(compressed.bytes()));
-    return new Bulletin(in.number(), in.list(Listing::read), in.list(ShardRecord::read));
+    return new Bulletin(in.number(), in.list(Listing::read), in.list(ShardMetadata::read));
   }
 
   void write(Encoder compressed) {
     var out = new Encoder().number(serial);
-    out.list(nodes, Listing::write).list(shards, ShardRecord::write);
+    out.list(nodes, Listing::write).list(shards, ShardMetadata::write);
     compressed.bytes(Deflated.of(out.toBytes()));
   }
 }

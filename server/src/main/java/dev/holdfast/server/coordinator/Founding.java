@@ -2,7 +2,7 @@ package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.placement.Copysets;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.release.Build;
@@ -123,7 +123,7 @@ public final class Founding {
       return;
     }
     List<Member> founders = founders(znodes, watch, layout);
-    List<ShardRecord> records = Copysets.place(founders, settings.shards(), settings.replicas());
+    List<ShardMetadata> records = Copysets.place(founders, settings.shards(), settings.replicas());
     new ShardRecords(layout).create(znodes, records);
     LOG.info("Placed {} shards on {} nodes", records.size(), founders.size());
   }

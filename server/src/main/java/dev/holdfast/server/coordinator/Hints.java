@@ -2,7 +2,7 @@ package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,11 +23,11 @@ final class Hints {
   private final RollbackGuard guard;
   private final Directory directory;
   private final Executor loop;
-  private final Consumer<ShardRecord> onRecord;
+  private final Consumer<ShardMetadata> onRecord;
   private final Consumer<Roster> onRoster;
 
   // Only the thread that follows the bulletins uses these.
-  private final Map<Integer, ShardRecord> unvouched = new LinkedHashMap<>();
+  private final Map<Integer, ShardMetadata> unvouched = new LinkedHashMap<>();
   private final Subscriber subscriber;
   private @Nullable Roster roster;
 
@@ -37,7 +37,7 @@ final class Hints {
       Subscriber subscriber,
       Directory directory,
       Executor loop,
-      Consumer<ShardRecord> onRecord,
+      Consumer<ShardMetadata> onRecord,
       Consumer<Roster> onRoster) {
     this.layout = layout;
     this.guard = guard;
@@ -83,10 +83,10 @@ final class Hints {
         own = shardRecords.shardsOf(znodes, node, watch);
       }
       own.stream().filter(watched::add).forEach(due::add);
-      var records = new ArrayList<ShardRecord>();
+      var records = new ArrayList<ShardMetadata>();
       for (int shard : due) {
         Watch next = own.contains(shard) ? watch : null;
-        records.add(znodes.read(layout.shard(shard), ShardRecord::read, next));
+        records.add(znodes.read(layout.shard(shard), ShardMetadata::read, next));
       }
       guard.vouchForReads(znodes);
       offer(records);
@@ -95,12 +95,12 @@ final class Hints {
 
   private void take(Bulletin bulletin) {
     bulletin.nodes().forEach(directory::learn);
-    for (ShardRecord record : bulletin.shards()) {
+    for (ShardMetadata record : bulletin.shards()) {
       unvouched.merge(record.shard(), record, (a, b) -> a.mayFollow(b) ? a : b);
     }
   }
 
-  void offer(List<ShardRecord> records) {
+  void offer(List<ShardMetadata> records) {
     if (!records.isEmpty()) {
       loop.execute(() -> records.forEach(onRecord));
     }

@@ -6,7 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Coordinator;
 import dev.holdfast.replication.recovery.Progress;
 import java.net.InetSocketAddress;
@@ -37,7 +37,7 @@ public interface Membership extends Coordinator {
       throws JoinRefusedException, InterruptedException;
 
   /** Starts the hints: the whole map and roster at once, and changes from then on. */
-  void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster);
+  void follow(Consumer<ShardMetadata> onRecord, Consumer<Roster> onRoster);
 
   /** Where a node serves its peers, if that is known. It never blocks. */
   @Nullable InetSocketAddress peerAddress(NodeId node);

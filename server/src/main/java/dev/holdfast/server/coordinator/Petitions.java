@@ -1,6 +1,6 @@
 package dev.holdfast.server.coordinator;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +27,12 @@ final class Petitions {
 
   private sealed interface Petition {}
 
-  private record Change(ShardRecord proposed, Consumer<ShardRecord> settled) implements Petition {}
+  private record Change(ShardMetadata proposed, Consumer<ShardMetadata> settled)
+      implements Petition {}
 
-  private record Read(int shard, Consumer<ShardRecord> done) implements Petition {}
+  private record Read(int shard, Consumer<ShardMetadata> done) implements Petition {}
 
-  private record Answers(Map<Integer, ShardRecord> changed, List<ShardRecord> read) {}
+  private record Answers(Map<Integer, ShardMetadata> changed, List<ShardMetadata> read) {}
 
   Petitions(Connection connection, ShardRecords shardRecords, RollbackGuard guard) {
     this.guard = guard;
@@ -40,11 +41,11 @@ final class Petitions {
     connection.spawn(this::run);
   }
 
-  void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
+  void compareAndSet(ShardMetadata proposed, Consumer<ShardMetadata> settled) {
     waiting.add(new Change(proposed, settled));
   }
 
-  void readFresh(int shard, Consumer<ShardRecord> done) {
+  void readFresh(int shard, Consumer<ShardMetadata> done) {
     waiting.add(new Read(shard, done));
   }
 
@@ -82,16 +83,16 @@ final class Petitions {
     return new Answers(changed, read);
   }
 
-  private ShardRecord askAlone(Znodes znodes, ShardRecord proposed)
+  private ShardMetadata askAlone(Znodes znodes, ShardMetadata proposed)
       throws KeeperException, InterruptedException {
-    ShardRecord found = shardRecords.compareAndSet(znodes, proposed);
+    ShardMetadata found = shardRecords.compareAndSet(znodes, proposed);
     guard.vouchForReads(znodes);
     return found;
   }
 
   /** A record that is behind may stay so (D6), so it is seen to apart from the other shards. */
-  private void settle(Change change, ShardRecord found) {
-    ShardRecord proposed = change.proposed();
+  private void settle(Change change, ShardMetadata found) {
+    ShardMetadata proposed = change.proposed();
     if (found.version() >= proposed.version()) {
       change.settled().accept(found);
     } else {

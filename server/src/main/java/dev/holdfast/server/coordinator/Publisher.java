@@ -1,7 +1,7 @@
 package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.server.coordinator.Bulletin.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,10 +37,10 @@ final class Publisher {
   private final Registry registry;
 
   // These two hold only what has been issued. A successor takes the pages for what all have heard.
-  private final SortedMap<Integer, ShardRecord> shards = new TreeMap<>();
+  private final SortedMap<Integer, ShardMetadata> shards = new TreeMap<>();
   private final SortedMap<NodeId, Listing> nodes = new TreeMap<>();
 
-  private final Map<Integer, ShardRecord> unissuedShards = new LinkedHashMap<>();
+  private final Map<Integer, ShardMetadata> unissuedShards = new LinkedHashMap<>();
   private final Map<NodeId, Listing> unissuedNodes = new LinkedHashMap<>();
   private long serial;
   private long pagesSerial;
@@ -100,8 +100,8 @@ final class Publisher {
     bulletin.nodes().forEach(listing -> nodes.put(listing.registrant().node(), listing));
   }
 
-  private void noteShards(List<ShardRecord> found) {
-    for (ShardRecord record : found) {
+  private void noteShards(List<ShardMetadata> found) {
+    for (ShardMetadata record : found) {
       note(record.shard(), record, shards, unissuedShards);
     }
   }

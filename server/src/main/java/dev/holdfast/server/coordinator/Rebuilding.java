@@ -3,7 +3,7 @@ package dev.holdfast.server.coordinator;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.rebuild.Rebuild;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
@@ -168,7 +168,7 @@ public final class Rebuilding {
 
   private Outcome commit(Answers answers) throws IOException, InterruptedException {
     ClusterSettings settings = answers.old().in(answers.request().asked());
-    List<ShardRecord> records = answers.plan().records(settings.generation());
+    List<ShardMetadata> records = answers.plan().records(settings.generation());
     if (!connection.retry(znodes -> write(znodes, new Layout(settings), answers, records))) {
       throw overtaken();
     }
@@ -183,7 +183,7 @@ public final class Rebuilding {
 
   /** Returns whether the coordinator now holds this generation. It is safe to repeat. */
   private static boolean write(
-      Znodes znodes, Layout layout, Answers answers, List<ShardRecord> records)
+      Znodes znodes, Layout layout, Answers answers, List<ShardMetadata> records)
       throws KeeperException, InterruptedException {
     ClusterSettings settings = layout.settings();
     znodes.commit(layout.skeleton().stream().map(Znodes::createEmpty).toList());

@@ -2,7 +2,7 @@ package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +26,7 @@ final class Reseatings {
   }
 
   /** Returns the record that is to follow {@code current}. */
-  ShardRecord admit(ShardRecord current, ShardRecord proposed)
+  ShardMetadata admit(ShardMetadata current, ShardMetadata proposed)
       throws KeeperException, InterruptedException {
     Optional<ReplicaId> successor = current.successorIn(proposed);
     return successor.isPresent() && isReplaced(successor.get()) ? current.unchanged() : proposed;

@@ -1,7 +1,7 @@
 package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Rollback;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ final class RollbackGuard {
   private final RewindGuard rewinds;
 
   /** The newest record of each shard that this node has or had a part in. */
-  private final Map<Integer, ShardRecord> seen = new ConcurrentHashMap<>();
+  private final Map<Integer, ShardMetadata> seen = new ConcurrentHashMap<>();
 
   /** How many notes of this node's progress the coordinator must have. */
   private final AtomicLong receipt = new AtomicLong();
@@ -71,12 +71,12 @@ final class RollbackGuard {
   }
 
   /** Takes a record of this generation, which the coordinator must never fall behind. */
-  void remember(ShardRecord record) {
+  void remember(ShardMetadata record) {
     seen.merge(record.shard(), record, (known, next) -> next.mayFollow(known) ? next : known);
   }
 
   /** The same for a hint, which may be of any shard in the cluster. */
-  void rememberIfOf(NodeId node, ShardRecord record) {
+  void rememberIfOf(NodeId node, ShardMetadata record) {
     if (seen.containsKey(record.shard()) || record.members().contains(node)) {
       remember(record);
     }
@@ -93,7 +93,7 @@ final class RollbackGuard {
       throws KeeperException, InterruptedException {
     witness = self;
     // Copied before the barrier, so that a sound coordinator's answers are at least as new.
-    List<ShardRecord> known = List.copyOf(seen.values());
+    List<ShardMetadata> known = List.copyOf(seen.values());
     long owed = receipt.get();
     znodes.barrier(layout);
     rewinds.check(znodes);
@@ -127,17 +127,17 @@ final class RollbackGuard {
   }
 
   private Optional<Rollback> compare(
-      Znodes znodes, NodeId self, List<ShardRecord> known, Set<Integer> behind, long owed)
+      Znodes znodes, NodeId self, List<ShardMetadata> known, Set<Integer> behind, long owed)
       throws KeeperException, InterruptedException {
-    var fresh = new HashMap<Integer, ShardRecord>();
+    var fresh = new HashMap<Integer, ShardMetadata>();
     try {
       new ShardRecords(layout)
-          .readAll(znodes, known.stream().map(ShardRecord::shard).toList())
+          .readAll(znodes, known.stream().map(ShardMetadata::shard).toList())
           .forEach(record -> fresh.put(record.shard(), record));
     } catch (KeeperException.NoNodeException _) {
       return Optional.of(new Rollback("it lacks a shard that node %s has seen".formatted(self)));
     }
-    IntFunction<ShardRecord> held = shard -> Objects.requireNonNull(fresh.get(shard));
+    IntFunction<ShardMetadata> held = shard -> Objects.requireNonNull(fresh.get(shard));
     long notes = owed == 0 ? 0 : ProgressNotes.count(znodes, layout, self);
     Optional<Rollback> found =
         Rollback.find(self, known, held)

@@ -1,7 +1,7 @@
 package dev.holdfast.server.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ record ShardRecords(Layout layout) {
   static final class RolledBackException extends KeeperException {
     private final String message;
 
-    RolledBackException(ShardRecord found, long versionSeen) {
+    RolledBackException(ShardMetadata found, long versionSeen) {
       super(Code.DATAINCONSISTENCY);
       message =
           "it has version %d of shard %d, but version %d has been seen; refusing to write"
@@ -46,14 +46,14 @@ record ShardRecords(Layout layout) {
    * harmless: all attempts name the same version, so none can succeed once one has, or once the
    * record has moved on, and this returns only then.
    */
-  ShardRecord compareAndSet(Znodes znodes, ShardRecord proposed)
+  ShardMetadata compareAndSet(Znodes znodes, ShardMetadata proposed)
       throws KeeperException, InterruptedException {
     long expected = proposed.version() - 1;
-    ShardRecord current = znodes.read(layout.shard(proposed.shard()), ShardRecord::read);
+    ShardMetadata current = znodes.read(layout.shard(proposed.shard()), ShardMetadata::read);
     while (true) {
       if (current.version() == expected) {
         var reseatings = new Reseatings(layout, znodes);
-        ShardRecord next = reseatings.admit(current, proposed);
+        ShardMetadata next = reseatings.admit(current, proposed);
         if (reseatings.commit(replace(current, next))) {
           return next;
         }
@@ -73,19 +73,19 @@ record ShardRecords(Layout layout) {
    *
    * @return each shard's record afterwards. One that is older than its proposal settles nothing.
    */
-  Map<Integer, ShardRecord> compareAndSetAll(Znodes znodes, List<ShardRecord> proposals)
+  Map<Integer, ShardMetadata> compareAndSetAll(Znodes znodes, List<ShardMetadata> proposals)
       throws KeeperException, InterruptedException {
-    List<Integer> shards = proposals.stream().map(ShardRecord::shard).distinct().toList();
+    List<Integer> shards = proposals.stream().map(ShardMetadata::shard).distinct().toList();
     while (true) {
-      var records = new HashMap<Integer, ShardRecord>();
+      var records = new HashMap<Integer, ShardMetadata>();
       readAll(znodes, shards).forEach(record -> records.put(record.shard(), record));
       var written = new HashSet<Integer>();
       var writes = new ArrayList<Op>();
       var reseatings = new Reseatings(layout, znodes);
-      for (ShardRecord proposed : proposals) {
-        ShardRecord current = Objects.requireNonNull(records.get(proposed.shard()));
+      for (ShardMetadata proposed : proposals) {
+        ShardMetadata current = Objects.requireNonNull(records.get(proposed.shard()));
         if (current.version() == proposed.version() - 1 && written.add(proposed.shard())) {
-          ShardRecord next = reseatings.admit(current, proposed);
+          ShardMetadata next = reseatings.admit(current, proposed);
           writes.addAll(replace(current, next));
           records.put(proposed.shard(), next);
         }
@@ -97,18 +97,18 @@ record ShardRecords(Layout layout) {
     }
   }
 
-  ShardRecord readFresh(Znodes znodes, int shard) throws KeeperException, InterruptedException {
+  ShardMetadata readFresh(Znodes znodes, int shard) throws KeeperException, InterruptedException {
     znodes.barrier(layout);
-    return znodes.read(layout.shard(shard), ShardRecord::read);
+    return znodes.read(layout.shard(shard), ShardMetadata::read);
   }
 
-  List<ShardRecord> readAll(Znodes znodes) throws KeeperException, InterruptedException {
+  List<ShardMetadata> readAll(Znodes znodes) throws KeeperException, InterruptedException {
     return readAll(znodes, IntStream.range(0, layout.settings().shards()).boxed().toList());
   }
 
-  List<ShardRecord> readAll(Znodes znodes, Collection<Integer> shards)
+  List<ShardMetadata> readAll(Znodes znodes, Collection<Integer> shards)
       throws KeeperException, InterruptedException {
-    return znodes.readAll(shards.stream().map(layout::shard).toList(), ShardRecord::read);
+    return znodes.readAll(shards.stream().map(layout::shard).toList(), ShardMetadata::read);
   }
 
   /** The shards that have {@code node} among their members. */
@@ -120,18 +120,18 @@ record ShardRecords(Layout layout) {
   }
 
   /** Makes these records in order, except those that an earlier attempt has made. */
-  void create(Znodes znodes, List<ShardRecord> records)
+  void create(Znodes znodes, List<ShardMetadata> records)
       throws KeeperException, InterruptedException {
-    for (List<ShardRecord> batch :
+    for (List<ShardMetadata> batch :
         records.stream().gather(Gatherers.windowFixed(SHARDS_PER_BATCH)).toList()) {
       createBatch(znodes, batch);
     }
   }
 
-  private void createBatch(Znodes znodes, List<ShardRecord> records)
+  private void createBatch(Znodes znodes, List<ShardMetadata> records)
       throws KeeperException, InterruptedException {
     var writes = new ArrayList<Op>();
-    for (ShardRecord record : records) {
+    for (ShardMetadata record : records) {
       writes.add(Znodes.create(layout.shard(record.shard()), record::write));
       for (NodeId member : record.members()) {
         writes.add(Znodes.createEmpty(layout.index(member, record.shard())));
@@ -140,7 +140,7 @@ record ShardRecords(Layout layout) {
     znodes.commit(writes);
   }
 
-  private List<Op> replace(ShardRecord current, ShardRecord proposed) {
+  private List<Op> replace(ShardMetadata current, ShardMetadata proposed) {
     int shard = proposed.shard();
     List<NodeId> before = current.members();
     List<NodeId> after = proposed.members();

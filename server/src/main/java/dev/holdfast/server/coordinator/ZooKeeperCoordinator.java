@@ -6,7 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Rollback;
 import dev.holdfast.replication.wire.MalformedException;
@@ -62,7 +62,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
 
   /** The map as it was read to join, kept for {@link #follow} so that it is not read twice. */
-  private final List<ShardRecord> mapAtStart = new ArrayList<>();
+  private final List<ShardMetadata> mapAtStart = new ArrayList<>();
 
   private volatile @Nullable Peer joined;
   private volatile String jar = "";
@@ -239,7 +239,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     connection.keep(new NamesakeWatch(layout, self, () -> displaced.complete(null)));
     // The first news follows the placing of the last shard.
     connection.await(layout.news());
-    List<ShardRecord> records = connection.retry(znodes -> readAtStart(znodes, applicant));
+    List<ShardMetadata> records = connection.retry(znodes -> readAtStart(znodes, applicant));
     records.forEach(guard::remember);
     boolean isNew = connection.retry(znodes -> registry.isNew(znodes, self.node()));
     long markedRun = connection.retry(znodes -> registry.markedRunOf(znodes, self));
@@ -250,9 +250,9 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
-  public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
+  public void follow(Consumer<ShardMetadata> onRecord, Consumer<Roster> onRoster) {
     NodeId node = Objects.requireNonNull(joined, "join comes first").node();
-    Consumer<ShardRecord> remember = record -> guard.rememberIfOf(node, record);
+    Consumer<ShardMetadata> remember = record -> guard.rememberIfOf(node, record);
     var hints =
         new Hints(layout, guard, subscriber, directory, loop, remember.andThen(onRecord), onRoster);
     hints.offer(List.copyOf(mapAtStart));
@@ -270,7 +270,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
-  public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
+  public void compareAndSet(ShardMetadata proposed, Consumer<ShardMetadata> settled) {
     petitions.compareAndSet(proposed, answerTo(settled));
   }
 
@@ -285,19 +285,19 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
-  public void readFresh(int shard, Consumer<ShardRecord> done) {
+  public void readFresh(int shard, Consumer<ShardMetadata> done) {
     petitions.readFresh(shard, answerTo(done));
   }
 
   /** A record at least as new as this call. It fails, within seconds, if the ensemble is away. */
-  public CompletableFuture<ShardRecord> read(int shard) {
+  public CompletableFuture<ShardMetadata> read(int shard) {
     return connection.ask(znodes -> shardRecords.readFresh(znodes, shard));
   }
 
   /**
    * A compare-and-set that does not outlast an absent ensemble: it fails, with an unknown outcome.
    */
-  public CompletableFuture<ShardRecord> write(ShardRecord proposed) {
+  public CompletableFuture<ShardMetadata> write(ShardMetadata proposed) {
     return connection.ask(znodes -> shardRecords.compareAndSet(znodes, proposed));
   }
 
@@ -365,7 +365,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     connection.close();
   }
 
-  private Consumer<ShardRecord> answerTo(Consumer<ShardRecord> asker) {
+  private Consumer<ShardMetadata> answerTo(Consumer<ShardMetadata> asker) {
     return record -> {
       guard.remember(record);
       loop.execute(() -> asker.accept(record));
@@ -426,12 +426,12 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   /** Rule D1. The roster is a hint, but neighbours are read fresh: reaching them must not wait. */
-  private List<ShardRecord> readAtStart(Znodes znodes, Applicant applicant)
+  private List<ShardMetadata> readAtStart(Znodes znodes, Applicant applicant)
       throws KeeperException, InterruptedException {
     znodes.barrier(layout);
     Set<Integer> shards = shardRecords.shardsOf(znodes, applicant.node(), null);
     shards.addAll(applicant.shardsHeld());
-    List<ShardRecord> records = shardRecords.readAll(znodes, shards);
+    List<ShardMetadata> records = shardRecords.readAll(znodes, shards);
     subscriber.catchUp(
         znodes,
         null,

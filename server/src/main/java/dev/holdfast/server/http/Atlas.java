@@ -3,7 +3,7 @@ package dev.holdfast.server.http;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Router;
 import java.net.InetSocketAddress;
@@ -65,7 +65,7 @@ public final class Atlas {
     var indexes = new HashMap<NodeId, Integer>();
     var owners = new int[map.shardCount()];
     for (int shard = 0; shard < owners.length; shard++) {
-      ShardRecord record = map.record(shard);
+      ShardMetadata record = map.record(shard);
       Peer owner = record == null ? null : record.owner();
       owners[shard] =
           owner == null ? UNKNOWN : indexes.computeIfAbsent(owner.node(), node -> add(node, nodes));

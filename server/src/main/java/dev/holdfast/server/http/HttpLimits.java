@@ -1,6 +1,6 @@
 package dev.holdfast.server.http;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.SocketBudget;
 import java.time.Duration;
@@ -41,10 +41,10 @@ public record HttpLimits(
     return new HttpLimits(
         new SocketBudget(SocketBudget.privatePortMax()),
         16 << 10,
-        Tenure.ENTRY_BYTES_MAX, // A restore sends whole entries.
+        Ownership.ENTRY_BYTES_MAX, // A restore sends whole entries.
         8,
         Math.clamp(
-            heap.bytes(HeapBudget.Share.HTTP) / 2, Tenure.ENTRY_BYTES_MAX + (1 << 20), 32 << 20),
+            heap.bytes(HeapBudget.Share.HTTP) / 2, Ownership.ENTRY_BYTES_MAX + (1 << 20), 32 << 20),
         Duration.ofSeconds(15),
         Duration.ofMinutes(2));
   }

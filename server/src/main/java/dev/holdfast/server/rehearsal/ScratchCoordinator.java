@@ -7,7 +7,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.placement.Copysets;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.server.coordinator.Applicant;
@@ -37,9 +37,9 @@ public final class ScratchCoordinator {
   private final int nodes;
   private final Map<NodeId, InetSocketAddress> addresses = new ConcurrentHashMap<>();
   private final Map<NodeId, Member> members = new TreeMap<>();
-  private final List<ShardRecord> records = new ArrayList<>();
-  private final List<Consumer<ShardRecord>> followers = new ArrayList<>();
-  private final CompletableFuture<List<ShardRecord>> placed = new CompletableFuture<>();
+  private final List<ShardMetadata> records = new ArrayList<>();
+  private final List<Consumer<ShardMetadata>> followers = new ArrayList<>();
+  private final CompletableFuture<List<ShardMetadata>> placed = new CompletableFuture<>();
 
   /** Each of the {@code nodes} has a replica of every shard. */
   public ScratchCoordinator(int nodes) {
@@ -72,16 +72,16 @@ public final class ScratchCoordinator {
     return List.copyOf(members.values());
   }
 
-  private synchronized void addFollower(Consumer<ShardRecord> follower) {
+  private synchronized void addFollower(Consumer<ShardMetadata> follower) {
     followers.add(follower);
     records.forEach(follower);
   }
 
-  private synchronized ShardRecord read(int shard) {
+  private synchronized ShardMetadata read(int shard) {
     return records.get(shard);
   }
 
-  private synchronized ShardRecord replace(ShardRecord proposed) {
+  private synchronized ShardMetadata replace(ShardMetadata proposed) {
     if (read(proposed.shard()).version() + 1 == proposed.version()) {
       records.set(proposed.shard(), proposed);
       followers.forEach(follower -> follower.accept(proposed));
@@ -123,13 +123,13 @@ public final class ScratchCoordinator {
     public Registration join(Applicant applicant, LongConsumer beforeCounting) {
       var replica = new ReplicaId(applicant.node(), applicant.disk());
       register(new Member(replica, applicant.zone(), Member.State.ACTIVE));
-      List<ShardRecord> first = placed.join();
+      List<ShardMetadata> first = placed.join();
       var self = new Peer(applicant.node(), applicant.disk(), 1);
       return new Registration(self, 0, 0, true, SHARDS, Roster.of(everyone()), first);
     }
 
     @Override
-    public void follow(Consumer<ShardRecord> onRecord, Consumer<Roster> onRoster) {
+    public void follow(Consumer<ShardMetadata> onRecord, Consumer<Roster> onRoster) {
       addFollower(record -> loop.execute(() -> onRecord.accept(record)));
     }
 
@@ -149,8 +149,8 @@ public final class ScratchCoordinator {
     }
 
     @Override
-    public void compareAndSet(ShardRecord proposed, Consumer<ShardRecord> settled) {
-      ShardRecord outcome = replace(proposed);
+    public void compareAndSet(ShardMetadata proposed, Consumer<ShardMetadata> settled) {
+      ShardMetadata outcome = replace(proposed);
       loop.execute(() -> settled.accept(outcome));
     }
 
@@ -160,8 +160,8 @@ public final class ScratchCoordinator {
     }
 
     @Override
-    public void readFresh(int shard, Consumer<ShardRecord> done) {
-      ShardRecord record = read(shard);
+    public void readFresh(int shard, Consumer<ShardMetadata> done) {
+      ShardMetadata record = read(shard);
       loop.execute(() -> done.accept(record));
     }
   }

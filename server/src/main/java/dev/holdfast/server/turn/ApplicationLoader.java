@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads an application's classes and its libraries' with {@link Checkpoints} in their loops and
- * before their arrays, because Java has no other way to stop a thread. This contains mistakes. It
- * is no sandbox: native code and a class loader of the application's own get past it.
+ * Loads an application's classes and its libraries' with {@link CancellationPoints} in their loops
+ * and before their arrays, because Java has no other way to stop a thread. This contains mistakes.
+ * It is no sandbox: native code and a class loader of the application's own get past it.
  *
  * <p>Code that is stopped may leave anything that these classes can reach half changed. So it first
  * waits here until the {@link Reloader} has retired this loader, and put another in its place.

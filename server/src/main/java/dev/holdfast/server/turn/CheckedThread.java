@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A thread that acts at the {@link Checkpoints} in an application's code. */
+/** A thread that acts at the {@link CancellationPoints} in an application's code. */
 abstract class CheckedThread extends Thread {
   static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   static final long LARGE_BYTES = HEAP_BYTES / 1024;

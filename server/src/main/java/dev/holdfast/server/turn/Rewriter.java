@@ -41,16 +41,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Puts {@link Checkpoints} into one class file. */
+/** Puts {@link CancellationPoints} into one class file. */
 final class Rewriter {
-  private static final ClassDesc CHECKPOINTS = ClassDesc.of(Checkpoints.class.getName());
+  private static final ClassDesc CHECKPOINTS = ClassDesc.of(CancellationPoints.class.getName());
   private static final MethodTypeDesc TAKES_BYTES = MethodTypeDesc.of(CD_void, CD_long);
   private static final MethodTypeDesc TAKES_OBJECT = MethodTypeDesc.of(CD_void, CD_Object);
 
   /** An array's header, and the reference to it. */
   private static final double ROW_BYTES = 24;
 
-  /** Each has a namesake in {@link Checkpoints}, which takes any receiver as this type. */
+  /** Each has a namesake in {@link CancellationPoints}, which takes any receiver as this type. */
   private static final Map<String, Class<?>> REPLACED =
       Map.of(
           "java/lang/System.exit", System.class,
@@ -198,7 +198,7 @@ final class Rewriter {
   /** Whether it is a reference such as {@code System::exit}. */
   private static boolean exits(ConstantDesc constant) {
     return constant instanceof DirectMethodHandleDesc method
-        && Checkpoints.exits(
+        && CancellationPoints.exits(
             method.owner().packageName() + "." + method.owner().displayName(), method.methodName());
   }
 

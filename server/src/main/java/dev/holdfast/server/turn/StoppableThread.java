@@ -6,8 +6,8 @@ import java.util.concurrent.Semaphore;
 
 /**
  * The thread of a {@link HelperThread}. Its task is {@linkplain #abort stopped} at its next
- * {@linkplain Checkpoints checkpoint} once it has been given up, or if it is about to exhaust the
- * heap.
+ * {@linkplain CancellationPoints checkpoint} once it has been given up, or if it is about to
+ * exhaust the heap.
  */
 final class StoppableThread extends CheckedThread {
   private static final long ARRAY_BYTES_MAX = HEAP_BYTES / 8;

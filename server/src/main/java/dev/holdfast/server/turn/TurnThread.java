@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread of a worker. At a {@linkplain Checkpoints checkpoint} its turn throws if it has been
- * stopped, and pauses once if it is {@linkplain TurnTask#onGreedy greedy}.
+ * The thread of a worker. At a {@linkplain CancellationPoints checkpoint} its turn throws if it has
+ * been stopped, and pauses once if it is {@linkplain TurnTask#onGreedy greedy}.
  */
 final class TurnThread extends CheckedThread {
   static final long GREEDY_BYTES = HEAP_BYTES / 16;

@@ -7,7 +7,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
@@ -31,8 +31,8 @@ import org.junit.jupiter.api.Timeout;
 class CensusTest {
   private static final Peer ASKER = new Peer(new NodeId("a"), 1, 1);
   private static final Peer OWNER = new Peer(new NodeId("b"), 1, 1);
-  private static final ShardRecord RECORD =
-      ShardRecord.initial(0, List.of(OWNER.replica())).claimedBy(OWNER);
+  private static final ShardMetadata RECORD =
+      ShardMetadata.initial(0, List.of(OWNER.replica())).claimedBy(OWNER);
 
   private final Loop loop = new Loop("test-loop");
   private final BlockingQueue<byte[]> questions = new LinkedBlockingQueue<>();

@@ -11,7 +11,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.server.release.Build;
@@ -27,8 +27,8 @@ import org.junit.jupiter.api.Test;
 
 /** One shard on the nodes a, b and c, which a owns. */
 class ClusterHealthTest {
-  private static final ShardRecord RECORD =
-      ShardRecord.initial(0, seats("a", "b", "c")).claimedBy(new Peer(new NodeId("a"), 1, 1));
+  private static final ShardMetadata RECORD =
+      ShardMetadata.initial(0, seats("a", "b", "c")).claimedBy(new Peer(new NodeId("a"), 1, 1));
 
   private final Map<String, Member> members = new TreeMap<>();
   private final Map<NodeId, List<ReplicaReport>> heard = new HashMap<>();
@@ -102,7 +102,7 @@ class ClusterHealthTest {
 
   @Test
   void aDeposedOwnersWordCountsForNothing() {
-    ShardRecord newer = RECORD.claimedBy(new Peer(new NodeId("b"), 1, 1));
+    ShardMetadata newer = RECORD.claimedBy(new Peer(new NodeId("b"), 1, 1));
     reports("b", new ReplicaReport(newer, TRUSTED, LogPoint.ORIGIN, false, false, false, false));
 
     assertThat(health(1).underReplicatedShards()).isOne();
@@ -192,7 +192,7 @@ class ClusterHealthTest {
     follows("a", LOST);
     follows("b", LOST);
     follows("c", LOST);
-    ShardRecord moving = RECORD.planning(seats("a", "b", "d"));
+    ShardMetadata moving = RECORD.planning(seats("a", "b", "d"));
     reports(
         "d", new ReplicaReport(moving, TRUSTED, new LogPoint(1, 9), false, false, false, false));
 
@@ -211,8 +211,8 @@ class ClusterHealthTest {
 
   @Test
   void aMajorityIsNotLostAfterARebuildWhileAnyNodeThatMayHoldACopyIsSilent() {
-    ShardRecord rebuilt =
-        new ShardRecord(
+    ShardMetadata rebuilt =
+        new ShardMetadata(
             0, 0, 9, null, RECORD.voters(), List.of(), List.of(), null, 0, true, List.of());
     var empty = new ReplicaReport(rebuilt, LOST, LogPoint.ORIGIN, false, false, false, false);
     Stream.of("a", "b", "c").forEach(name -> reports(name, empty));
@@ -227,7 +227,7 @@ class ClusterHealthTest {
 
   @Test
   void aCopyThatARebuildLeftOutCountsUntilItsShardHasAnOwner() {
-    ShardRecord rebuilt = RECORD.rebuilt(new Generation(1, 1), _ -> false);
+    ShardMetadata rebuilt = RECORD.rebuilt(new Generation(1, 1), _ -> false);
     Stream.of("d", "e", "f").forEach(this::join);
     Stream.of("a", "b", "c").forEach(name -> holds(name, rebuilt, LOST, LogPoint.ORIGIN));
     holds("d", rebuilt, UNPROVEN, new LogPoint(1, 9));
@@ -254,7 +254,7 @@ class ClusterHealthTest {
 
   @Test
   void aMajorityIsNotLostWhileALearnerIsSilent() {
-    ShardRecord moving = RECORD.planning(seats("a", "b", "d"));
+    ShardMetadata moving = RECORD.planning(seats("a", "b", "d"));
     Stream.of("a", "b", "c").forEach(name -> holds(name, moving, LOST, LogPoint.ORIGIN));
     join("d");
     silence("d");
@@ -266,7 +266,7 @@ class ClusterHealthTest {
 
   @Test
   void aSilentNewcomerIsWaitedForInAJointChangeToo() {
-    ShardRecord joint = RECORD.planning(seats("a", "b", "d")).joint();
+    ShardMetadata joint = RECORD.planning(seats("a", "b", "d")).joint();
     Stream.of("a", "b", "c").forEach(name -> holds(name, joint, LOST, LogPoint.ORIGIN));
     join("d");
     silence("d");
@@ -282,7 +282,7 @@ class ClusterHealthTest {
   @Test
   void aLossCanBeAcceptedAgainIfANewVoterDiesBeforeItHasItsCopy() {
     var best = new LogPoint(1, 9);
-    ShardRecord waived = RECORD.acceptingLoss(seats("a", "d", "c"), best);
+    ShardMetadata waived = RECORD.acceptingLoss(seats("a", "d", "c"), best);
     Stream.of("b", "c").forEach(this::bar);
     Stream.of("d", "e").forEach(this::join);
     holds("a", waived, TRUSTED, best);
@@ -297,7 +297,7 @@ class ClusterHealthTest {
 
   @Test
   void theLossOfTheCopyThatWasLeftMustBeAcceptedToo() {
-    ShardRecord waived = RECORD.acceptingLoss(RECORD.voters(), new LogPoint(1, 9));
+    ShardMetadata waived = RECORD.acceptingLoss(RECORD.voters(), new LogPoint(1, 9));
     Stream.of("a", "b", "c").forEach(name -> holds(name, waived, LOST, LogPoint.ORIGIN));
 
     assertThat(trouble()).isEqualTo("majority_lost [a, b, c]");
@@ -305,7 +305,8 @@ class ClusterHealthTest {
 
   @Test
   void aShardThatWasRebuiltWithoutOneCopyAwaitsAnOperator() {
-    ShardRecord rebuilt = RECORD.rebuilt(new Generation(1, 1), it -> !it.node().name().equals("c"));
+    ShardMetadata rebuilt =
+        RECORD.rebuilt(new Generation(1, 1), it -> !it.node().name().equals("c"));
     Stream.of("a", "b").forEach(name -> holds(name, rebuilt, UNPROVEN, new LogPoint(1, 9)));
     holds("c", rebuilt, LOST, LogPoint.ORIGIN);
 
@@ -313,7 +314,7 @@ class ClusterHealthTest {
     assertThat(survey(1).shards().getFirst().awaitsAcceptedLoss()).isTrue();
   }
 
-  private void holds(String name, ShardRecord record, Trust trust, LogPoint end) {
+  private void holds(String name, ShardMetadata record, Trust trust, LogPoint end) {
     reports(name, new ReplicaReport(record, trust, end, false, false, false, false));
   }
 

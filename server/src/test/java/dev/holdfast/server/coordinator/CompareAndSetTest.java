@@ -3,7 +3,7 @@ package dev.holdfast.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.KeeperException;
@@ -16,7 +16,7 @@ class CompareAndSetTest extends CoordinatorFixture {
   void ofRivalClaimsOneWinsAndAllLearnWhich() throws Exception {
     List<TestNode> nodes = form(50, 3);
 
-    for (ShardRecord record : nodes.getFirst().registration.records()) {
+    for (ShardMetadata record : nodes.getFirst().registration.records()) {
       var claims = nodes.stream().map(node -> node.claim(record)).toList();
 
       assertThat(claims.stream().map(CompletableFuture::join).distinct())
@@ -29,8 +29,8 @@ class CompareAndSetTest extends CoordinatorFixture {
   void claimsThatGatherShareATransactionThoughOneOfThemLoses() throws Exception {
     TestNode rival = form(100, 3).getLast();
     TestNode node = join(relay.connectString(), "spare");
-    List<ShardRecord> records = rival.registration.records();
-    ShardRecord lost = rival.claim(records.get(50)).get();
+    List<ShardMetadata> records = rival.registration.records();
+    ShardMetadata lost = rival.claim(records.get(50)).get();
     relay.requests.set(0);
 
     var claims = records.stream().map(node::claim).toList();
@@ -46,7 +46,7 @@ class CompareAndSetTest extends CoordinatorFixture {
   void anUnknownOutcomeIsSettled(Relay.Loss loss) throws Exception {
     initialise(1, 3);
     TestNode node = joinAll(relay.connectString(), 3).getFirst();
-    ShardRecord proposed = node.firstRecord().claimedBy(node.registration.self());
+    ShardMetadata proposed = node.firstRecord().claimedBy(node.registration.self());
     relay.lose(loss, "/shards/0");
 
     assertThat(node.compareAndSet(proposed).get()).isEqualTo(proposed);
@@ -61,7 +61,7 @@ class CompareAndSetTest extends CoordinatorFixture {
     TestNode cutOff = join(relay.connectString(), "n0");
     relay.cut(true);
     var late = cutOff.claim(cutOff.firstRecord());
-    ShardRecord won = rival.claim(rival.claim(rival.firstRecord()).get()).get();
+    ShardMetadata won = rival.claim(rival.claim(rival.firstRecord()).get()).get();
 
     relay.cut(false);
 
@@ -86,7 +86,7 @@ class CompareAndSetTest extends CoordinatorFixture {
   void nothingIsWrittenOverARecordOlderThanOneAlreadySeen() throws Exception {
     TestNode node = form(1, 3).getFirst();
     ensemble.backUp(1);
-    ShardRecord seen = node.claim(node.firstRecord()).get();
+    ShardMetadata seen = node.claim(node.firstRecord()).get();
     ensemble.stop(1);
     ensemble.restore(1);
     ensemble.reboot(1); // With its mark, the member would refuse to serve.

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.server.security.Security;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ class HintsTest extends CoordinatorFixture {
 
     // More than one issue holds.
     var claims = owner.registration.records().stream().map(owner::claim).toList();
-    List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
+    List<ShardMetadata> claimed = claims.stream().map(CompletableFuture::join).toList();
     TestNode newcomer = join("newcomer");
 
     eventually()
@@ -39,7 +39,7 @@ class HintsTest extends CoordinatorFixture {
     nodes.stream().filter(node -> node.id().equals(publisher)).forEach(TestNode::close);
     nodes.removeIf(node -> node.id().equals(publisher));
 
-    ShardRecord claimed = nodes.getFirst().claim(nodes.getFirst().firstRecord()).get();
+    ShardMetadata claimed = nodes.getFirst().claim(nodes.getFirst().firstRecord()).get();
 
     eventually().until(() -> claimed.equals(bystander.map.get(claimed.shard())));
     eventually().until(() -> !bystander.coordinator.directory().hasSession(publisher));
@@ -58,7 +58,7 @@ class HintsTest extends CoordinatorFixture {
     TestNode bystander = join("bystander");
     relay.cut(true);
 
-    ShardRecord claimed = others.getFirst().claim(member.firstRecord()).get();
+    ShardMetadata claimed = others.getFirst().claim(member.firstRecord()).get();
 
     eventually().until(() -> claimed.equals(member.map.get(claimed.shard())));
     assertThat(bystander.map.get(claimed.shard())).isNotEqualTo(claimed);
@@ -73,7 +73,7 @@ class HintsTest extends CoordinatorFixture {
 
     relay.cut(true);
     eventually().until(() -> !seen.hasSession(node.id()));
-    ShardRecord missed = other.claim(other.firstRecord()).get();
+    ShardMetadata missed = other.claim(other.firstRecord()).get();
     relay.cut(false);
 
     eventually().until(() -> missed.equals(node.map.get(missed.shard())));
@@ -100,7 +100,7 @@ class HintsTest extends CoordinatorFixture {
     assertThat(relay.replyBytes.getAndSet(0)).isLessThan(1 << 20);
 
     var claims = owner.registration.records().stream().limit(16).map(owner::claim).toList();
-    List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
+    List<ShardMetadata> claimed = claims.stream().map(CompletableFuture::join).toList();
     eventually()
         .until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
     assertThat(relay.requests.get()).isLessThan(20);
@@ -123,7 +123,7 @@ class HintsTest extends CoordinatorFixture {
 
     TestNode owner = nodes.getFirst();
     var claims = owner.registration.records().stream().limit(300).map(owner::claim).toList();
-    List<ShardRecord> claimed = claims.stream().map(CompletableFuture::join).toList();
+    List<ShardMetadata> claimed = claims.stream().map(CompletableFuture::join).toList();
 
     eventually()
         .until(() -> claimed.stream().allMatch(r -> r.equals(bystander.map.get(r.shard()))));
@@ -137,10 +137,10 @@ class HintsTest extends CoordinatorFixture {
     TestNode witness = join("witness");
     relay.cut(true);
 
-    ShardRecord first = owner.claim(owner.firstRecord()).get();
-    ShardRecord last = owner.registration.records().getLast();
+    ShardMetadata first = owner.claim(owner.firstRecord()).get();
+    ShardMetadata last = owner.registration.records().getLast();
     for (int issue = 0; issue <= Layout.ISSUES_KEPT; issue++) {
-      ShardRecord claimed = owner.claim(last).get();
+      ShardMetadata claimed = owner.claim(last).get();
       eventually().until(() -> claimed.equals(witness.map.get(claimed.shard())));
       last = claimed;
     }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.placement.Copysets;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Progress;
@@ -75,7 +75,7 @@ class JoiningTest extends CoordinatorFixture {
     TestNode node = joinAll(relay.connectString(), 5).getFirst();
 
     assertThat(relay.sprungTraps).hasValue(1);
-    List<ShardRecord> placed = Copysets.place(node.roster.members().values(), 1_000, 3);
+    List<ShardMetadata> placed = Copysets.place(node.roster.members().values(), 1_000, 3);
     assertThat(node.registration.records())
         .isEqualTo(placed.stream().filter(r -> r.members().contains(node.id())).toList());
   }
@@ -137,16 +137,16 @@ class JoiningTest extends CoordinatorFixture {
     TestNode owner = form(8, 3).getFirst();
     TestNode spare = join("spare");
     assertThat(spare.registration.records()).isEmpty();
-    ShardRecord record = owner.firstRecord();
+    ShardMetadata record = owner.firstRecord();
     var plan =
         List.of(
             record.voters().get(0), record.voters().get(1), spare.registration.self().replica());
     String leaver = record.members().get(2).name();
 
-    ShardRecord planned = owner.compareAndSet(record.planning(plan)).get();
+    ShardMetadata planned = owner.compareAndSet(record.planning(plan)).get();
     assertThat(join("spare").registration.records()).containsExactly(planned);
 
-    ShardRecord settled =
+    ShardMetadata settled =
         owner.compareAndSet(owner.compareAndSet(planned.joint()).get().settled()).get();
     assertThat(join(leaver).registration.records()).hasSize(7).doesNotContain(settled);
     var holding = TestNode.applicant(leaver, 2, Set.of(record.shard()));
@@ -262,7 +262,7 @@ class JoiningTest extends CoordinatorFixture {
     TestNode running = form(1, 3).getFirst();
     var stopped = new CompletableFuture<Rollback>();
     running.coordinator.onRollback(stopped::complete);
-    ShardRecord held = running.claim(running.firstRecord()).get();
+    ShardMetadata held = running.claim(running.firstRecord()).get();
     join(ensemble.connectString(), TestNode.applicant("n1", 1, Set.of(), held));
     assertThat(stopped).isNotDone();
 
@@ -320,10 +320,10 @@ class JoiningTest extends CoordinatorFixture {
   @Test
   void aStartingNodeNoticesASecondHistoryThatHasOvertakenItsOwn() throws Exception {
     List<TestNode> founders = form(1, 3);
-    ShardRecord first = founders.getFirst().firstRecord();
+    ShardMetadata first = founders.getFirst().firstRecord();
     String servers = ensemble.connectString();
     var receipt = new AtomicLong();
-    ShardRecord seen;
+    ShardMetadata seen;
     try (var witness = new TestNode(servers, TestNode.applicant("n0", 1, Set.of()), receipt)) {
       ensemble.backUp(1);
       seen = witness.claim(first).get();
@@ -351,7 +351,7 @@ class JoiningTest extends CoordinatorFixture {
     }
 
     rollBack();
-    ShardRecord heard = founders.getLast().claim(founders.getFirst().firstRecord()).get();
+    ShardMetadata heard = founders.getLast().claim(founders.getFirst().firstRecord()).get();
 
     Applicant usual = TestNode.applicant("n0", 2, Set.of(0));
     var again =
@@ -377,12 +377,12 @@ class JoiningTest extends CoordinatorFixture {
   @ValueSource(booleans = {false, true})
   void soDoesOneThatWasCutOffAndItTakesNoRecordOfThatHistory(boolean isBusy) throws Exception {
     List<TestNode> founders = form(1, 3);
-    ShardRecord first = founders.getFirst().firstRecord();
+    ShardMetadata first = founders.getFirst().firstRecord();
     var receipt = new AtomicLong();
     Applicant applicant = TestNode.applicant("n0", 1, Set.of());
     try (var witness = new TestNode(relay.connectString(), applicant, receipt)) {
       ensemble.backUp(1);
-      ShardRecord seen = witness.claim(first).get();
+      ShardMetadata seen = witness.claim(first).get();
       noteProgress(witness, receipt);
       eventually().until(() -> seen.equals(witness.map.get(0)));
       relay.cut(true);
@@ -391,7 +391,7 @@ class JoiningTest extends CoordinatorFixture {
       other.claim(other.claim(first).get()).get();
       var stopped = new CompletableFuture<Rollback>();
       other.coordinator.onRollback(stopped::complete);
-      var read = new CompletableFuture<ShardRecord>();
+      var read = new CompletableFuture<ShardMetadata>();
       if (isBusy) {
         witness.coordinator.readFresh(0, read::complete);
       }
@@ -413,7 +413,7 @@ class JoiningTest extends CoordinatorFixture {
 
   @Test
   void aRunningNodeGoesOnIfOnlyItsNotesOfProgressWereLost() throws Exception {
-    ShardRecord first = form(1, 3).getFirst().firstRecord();
+    ShardMetadata first = form(1, 3).getFirst().firstRecord();
     var receipt = new AtomicLong();
     Applicant applicant = TestNode.applicant("n0", 1, Set.of());
     try (var node = new TestNode(ensemble.connectString(), applicant, receipt)) {
@@ -423,7 +423,7 @@ class JoiningTest extends CoordinatorFixture {
       noteProgress(node, receipt);
       rollBack();
 
-      var read = new CompletableFuture<ShardRecord>();
+      var read = new CompletableFuture<ShardMetadata>();
       node.coordinator.readFresh(0, read::complete);
       assertThat(read.get()).isEqualTo(first);
 
@@ -434,7 +434,7 @@ class JoiningTest extends CoordinatorFixture {
 
   @Test
   void aRollbackThatHasLostOnlyNotesOfProgressStopsNobody() throws Exception {
-    ShardRecord first = form(1, 3).getFirst().firstRecord();
+    ShardMetadata first = form(1, 3).getFirst().firstRecord();
     String servers = ensemble.connectString();
     var receipt = new AtomicLong();
     try (var node = new TestNode(servers, TestNode.applicant("n0", 1, Set.of()), receipt)) {

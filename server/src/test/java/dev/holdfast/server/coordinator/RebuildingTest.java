@@ -8,7 +8,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.replication.wire.Encoder;
@@ -191,9 +191,9 @@ class RebuildingTest extends CoordinatorFixture {
   /** Voters other than the first three came later, so their records are newer. */
   private void awaitRebuild(String name, ClusterSettings settings, List<String> holders) {
     List<ReplicaId> voters = holders.stream().map(RebuildingTest::diskOf).toList();
-    List<ShardRecord> records =
+    List<ShardMetadata> records =
         IntStream.range(0, settings.shards())
-            .mapToObj(i -> ShardRecord.initial(i, voters))
+            .mapToObj(i -> ShardMetadata.initial(i, voters))
             .map(first -> holders.equals(NAMES) ? first : first.planning(List.of()))
             .toList();
     List<Member> roster =

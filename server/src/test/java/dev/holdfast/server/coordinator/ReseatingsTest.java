@@ -3,7 +3,7 @@ package dev.holdfast.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,7 +14,7 @@ class ReseatingsTest extends CoordinatorFixture {
   private TestNode owner;
   private TestNode onNewDisk;
   private ReplicaId newDisk;
-  private List<ShardRecord> records;
+  private List<ShardMetadata> records;
 
   @BeforeEach
   void replaceADisk() throws Exception {
@@ -36,15 +36,15 @@ class ReseatingsTest extends CoordinatorFixture {
     stop(onNewDisk);
     join("n2");
 
-    assertThat(reseatAll()).isEqualTo(records.stream().map(ShardRecord::unchanged).toList());
+    assertThat(reseatAll()).isEqualTo(records.stream().map(ShardMetadata::unchanged).toList());
   }
 
   @Test
   void aRefusedRequestStaysRefusedThoughThatDiskReturns() throws Exception {
     stop(onNewDisk);
     TestNode onOldDisk = join("n2");
-    ShardRecord late = records.getFirst().reseated(newDisk);
-    ShardRecord kept = owner.coordinator.write(late).get();
+    ShardMetadata late = records.getFirst().reseated(newDisk);
+    ShardMetadata kept = owner.coordinator.write(late).get();
     assertThat(kept).isEqualTo(records.getFirst().unchanged());
 
     stop(onOldDisk);
@@ -56,12 +56,12 @@ class ReseatingsTest extends CoordinatorFixture {
 
   @Test
   void otherChangesDoNotAskWhichDiskANodeHas() throws Exception {
-    ShardRecord claimed = records.getFirst().claimedBy(owner.registration.self());
+    ShardMetadata claimed = records.getFirst().claimedBy(owner.registration.self());
 
     assertThat(owner.compareAndSet(claimed).get()).isEqualTo(claimed);
   }
 
-  private List<ShardRecord> reseatAll() {
+  private List<ShardMetadata> reseatAll() {
     var asked = records.stream().map(it -> owner.compareAndSet(it.reseated(newDisk))).toList();
     return asked.stream().map(CompletableFuture::join).toList();
   }

@@ -3,7 +3,7 @@ package dev.holdfast.server.coordinator;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.server.security.Security;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class TestNode implements AutoCloseable {
   final ZooKeeperCoordinator coordinator;
   final Registration registration;
-  final Map<Integer, ShardRecord> map = new ConcurrentHashMap<>();
+  final Map<Integer, ShardMetadata> map = new ConcurrentHashMap<>();
   volatile Roster roster;
 
   TestNode(String servers, Applicant applicant) throws JoinRefusedException, InterruptedException {
@@ -42,7 +42,7 @@ final class TestNode implements AutoCloseable {
   }
 
   static Applicant applicant(
-      String name, long lastRun, Set<Integer> shardsHeld, ShardRecord... remembered) {
+      String name, long lastRun, Set<Integer> shardsHeld, ShardMetadata... remembered) {
     var address = InetSocketAddress.createUnresolved(name + ".example", 7000);
     return new Applicant(
         new NodeId(name),
@@ -76,17 +76,17 @@ final class TestNode implements AutoCloseable {
     return registration.self().node();
   }
 
-  ShardRecord firstRecord() {
+  ShardMetadata firstRecord() {
     return registration.records().getFirst();
   }
 
-  CompletableFuture<ShardRecord> compareAndSet(ShardRecord proposed) {
-    var outcome = new CompletableFuture<ShardRecord>();
+  CompletableFuture<ShardMetadata> compareAndSet(ShardMetadata proposed) {
+    var outcome = new CompletableFuture<ShardMetadata>();
     coordinator.compareAndSet(proposed, outcome::complete);
     return outcome;
   }
 
-  CompletableFuture<ShardRecord> claim(ShardRecord record) {
+  CompletableFuture<ShardMetadata> claim(ShardMetadata record) {
     return compareAndSet(record.claimedBy(registration.self()));
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
@@ -60,7 +60,7 @@ class LongLogTest {
       FoundDisk found = run.folder.refold(run.found);
       var self = new Peer(Run.NODE, run.folder.disk(), 2);
       var registration = new Registration(self, 1, 1, false, 1, Roster.of(List.of()), List.of());
-      var record = ShardRecord.initial(0, List.of(self.replica())).claimedBy(self);
+      var record = ShardMetadata.initial(0, List.of(self.replica())).claimedBy(self);
       ShardLog log = new Recovery(registration, found, Optional.empty()).recover(record).log();
       for (long after = log.base().position(); after < log.end(); after++) {
         assertThat(log.slice(after, log.end(), 1).getFirst().changes()).isEqualTo(ENTRY.changes());

@@ -9,7 +9,7 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.security.Tls;
-import dev.holdfast.server.turn.Checkpoints;
+import dev.holdfast.server.turn.CancellationPoints;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -51,7 +51,7 @@ class AuthenticationTest {
         new Doorkeeper(_ -> {
           met.compareAndSet(false, halfChanged.get());
           halfChanged.set(true);
-          Checkpoints.beforeAllocating(Long.MAX_VALUE / 2);
+          CancellationPoints.beforeAllocating(Long.MAX_VALUE / 2);
           return Optional.of("me");
         });
     Function<Loop, Service> service =

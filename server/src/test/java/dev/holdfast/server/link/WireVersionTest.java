@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
@@ -116,8 +116,8 @@ class WireVersionTest {
       case Class<?> kind when kind == boolean.class -> number % 2 == 0;
       case Class<?> kind when kind == byte[].class -> new byte[] {(byte) number};
       case Class<?> kind when kind == String.class -> "n" + number;
-      case Class<?> kind when kind == ShardRecord.class ->
-          ShardRecord.initial(number, List.of(PEER.replica()))
+      case Class<?> kind when kind == ShardMetadata.class ->
+          ShardMetadata.initial(number, List.of(PEER.replica()))
               .claimedBy(PEER)
               .noting(new Fork(new LogPoint(1, 2), 3));
       case Class<?> kind when kind.isEnum() -> kind.getEnumConstants()[1];

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.recovery.Trust;
@@ -99,7 +99,7 @@ class ShortDisksTest {
     var voters = List.of(new ReplicaId(A, 1), new ReplicaId(B, 2), new ReplicaId(C, 3));
     boolean serving = !inSync.isEmpty();
     return new ShardStatus(
-        ShardRecord.initial(SHARD, voters),
+        ShardMetadata.initial(SHARD, voters),
         Trust.TRUSTED,
         LogPoint.ORIGIN,
         0,

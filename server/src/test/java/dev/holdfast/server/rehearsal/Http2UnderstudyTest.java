@@ -24,7 +24,7 @@ class Http2UnderstudyTest {
           public void flush(ChannelHandlerContext context) {}
         };
     var channel =
-        new EmbeddedChannel(neverDrains, Http2Understudy.handler((_, _, _) -> {}, new Password()));
+        new EmbeddedChannel(neverDrains, Http2StubService.handler((_, _, _) -> {}, new Password()));
     channel.writeInbound(Http2CodecUtil.connectionPrefaceBuf());
 
     channel.writeInbound(

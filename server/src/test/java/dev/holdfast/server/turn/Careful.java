@@ -63,7 +63,7 @@ public final class Careful implements Consumer<String> {
       case "hugeUnderACatch" -> tryTo("huge");
       case "hugeUnderAFinally" -> countWhileRunning("huge");
       case "checkNoneIsRunning" -> assertThat(running.sum()).isZero();
-      case "large" -> Checkpoints.beforeAllocating(Runtime.getRuntime().maxMemory() / 7);
+      case "large" -> CancellationPoints.beforeAllocating(Runtime.getRuntime().maxMemory() / 7);
       case "largeUnderACatch" -> tryTo("large");
       case "becomeGreedy" -> greed++;
       case "checkUnderALock" -> checkUnderALock();
@@ -75,7 +75,7 @@ public final class Careful implements Consumer<String> {
       case "caught" -> refillAndCatch();
       case "wrapped" -> refillThroughReflection();
       case "checkUnlessBusy" -> assertThat(busy.get() || revoked.size() == 10_000).isTrue();
-      case "huge" -> Checkpoints.beforeAllocating(Long.MAX_VALUE / 2);
+      case "huge" -> CancellationPoints.beforeAllocating(Long.MAX_VALUE / 2);
       case "hugeUnderALock" -> askForAHugeArrayUnderALock();
       case "reading" -> refillFromAStream();
       case "sizes" -> {

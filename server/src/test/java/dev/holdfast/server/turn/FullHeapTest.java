@@ -57,7 +57,7 @@ class FullHeapTest {
     private static String work(boolean hoards) {
       try {
         for (int i = 0; hoards || i < 2_000; i++) {
-          Checkpoints.beforeAllocating(PIECE_BYTES);
+          CancellationPoints.beforeAllocating(PIECE_BYTES);
           KEPT.add(new byte[PIECE_BYTES]);
           if (!hoards) {
             KEPT.removeLast();

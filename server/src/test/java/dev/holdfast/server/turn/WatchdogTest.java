@@ -121,7 +121,7 @@ class WatchdogTest {
 
   @Test
   void aTurnIsReportedOnceBeforeItAllocatesMuchAndOrdinaryOnesNever() {
-    Runnable greedy = () -> Checkpoints.beforeAllocating(TurnThread.GREEDY_BYTES + 1);
+    Runnable greedy = () -> CancellationPoints.beforeAllocating(TurnThread.GREEDY_BYTES + 1);
     Turns twice =
         start(() -> {
           greedy.run();
@@ -133,7 +133,7 @@ class WatchdogTest {
     for (int i = 0; i < 100; i++) {
       Turns ordinary =
           start(() -> {
-            Checkpoints.beforeAllocating(TurnThread.GREEDY_BYTES / 2);
+            CancellationPoints.beforeAllocating(TurnThread.GREEDY_BYTES / 2);
             passCheckpoints(10_000);
           });
       assertThat(ordinary.thrown.join()).isEmpty();
@@ -146,13 +146,13 @@ class WatchdogTest {
       if (waits) {
         LockSupport.parkNanos(Duration.ofSeconds(30).toNanos());
       }
-      Checkpoints.pass();
+      CancellationPoints.pass();
     }
   }
 
   private static void passCheckpoints(int count) {
     for (int i = 0; i < count; i++) {
-      Checkpoints.pass();
+      CancellationPoints.pass();
     }
   }
 

@@ -9,7 +9,7 @@ import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
@@ -204,7 +204,7 @@ public final class Oracle implements Insight {
             .formatted(shard, Time.describe(sentAt)));
   }
 
-  private void durable(int shard, LogPoint point, List<ShardRecord> records) {
+  private void durable(int shard, LogPoint point, List<ShardMetadata> records) {
     // A disk that is lost after it has acknowledged is a minority that the promise allows for.
     Predicate<NodeId> hasSynced =
         node ->
@@ -223,7 +223,7 @@ public final class Oracle implements Insight {
   }
 
   private void requireClaim(Peer owner, int shard, long epoch) {
-    for (ShardRecord record : cluster.coordinator().history(shard).reversed()) {
+    for (ShardMetadata record : cluster.coordinator().history(shard).reversed()) {
       if (record.epoch() == epoch && owner.equals(record.owner())) {
         return;
       }
@@ -232,13 +232,13 @@ public final class Oracle implements Insight {
         "%s acts for epoch %d of shard %d, which it never claimed".formatted(owner, epoch, shard));
   }
 
-  private List<ShardRecord> recordsOf(int shard, LongPredicate epochs) {
+  private List<ShardMetadata> recordsOf(int shard, LongPredicate epochs) {
     return cluster.coordinator().history(shard).stream()
         .filter(r -> epochs.test(r.epoch()))
         .toList();
   }
 
-  private static boolean hasMajority(ShardRecord record, Predicate<NodeId> counts) {
+  private static boolean hasMajority(ShardMetadata record, Predicate<NodeId> counts) {
     for (List<ReplicaId> voters : record.electorates()) {
       if (voters.stream().map(ReplicaId::node).filter(counts).count() <= voters.size() / 2) {
         return false;

@@ -1,6 +1,6 @@
 package dev.holdfast.simulator.disk;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.LogRecord;
@@ -20,7 +20,7 @@ public final class Survivors {
     final long folded;
     final List<Long> epochs = new ArrayList<>();
     Trust trust = Trust.LOST;
-    @Nullable ShardRecord record;
+    @Nullable ShardMetadata record;
 
     Shard(long folded) {
       this.folded = folded;
@@ -62,7 +62,7 @@ public final class Survivors {
   }
 
   /** The newest record of the shard that the node has saved (R1). */
-  public @Nullable ShardRecord record(int shard) {
+  public @Nullable ShardMetadata record(int shard) {
     return shard(shard).record;
   }
 
@@ -70,7 +70,7 @@ public final class Survivors {
     for (byte[] record : log.between(offset, log.synced())) {
       switch (LogRecord.decode(record)) {
         case LogRecord.OfCopy ofCopy -> read(ofCopy);
-        case LogRecord.RecordSeen(ShardRecord seen) -> shard(seen.shard()).record = seen;
+        case LogRecord.RecordSeen(ShardMetadata seen) -> shard(seen.shard()).record = seen;
         case LogRecord.RosterSeen _ -> {}
       }
     }

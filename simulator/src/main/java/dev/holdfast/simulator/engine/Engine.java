@@ -1,12 +1,12 @@
 package dev.holdfast.simulator.engine;
 
+import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Settings;
-import dev.holdfast.replication.Tenant;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.feed.Feeds;
@@ -18,7 +18,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
-import dev.holdfast.runtime.request.FrontDesk;
+import dev.holdfast.runtime.request.Ingress;
 import dev.holdfast.runtime.shard.Shards;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -44,8 +44,8 @@ final class Engine implements Clock, Network {
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> workerTasks = new ArrayDeque<>();
   private final Shards shards;
-  private final Tenant tenant;
-  private final FrontDesk desk;
+  private final OwnershipListener tenant;
+  private final Ingress desk;
   private long nanos;
 
   /** Serves what is in a store, as its {@code epoch}th owner. */
@@ -79,9 +79,9 @@ final class Engine implements Clock, Network {
             TimeLimit.NONE);
     var detours = new Detours(self.node(), this, this, (_, _) -> {});
     shards = new Shards(self, map, detours, store, application, feeds.subscribers(), ports, limits);
-    desk = new FrontDesk(shards.forwarder(), ports);
+    desk = new Ingress(shards.forwarder(), ports);
 
-    ShardRecord record = ShardRecord.initial(0, List.of(new ReplicaId(self.node(), 1)));
+    ShardMetadata record = ShardMetadata.initial(0, List.of(new ReplicaId(self.node(), 1)));
     while (record.epoch() < epoch) {
       record = record.claimedBy(self);
     }

@@ -1,13 +1,13 @@
 package dev.holdfast.simulator.engine;
 
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.log.Changes;
 import java.util.ArrayDeque;
 
 /** A tenure with no replicas, whose entries are durable and applied when it is told so. */
-final class MemoryLog implements Tenure {
+final class MemoryLog implements Ownership {
   private final Peer owner;
   private final long epoch;
   private final ArrayDeque<byte[]> unapplied = new ArrayDeque<>();

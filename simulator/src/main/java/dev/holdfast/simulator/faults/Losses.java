@@ -1,7 +1,7 @@
 package dev.holdfast.simulator.faults;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.disk.Survivors;
 import dev.holdfast.simulator.world.Cluster;
@@ -63,7 +63,7 @@ final class Losses {
 
   private boolean hasRecovered(Machine machine, long[] ends) {
     Survivors disk = machine.folder().survivors();
-    for (ShardRecord record : cluster.coordinator().records()) {
+    for (ShardMetadata record : cluster.coordinator().records()) {
       int shard = record.shard();
       if (record.members().contains(machine.id())
           && !(record

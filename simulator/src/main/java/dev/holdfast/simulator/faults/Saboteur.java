@@ -6,7 +6,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.disk.DataFolder;
@@ -260,8 +260,8 @@ final class Saboteur {
         machine -> cluster.coordinator().reconnect(machine.id()));
   }
 
-  private Runnable askOwner(BiConsumer<NodeProcess, ShardRecord> request) {
-    ShardRecord record = dice.pick(cluster.coordinator().records());
+  private Runnable askOwner(BiConsumer<NodeProcess, ShardMetadata> request) {
+    ShardMetadata record = dice.pick(cluster.coordinator().records());
     cluster
         .claimantOf(record.shard())
         .flatMap(Machine::node)
@@ -269,12 +269,12 @@ final class Saboteur {
     return () -> {};
   }
 
-  private void handOver(NodeProcess owner, ShardRecord record) {
+  private void handOver(NodeProcess owner, ShardMetadata record) {
     var successor = dice.pick(record.members());
     owner.post(node -> node.replicator().handOver(record.shard(), successor));
   }
 
-  private void move(NodeProcess owner, ShardRecord record) {
+  private void move(NodeProcess owner, ShardMetadata record) {
     List<ReplicaId> known =
         cluster.coordinator().roster().available().stream().map(Member::replica).toList();
     int replicas = cluster.layout().replicas();

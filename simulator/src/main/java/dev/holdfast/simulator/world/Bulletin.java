@@ -1,6 +1,6 @@
 package dev.holdfast.simulator.world;
 
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.simulator.core.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,16 +10,16 @@ import java.util.function.Consumer;
 final class Bulletin {
   private final Scheduler scheduler;
   private final long gatherNanos;
-  private final Consumer<List<ShardRecord>> readers;
-  private List<ShardRecord> changed = new ArrayList<>();
+  private final Consumer<List<ShardMetadata>> readers;
+  private List<ShardMetadata> changed = new ArrayList<>();
 
-  Bulletin(Scheduler scheduler, long gatherNanos, Consumer<List<ShardRecord>> readers) {
+  Bulletin(Scheduler scheduler, long gatherNanos, Consumer<List<ShardMetadata>> readers) {
     this.scheduler = scheduler;
     this.gatherNanos = gatherNanos;
     this.readers = readers;
   }
 
-  void add(ShardRecord record) {
+  void add(ShardMetadata record) {
     if (changed.isEmpty()) {
       scheduler.after(gatherNanos, this::publish);
     }

@@ -6,7 +6,7 @@ import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.ArrayList;
@@ -41,8 +41,8 @@ public final class LossAcceptor {
 
   /** Goes on until every shard has reopened, or the coordinator is lost again. */
   void persist() {
-    List<ShardRecord> shut =
-        coordinator.records().stream().filter(ShardRecord::provisional).toList();
+    List<ShardMetadata> shut =
+        coordinator.records().stream().filter(ShardMetadata::provisional).toList();
     if (shut.isEmpty() || coordinator.isLost() || !coordinator.generation().equals(generation)) {
       return;
     }
@@ -59,7 +59,7 @@ public final class LossAcceptor {
     cluster.scheduler.after(POLL, this::persist);
   }
 
-  private boolean awaitsOperator(ShardRecord record) {
+  private boolean awaitsOperator(ShardMetadata record) {
     LogPoint waiver = record.waiver();
     if (waiver != null) {
       return record.voters().stream()
@@ -70,7 +70,7 @@ public final class LossAcceptor {
         .anyMatch(seat -> isLost(seat, record.shard()));
   }
 
-  private List<Machine> survivors(ShardRecord record, List<Machine> living) {
+  private List<Machine> survivors(ShardMetadata record, List<Machine> living) {
     var voters = new ArrayList<Machine>();
     record.voters().forEach(voter -> voters.add(cluster.machine(voter.node())));
     Comparator<Machine> byLog = byLog(record.shard());

@@ -8,7 +8,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
@@ -249,7 +249,7 @@ public final class NodeProcess {
         .anyMatch(voters -> 2 * voters.stream().filter(this::isSilent).count() > voters.size());
   }
 
-  private List<NodeId> votersOf(ShardRecord shard) {
+  private List<NodeId> votersOf(ShardMetadata shard) {
     return shard.electors().stream().filter(it -> !replicator().isBarred(it)).toList();
   }
 
@@ -284,7 +284,7 @@ public final class NodeProcess {
     }
 
     @Override
-    public void learn(ShardRecord record) {
+    public void learn(ShardMetadata record) {
       replicator().map().learnFromCoordinator(record);
     }
 

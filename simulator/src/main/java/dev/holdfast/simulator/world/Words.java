@@ -3,7 +3,7 @@ package dev.holdfast.simulator.world;
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
@@ -18,7 +18,7 @@ public final class Words {
     return point.epoch() + "." + point.position();
   }
 
-  static String of(ShardRecord record) {
+  static String of(ShardMetadata record) {
     return "shard %d v%d, epoch %d of %s, voters %s%s%s"
         .formatted(
             record.shard(),
@@ -64,7 +64,8 @@ public final class Words {
       case Message.SnapshotPart m ->
           "SnapshotPart[shard %d, epoch %d, transfer %d, part %d, last %s]"
               .formatted(m.shard(), m.epoch(), m.transfer(), m.sequence(), m.last());
-      case Message.Doubt m -> "Doubt[%s, %s, %s]".formatted(of(m.record()), of(m.end()), m.trust());
+      case Message.PreVote m ->
+          "PreVote[%s, %s, %s]".formatted(of(m.record()), of(m.end()), m.trust());
       case Message.WithRecord m -> m.getClass().getSimpleName() + "[" + of(m.record()) + "]";
       case Message m -> m.toString();
     };

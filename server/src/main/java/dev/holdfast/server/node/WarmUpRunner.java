@@ -9,7 +9,7 @@ import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.rehearsal.Crowd;
 import dev.holdfast.server.rehearsal.Password;
-import dev.holdfast.server.rehearsal.Understudy;
+import dev.holdfast.server.rehearsal.StubService;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * is. Starting, changing owners and stopping take many such branches, so one long run would end by
  * undoing its own work. Hence short acts, each on a new cluster, and no mishaps in the last.
  */
-final class Director {
-  private static final Logger log = LoggerFactory.getLogger(Director.class);
+final class WarmUpRunner {
+  private static final Logger log = LoggerFactory.getLogger(WarmUpRunner.class);
   private static final Duration ACT_MAX = Duration.ofSeconds(3);
 
   private static final long STALL_GAP_NANOS = Duration.ofMillis(200).toNanos();
@@ -43,7 +43,7 @@ final class Director {
   private final Password password = new Password();
   private long answered;
 
-  Director(NodeConfig config) {
+  WarmUpRunner(NodeConfig config) {
     this.config = config;
     folder = config.data().resolve("rehearsal");
   }
@@ -94,7 +94,7 @@ final class Director {
     log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
     // The throw-away nodes take a third, and their clients' ends are in this process too.
     var sockets = new SocketBudget(SocketBudget.ofThisProcess().max() / 6);
-    try (var understudy = new Understudy(script, password, sockets)) {
+    try (var understudy = new StubService(script, password, sockets)) {
       Blueprint sealed = application.forRehearsal(understudy::replace, password);
       for (long act = 1; act <= acts && curtain.getCount() > 0; act++) {
         long end = start + length / acts * act;

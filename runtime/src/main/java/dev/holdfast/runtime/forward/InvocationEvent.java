@@ -1,11 +1,13 @@
 package dev.holdfast.runtime.forward;
 
 import dev.holdfast.runtime.port.Refusal;
-import dev.holdfast.runtime.turn.Arrival;
+import dev.holdfast.runtime.turn.ExternalEvent;
 import java.util.function.Consumer;
 
-/** An {@link Errand} that has reached its object's owner. Whatever happens, it has one outcome. */
-public interface ErrandEvent extends Arrival {
+/**
+ * An {@link Invocation} that has reached its object's owner. Whatever happens, it has one outcome.
+ */
+public interface InvocationEvent extends ExternalEvent {
   /** Returns who is told the outcome. Within a turn, tell it only by way of the gate (G1). */
   Consumer<Outcome> done();
 

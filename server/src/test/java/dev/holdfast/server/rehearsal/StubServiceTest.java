@@ -11,7 +11,7 @@ import java.net.Socket;
 import java.net.URI;
 import org.junit.jupiter.api.Test;
 
-class UnderstudyTest {
+class StubServiceTest {
   private static final Rehearsal SILENT =
       new Rehearsal() {
         @Override
@@ -26,7 +26,7 @@ class UnderstudyTest {
   @Test
   void idleConnectionsToAllServicesShareOneBudget() throws IOException {
     var sockets = new SocketBudget(1);
-    try (var understudy = new Understudy(SILENT, new Password(), sockets);
+    try (var understudy = new StubService(SILENT, new Password(), sockets);
         var _ = connect(understudy, "payments")) {
       await().until(() -> sockets.excess() >= 0);
       try (var second = connect(understudy, "mail")) {
@@ -35,7 +35,7 @@ class UnderstudyTest {
     }
   }
 
-  private static Socket connect(Understudy understudy, String service) throws IOException {
+  private static Socket connect(StubService understudy, String service) throws IOException {
     URI url = understudy.replace(Destination.at(service, URI.create("http://localhost"))).url();
     var socket = new Socket(url.getHost(), url.getPort());
     socket.setSoTimeout(30_000);

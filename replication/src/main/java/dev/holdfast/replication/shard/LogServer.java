@@ -1,7 +1,7 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
@@ -10,19 +10,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A voter's side of a {@link Borrower}: it lends its log, or its store, to the claimant. It waits
+ * A voter's side of a {@link LogFetcher}: it lends its log, or its store, to the claimant. It waits
  * out any gap in a snapshot, since the shard takes no writes meanwhile and so nothing piles up. It
  * sends nothing unasked, so a claimant that has turned elsewhere need not say so.
  */
-final class Lender {
+final class LogServer {
   private final Replica replica;
   private final Host host;
-  private final Copy copy;
+  private final ReplicaLog copy;
 
   private @Nullable SnapshotSender snapshot;
   private boolean isReading;
 
-  Lender(Replica replica) {
+  LogServer(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
     this.copy = replica.copy;

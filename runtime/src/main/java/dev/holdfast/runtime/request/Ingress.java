@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.request;
 
 import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.forward.Errand;
 import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
@@ -11,14 +11,14 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.function.Consumer;
 
 /** Takes the requests of this node's own clients, and makes them safe to forward more than once. */
-public final class FrontDesk {
+public final class Ingress {
   private final Forwarder forwarder;
   private final RuntimePorts ports;
   private final String keyPrefix;
   private long keysMade;
 
   /** Makes a desk for one run of a node. */
-  public FrontDesk(Forwarder forwarder, RuntimePorts ports) {
+  public Ingress(Forwarder forwarder, RuntimePorts ports) {
     this.forwarder = forwarder;
     this.ports = ports;
     // No HTTP header can hold a line feed, so no client's key can be one of these.
@@ -31,7 +31,8 @@ public final class FrontDesk {
         request.readOnly() || request.idempotencyKey() != null
             ? request
             : request.withKey(keyPrefix + Long.toString(++keysMade, Character.MAX_RADIX), false);
-    return forwarder.carry(new Errand.Request(keyed), outcome -> done.accept(responseTo(outcome)));
+    return forwarder.carry(
+        new Invocation.Request(keyed), outcome -> done.accept(responseTo(outcome)));
   }
 
   private Response responseTo(Outcome outcome) {

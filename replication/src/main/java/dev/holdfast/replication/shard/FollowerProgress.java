@@ -5,7 +5,7 @@ import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.copy.RetainedLog;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.ShardLog;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot if the entries that it lacks are gone, and then streams, with many batches in flight.
  * Entries that have left memory come from the archive.
  */
-final class Shipper {
+final class FollowerProgress {
   /** Without these, a member could never gain on a shard that keeps the others' windows full. */
   private static final int CATCH_UP_BATCHES = 32;
 
@@ -80,7 +80,7 @@ final class Shipper {
     }
   }
 
-  Shipper(Replica replica, NodeId node) {
+  FollowerProgress(Replica replica, NodeId node) {
     this.replica = replica;
     this.host = replica.host;
     this.log = replica.copy.log();
@@ -137,7 +137,7 @@ final class Shipper {
 
   /** How much more the shard may write for now. */
   long writableBytes() {
-    return seeding == null ? Copy.NO_LIMIT : seeding.writableBytes();
+    return seeding == null ? ReplicaLog.NO_LIMIT : seeding.writableBytes();
   }
 
   /** What may be on its way to a member that is catching up. */
@@ -163,7 +163,7 @@ final class Shipper {
       case Message.Ack ack -> onAck(ack);
       case Message.Promise promise -> onPromise(from, promise);
       case Message.SnapshotReceipt receipt -> onReceipt(receipt);
-      case Message.Gap _ when streaming -> ask();
+      case Message.AppendRejected _ when streaming -> ask();
       default -> {}
     }
   }
@@ -206,7 +206,7 @@ final class Shipper {
   }
 
   /** Runs {@code ship} once something else is sent to the member, or soon. */
-  void linger(Consumer<Shipper> ship) {
+  void linger(Consumer<FollowerProgress> ship) {
     if (!isLingering) {
       isLingering = true;
       excusedUntil = host.now() + EXCUSED_NANOS;

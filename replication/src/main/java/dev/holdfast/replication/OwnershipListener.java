@@ -1,7 +1,7 @@
 package dev.holdfast.replication;
 
-/** Whatever serves a shard during a {@link Tenure}. */
-public interface Tenant {
+/** Whatever serves a shard during an {@link Ownership}. */
+public interface OwnershipListener {
   /** The durable position, the folded position or the confirmed round has moved. */
   void advanced();
 
@@ -17,6 +17,6 @@ public interface Tenant {
   /** Makes the tenant for each tenure. */
   interface Factory {
     /** Called once the barrier is durable (T4), and the store holds every entry before it. */
-    Tenant open(Tenure tenure);
+    OwnershipListener open(Ownership tenure);
   }
 }

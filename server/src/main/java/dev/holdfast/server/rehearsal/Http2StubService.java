@@ -22,32 +22,32 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** One HTTP/2 connection to the {@link Understudy}. */
-final class Http2Understudy extends Http2FrameAdapter {
+/** One HTTP/2 connection to the {@link StubService}. */
+final class Http2StubService extends Http2FrameAdapter {
   private static final int STREAMS_MAX = 8192;
 
   /** Pings and settings need no password, and their acknowledgements wait on the heap. */
   private static final int CONTROL_FRAMES_MAX = 16;
 
-  private final Understudy.Role role;
+  private final StubService.Role role;
   private final Password password;
   private final Map<Integer, Call> arriving = new HashMap<>();
 
   private record Call(String path, ByteArrayOutputStream body) {}
 
-  private Http2Understudy(Understudy.Role role, Password password) {
+  private Http2StubService(StubService.Role role, Password password) {
     this.password = password;
     this.role = role;
   }
 
-  static ChannelHandler handler(Understudy.Role role, Password password) {
-    return new Builder().handlerFor(new Http2Understudy(role, password));
+  static ChannelHandler handler(StubService.Role role, Password password) {
+    return new Builder().handlerFor(new Http2StubService(role, password));
   }
 
   /** Netty's own builder does not let the bound on control frames be set. */
   private static final class Builder
       extends AbstractHttp2ConnectionHandlerBuilder<Http2ConnectionHandler, Builder> {
-    ChannelHandler handlerFor(Http2Understudy listener) {
+    ChannelHandler handlerFor(Http2StubService listener) {
       server(true);
       frameListener(listener);
       initialSettings(Http2Settings.defaultSettings().maxConcurrentStreams(STREAMS_MAX));

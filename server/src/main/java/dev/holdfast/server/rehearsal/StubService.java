@@ -35,7 +35,7 @@ import java.util.function.Consumer;
  * Plays the application's outside services, on loopback, in the protocols of the real ones. It
  * closes any connection whose call lacks the rehearsal's {@link Password}.
  */
-public final class Understudy implements AutoCloseable {
+public final class StubService implements AutoCloseable {
   /** Some calls outlast a fold, and so reach the store. */
   private static final long DELAY_NANOS_MAX = Duration.ofMillis(120).toNanos();
 
@@ -64,7 +64,7 @@ public final class Understudy implements AutoCloseable {
   }
 
   /** The connections to all the services count against {@code allSockets}. */
-  public Understudy(Rehearsal script, Password password, SocketBudget allSockets) {
+  public StubService(Rehearsal script, Password password, SocketBudget allSockets) {
     this.allSockets = allSockets;
     this.password = password;
     this.script = script;
@@ -116,7 +116,7 @@ public final class Understudy implements AutoCloseable {
 
   private void accept(SocketChannel channel, SocketBudget sockets, boolean http2, Role role) {
     if (http2) {
-      channel.pipeline().addLast(Http2Understudy.handler(role, password));
+      channel.pipeline().addLast(Http2StubService.handler(role, password));
     } else {
       channel
           .pipeline()

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.shard;
 
 import dev.holdfast.api.Cell;
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.call.ParkedAnswers;
 import dev.holdfast.runtime.call.ShardCalls;
@@ -10,7 +10,7 @@ import dev.holdfast.runtime.codec.SchemaConflictException;
 import dev.holdfast.runtime.feed.LastWriter;
 import dev.holdfast.runtime.feed.Lineage;
 import dev.holdfast.runtime.feed.Subscribers;
-import dev.holdfast.runtime.forward.Errand;
+import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.listing.Clerk;
@@ -48,7 +48,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** One shard in one tenure: its objects, and the keys, timers and outboxes that they share. */
-public final class ShardTenant {
+public final class ShardEngine {
   private final Blueprint application;
   private final Subscribers subscribers;
   private final long epoch;
@@ -67,7 +67,7 @@ public final class ShardTenant {
   /** Workers read it. */
   private volatile boolean shortOfDisk;
 
-  ShardTenant(Tenure tenure, ShardStore store, Head head, Shards node) {
+  ShardEngine(Ownership tenure, ShardStore store, Head head, Shards node) {
     application = node.application();
     subscribers = node.subscribers();
     epoch = tenure.epoch();
@@ -122,14 +122,14 @@ public final class ShardTenant {
     this.shortOfDisk = shortOfDisk;
   }
 
-  void receive(Errand errand, Sender answer) {
+  void receive(Invocation errand, Sender answer) {
     errands++;
     Sender done = answer.after(() -> errands--);
     switch (errand) {
-      case Errand.Request(var request) -> receive(request, done);
-      case Errand.Delivery delivery ->
+      case Invocation.Request(var request) -> receive(request, done);
+      case Invocation.Delivery delivery ->
           objects.offer(delivery.object(), new DeliveryEvent(delivery, parked, done));
-      case Errand.Answer passedOn ->
+      case Invocation.Answer passedOn ->
           done.accept(
               calls.take(passedOn)
                   ? Outcome.Receipt.ACCEPTED

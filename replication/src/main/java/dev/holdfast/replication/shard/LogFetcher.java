@@ -7,11 +7,11 @@ import dev.holdfast.replication.message.Message;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt of a claimant to get nearer to a better log (T3), from the {@link Lender} that has
+ * One attempt of a claimant to get nearer to a better log (T3), from the {@link LogServer} that has
  * it: the entries that follow the claimant's own, or a snapshot if the lender no longer has those.
  * Neither needs the coordinator, which may have died since the claim.
  */
-final class Borrower {
+final class LogFetcher {
   /** Long enough for the sender of a snapshot to repeat a part that was lost. */
   private static final int PART_PATIENCE = 2 * SnapshotSender.PATIENCE;
 
@@ -20,7 +20,7 @@ final class Borrower {
 
   private final Replica replica;
   private final Host host;
-  private final Claimant claimant;
+  private final Candidate claimant;
   private final NodeId lender;
 
   private @Nullable SnapshotReceiver snapshot;
@@ -36,7 +36,7 @@ final class Borrower {
   /** How much longer than usual a gap may be while the lender is up. */
   private long extraPatienceNanos;
 
-  Borrower(Replica replica, Claimant claimant, NodeId lender) {
+  LogFetcher(Replica replica, Candidate claimant, NodeId lender) {
     this.replica = replica;
     this.host = replica.host;
     this.claimant = claimant;
@@ -129,7 +129,7 @@ final class Borrower {
       snapshot = new SnapshotReceiver(replica, claimant::onBorrowed);
       askForSnapshot();
       // If the coordinator is there after all, a second claim is much quicker than a large copy.
-      host.send(lender, new Message.Invite(replica.record()));
+      host.send(lender, new Message.TimeoutNow(replica.record()));
     } else {
       claimant.giveWayTo(lender);
     }

@@ -6,7 +6,7 @@ import dev.holdfast.runtime.port.Refusal;
  * An event from outside the object's shard. Unlike a timer or the answer to a call it may be
  * refused, and someone is waiting to hear what became of it.
  */
-public interface Arrival extends Event {
+public interface ExternalEvent extends Event {
   /** Called on the loop in place of a turn. */
   void refused(Refusal reason);
 

@@ -3,7 +3,7 @@ package dev.holdfast.replication.shard;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * <p>A follower that has lost the owner keeps saying so to the other voters. It claims once those
  * that say the same are enough for a takeover, so that one bad link starts no tug of war.
  */
-final class OwnerWatch {
+final class FailureDetector {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Nodes start seconds apart, so a new shard waits this many deferences for its first voter. */
@@ -53,7 +53,7 @@ final class OwnerWatch {
 
   private record HeardDoubt(Report report, long at) {}
 
-  OwnerWatch(Replica replica) {
+  FailureDetector(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
     heardAt = host.now();
@@ -92,7 +92,7 @@ final class OwnerWatch {
     }
   }
 
-  void onDoubt(Peer from, Message.Doubt doubt) {
+  void onDoubt(Peer from, Message.PreVote doubt) {
     var report = new Report(from.replica(), doubt.end(), doubt.trust());
     doubts.put(from.node(), new HeardDoubt(report, host.now()));
     if (doubting) {
@@ -177,13 +177,13 @@ final class OwnerWatch {
     doubtSentAt = host.now();
     if (!host.isStalled()) {
       Report own = ownReport();
-      ShardRecord record = replica.record();
-      host.sendToOthers(record.electors(), new Message.Doubt(record, own.end(), own.trust()));
+      ShardMetadata record = replica.record();
+      host.sendToOthers(record.electors(), new Message.PreVote(record, own.end(), own.trust()));
     }
   }
 
   private void considerClaiming() {
-    ShardRecord record = replica.record();
+    ShardMetadata record = replica.record();
     Report own = ownReport();
     var reports = new ArrayList<>(List.of(own));
     for (NodeId elector : record.electors()) {
@@ -205,7 +205,7 @@ final class OwnerWatch {
     }
   }
 
-  private long deferenceNanos(ShardRecord record, Report own, List<Report> reports) {
+  private long deferenceNanos(ShardMetadata record, Report own, List<Report> reports) {
     long deference = host.settings.deferenceNanos();
     if (record.epoch() == 0) {
       NodeId first = record.voters().getFirst().node();
@@ -219,7 +219,7 @@ final class OwnerWatch {
   }
 
   /** The voter with the best log, but not one on probation if another's is as good. */
-  private Report favourite(ShardRecord record, List<Report> reports) {
+  private Report favourite(ShardMetadata record, List<Report> reports) {
     Report best = Takeover.best(record, reports);
     List<Report> steady =
         reports.stream()

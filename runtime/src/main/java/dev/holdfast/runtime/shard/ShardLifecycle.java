@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.replication.Tenant;
-import dev.holdfast.replication.Tenure;
+import dev.holdfast.replication.Ownership;
+import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.runtime.migration.Converter;
 import dev.holdfast.runtime.migration.FormerObjects;
 import dev.holdfast.runtime.migration.FormerRequestKeys;
@@ -18,19 +18,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The runtime's side of one tenure, from its start to its fence. It reads the shard's head, and
- * then opens a {@link ShardTenant}; or first a {@link SealedShard}, if a backup's data is still to
+ * then opens a {@link ShardEngine}; or first a {@link SealedShard}, if a backup's data is still to
  * come.
  */
-final class Tenancy implements Tenant {
-  private final Tenure tenure;
+final class ShardLifecycle implements OwnershipListener {
+  private final Ownership tenure;
   private final ShardStore store;
   private final Shards node;
-  private @Nullable ShardTenant tenant;
+  private @Nullable ShardEngine tenant;
   private @Nullable SealedShard seal;
   private @Nullable Migration migration;
   private boolean fenced;
 
-  Tenancy(Tenure tenure, ShardStore store, Shards node) {
+  ShardLifecycle(Ownership tenure, ShardStore store, Shards node) {
     this.tenure = tenure;
     this.store = store;
     this.node = node;
@@ -120,7 +120,7 @@ final class Tenancy implements Tenant {
       }
       restores.save(store.shard(), origin);
     }
-    tenant = new ShardTenant(tenure, store, head, node);
+    tenant = new ShardEngine(tenure, store, head, node);
     node.onServing(store.shard(), tenant);
   }
 

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * The write-ahead log as the shards share it: one sync for each flush, whoever asks, and the mark
  * of rule D2 moved before any of them hears of it.
  */
-public final class Ledger {
+public final class GroupCommit {
   private final WriteAheadLog log;
   private final MarkFile markFile;
   private final long run;
@@ -28,7 +28,7 @@ public final class Ledger {
   private boolean isSyncWanted;
   private boolean marking;
 
-  public Ledger(WriteAheadLog log, MarkFile markFile, long run, LongSupplier clock) {
+  public GroupCommit(WriteAheadLog log, MarkFile markFile, long run, LongSupplier clock) {
     this.log = log;
     this.markFile = markFile;
     this.run = run;

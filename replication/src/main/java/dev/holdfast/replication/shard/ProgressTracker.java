@@ -3,8 +3,8 @@ package dev.holdfast.replication.shard;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardRecord;
-import dev.holdfast.replication.copy.Copy;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.copy.RetainedLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
@@ -17,23 +17,26 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** An owner's {@link Shipper} for each other member, and the majorities that they add up to. */
-final class Shippers {
+/**
+ * An owner's {@link FollowerProgress} for each other member, and the majorities that they add up
+ * to.
+ */
+final class ProgressTracker {
   private final Replica replica;
   private final Host host;
 
   /** Those whose acknowledgments have last made a majority come first. */
-  private final SequencedMap<NodeId, Shipper> byNode = new LinkedHashMap<>();
+  private final SequencedMap<NodeId, FollowerProgress> byNode = new LinkedHashMap<>();
 
-  Shippers(Replica replica) {
+  ProgressTracker(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
   }
 
   /** Ships to the record's members from now on, and tells those who were or are among them. */
   void followRecord() {
-    ShardRecord record = replica.record();
-    host.sendToOthers(byNode.keySet(), new Message.News(record));
+    ShardMetadata record = replica.record();
+    host.sendToOthers(byNode.keySet(), new Message.MetadataUpdate(record));
     List<NodeId> members = record.members();
     for (NodeId node : List.copyOf(byNode.keySet())) {
       if (!members.contains(node)) {
@@ -42,39 +45,39 @@ final class Shippers {
     }
     for (NodeId member : members) {
       if (!host.isSelf(member)) {
-        byNode.computeIfAbsent(member, _ -> new Shipper(replica, member));
+        byNode.computeIfAbsent(member, _ -> new FollowerProgress(replica, member));
       }
     }
   }
 
   void onMessage(Peer from, Message.AboutShard message) {
-    Shipper shipper = byNode.get(from.node());
+    FollowerProgress shipper = byNode.get(from.node());
     if (shipper != null) {
       shipper.onMessage(from, message);
     } else {
-      host.send(from.node(), new Message.News(replica.record()));
+      host.send(from.node(), new Message.MetadataUpdate(replica.record()));
     }
   }
 
   void onNewRun(Peer peer) {
-    Shipper shipper = byNode.get(peer.node());
+    FollowerProgress shipper = byNode.get(peer.node());
     if (shipper != null) {
       shipper.forget();
     }
   }
 
   void askToSaveRecord() {
-    byNode.values().forEach(Shipper::askToSaveRecord);
+    byNode.values().forEach(FollowerProgress::askToSaveRecord);
   }
 
   void stop() {
-    byNode.values().forEach(Shipper::stopRepair);
+    byNode.values().forEach(FollowerProgress::stopRepair);
     replica.copy.retained().pinAfter(RetainedLog.NO_PIN);
-    replica.copy.limitWrites(Copy.NO_LIMIT);
+    replica.copy.limitWrites(ReplicaLog.NO_LIMIT);
   }
 
   void ship(long round) {
-    for (Shipper shipper : byNode.values()) {
+    for (FollowerProgress shipper : byNode.values()) {
       shipper.ship(round);
     }
   }
@@ -83,12 +86,12 @@ final class Shippers {
    * Ships at once only to the quickest members that make a majority with this node. The others
    * linger, and are then given to {@code later}. If any member is not steady, none lingers.
    */
-  void shipToMajority(long round, Consumer<Shipper> later) {
+  void shipToMajority(long round, Consumer<FollowerProgress> later) {
     int needed =
-        byNode.values().stream().allMatch(Shipper::isSteady)
+        byNode.values().stream().allMatch(FollowerProgress::isSteady)
             ? (byNode.size() + 1) / 2
             : byNode.size();
-    for (Shipper shipper : byNode.values()) {
+    for (FollowerProgress shipper : byNode.values()) {
       if (needed-- > 0) {
         shipper.ship(round);
       } else {
@@ -99,18 +102,18 @@ final class Shippers {
 
   /** The member's acknowledgment has completed a majority. */
   void prefer(NodeId member) {
-    Shipper shipper = byNode.get(member);
+    FollowerProgress shipper = byNode.get(member);
     if (shipper != null) {
       byNode.putFirst(member, shipper);
     }
   }
 
   void tick() {
-    Copy copy = replica.copy;
+    ReplicaLog copy = replica.copy;
     long retainAfter = copy.durable();
     long pinAfter = RetainedLog.NO_PIN;
-    long writableBytes = Copy.NO_LIMIT;
-    for (Shipper shipper : byNode.values()) {
+    long writableBytes = ReplicaLog.NO_LIMIT;
+    for (FollowerProgress shipper : byNode.values()) {
       shipper.tick();
       writableBytes = Math.min(writableBytes, shipper.writableBytes());
       // Once part of what a follower needs is gone, the rest is of no use to it.
@@ -127,14 +130,15 @@ final class Shippers {
   }
 
   /** The highest value that a majority of each electorate has reached, given this node's own. */
-  long majority(List<List<ReplicaId>> electorates, long own, ToLongFunction<Shipper> theirs) {
+  long majority(
+      List<List<ReplicaId>> electorates, long own, ToLongFunction<FollowerProgress> theirs) {
     long reached = Long.MAX_VALUE;
     for (List<ReplicaId> voters : electorates) {
       long[] values = new long[voters.size()];
       for (int i = 0; i < values.length; i++) {
         ReplicaId voter = voters.get(i);
         if (voter.equals(trustedDisk(voter.node()))) {
-          Shipper shipper = byNode.get(voter.node());
+          FollowerProgress shipper = byNode.get(voter.node());
           values[i] = shipper == null ? own : theirs.applyAsLong(shipper);
         }
       }
@@ -159,25 +163,25 @@ final class Shippers {
     if (host.isSelf(member)) {
       return replica.copy.trust() == Trust.TRUSTED ? host.self.replica() : null;
     }
-    Shipper shipper = byNode.get(member);
+    FollowerProgress shipper = byNode.get(member);
     return shipper == null ? null : shipper.trustedDisk();
   }
 
   /** The run of a member that is being counted, or 0. */
   long runOf(NodeId member) {
-    Shipper shipper = byNode.get(member);
+    FollowerProgress shipper = byNode.get(member);
     return shipper == null ? host.self.run() : shipper.run();
   }
 
   /** Whether that very disk is up, trusted and close behind. */
   boolean isInSync(ReplicaId seat) {
-    Shipper shipper = byNode.get(seat.node());
+    FollowerProgress shipper = byNode.get(seat.node());
     return seat.equals(trustedDisk(seat.node())) && (shipper == null || shipper.isCloseBehind());
   }
 
   /** A disk that an earlier owner made trusted may lack what its predecessor took from this one. */
   boolean hasCaughtUp(NodeId member) {
-    Shipper shipper = byNode.get(member);
+    FollowerProgress shipper = byNode.get(member);
     return shipper == null || shipper.hasCaughtUp();
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     name the wrong voters, so it is no reason to forget a record or to delete a copy (R6).
  * @param forks the latest that owners have noted, newest first (D10)
  */
-public record ShardRecord(
+public record ShardMetadata(
     int shard,
     long version,
     long epoch,
@@ -56,14 +56,14 @@ public record ShardRecord(
   private static final int HAS_FORKS = 4;
 
   /** A new shard's record. The first voter gets the first chance to claim it. */
-  public static ShardRecord initial(int shard, List<ReplicaId> voters) {
-    return new ShardRecord(
+  public static ShardMetadata initial(int shard, List<ReplicaId> voters) {
+    return new ShardMetadata(
         shard, 0, 0, null, List.copyOf(voters), List.of(), List.of(), null, 0, false, List.of());
   }
 
   /** T1. */
-  public ShardRecord claimedBy(Peer claimant) {
-    return new ShardRecord(
+  public ShardMetadata claimedBy(Peer claimant) {
+    return new ShardMetadata(
         shard,
         version + 1,
         epoch + 1,
@@ -78,9 +78,9 @@ public record ShardRecord(
   }
 
   /** D10. */
-  public ShardRecord noting(Fork fork) {
+  public ShardMetadata noting(Fork fork) {
     List<Fork> latest = Stream.concat(Stream.of(fork), forks.stream()).limit(FORKS_MAX).toList();
-    return new ShardRecord(
+    return new ShardMetadata(
         shard,
         version + 1,
         epoch,
@@ -95,27 +95,27 @@ public record ShardRecord(
   }
 
   /** C1; an empty plan calls the change off. */
-  public ShardRecord planning(List<ReplicaId> plan) {
+  public ShardMetadata planning(List<ReplicaId> plan) {
     return with(voters, List.copyOf(plan), List.of());
   }
 
   /** C2. */
-  public ShardRecord joint() {
+  public ShardMetadata joint() {
     return with(voters, List.of(), planned);
   }
 
   /** C3. */
-  public ShardRecord settled() {
+  public ShardMetadata settled() {
     return with(next, List.of(), List.of());
   }
 
   /** Gives a node's seat to its new disk, which has caught up (D3). */
-  public ShardRecord reseated(ReplicaId successor) {
+  public ShardMetadata reseated(ReplicaId successor) {
     return with(reseat(voters, successor), reseat(planned, successor), reseat(next, successor));
   }
 
   /** The disk to which {@code proposed} gives its node's seat, if that is all that it changes. */
-  public Optional<ReplicaId> successorIn(ShardRecord proposed) {
+  public Optional<ReplicaId> successorIn(ShardMetadata proposed) {
     return proposed
         .seats()
         .filter(disk -> awaitsReseating(disk) && proposed.equals(reseated(disk)))
@@ -128,7 +128,7 @@ public record ShardRecord(
   }
 
   /** Uses up a version, so that a change which has been refused can never be written. */
-  public ShardRecord unchanged() {
+  public ShardMetadata unchanged() {
     return with(voters, planned, next);
   }
 
@@ -137,8 +137,8 @@ public record ShardRecord(
    *
    * @param best where that log ends. To go on with less would be another loss.
    */
-  public ShardRecord acceptingLoss(List<ReplicaId> survivors, LogPoint best) {
-    return new ShardRecord(
+  public ShardMetadata acceptingLoss(List<ReplicaId> survivors, LogPoint best) {
+    return new ShardMetadata(
         shard,
         version + 1,
         epoch + 1,
@@ -162,8 +162,8 @@ public record ShardRecord(
   }
 
   /** Ends the operator's waiver, so that it cannot excuse a later loss, and confirms a rebuild. */
-  public ShardRecord recovered() {
-    return new ShardRecord(
+  public ShardMetadata recovered() {
+    return new ShardMetadata(
         shard, version + 1, epoch, owner, voters, planned, next, null, lossEpoch, false, forks);
   }
 
@@ -174,13 +174,13 @@ public record ShardRecord(
    * that counts on such a seat is called off, since it could give a majority to nodes that run
    * without their volumes (R6). The forks go, since they may be those of a second history (D7).
    */
-  public ShardRecord rebuilt(Generation generation, Predicate<ReplicaId> hasReported) {
+  public ShardMetadata rebuilt(Generation generation, Predicate<ReplicaId> hasReported) {
     UnaryOperator<List<ReplicaId>> checked =
         seats ->
             seats.stream()
                 .map(s -> hasReported.test(s) ? s : new ReplicaId(s.node(), ReplicaId.NO_DISK))
                 .toList();
-    return new ShardRecord(
+    return new ShardMetadata(
         shard,
         0,
         generation.floor(),
@@ -222,7 +222,7 @@ public record ShardRecord(
    * Whether this is {@code earlier}, or changes within one generation can have made it from that.
    * Each change raises the version, none lowers the epoch, and an epoch has one owner (D7).
    */
-  public boolean mayFollow(ShardRecord earlier) {
+  public boolean mayFollow(ShardMetadata earlier) {
     if (version <= earlier.version) {
       return equals(earlier);
     }
@@ -230,7 +230,7 @@ public record ShardRecord(
         || (epoch == earlier.epoch && Objects.equals(owner, earlier.owner));
   }
 
-  public boolean isOfGenerationOf(ShardRecord other) {
+  public boolean isOfGenerationOf(ShardMetadata other) {
     return Generation.numberOf(epoch) == Generation.numberOf(other.epoch);
   }
 
@@ -238,7 +238,7 @@ public record ShardRecord(
     return !planned.isEmpty() || !next.isEmpty();
   }
 
-  public static ShardRecord read(Decoder in) {
+  public static ShardMetadata read(Decoder in) {
     int shard = in.count();
     long version = in.number();
     long epoch = in.number();
@@ -247,7 +247,7 @@ public record ShardRecord(
     List<ReplicaId> planned = in.list(ReplicaId::read);
     List<ReplicaId> next = in.list(ReplicaId::read);
     int tag = in.tag();
-    return new ShardRecord(
+    return new ShardMetadata(
         shard,
         version,
         epoch,
@@ -286,8 +286,9 @@ public record ShardRecord(
     };
   }
 
-  private ShardRecord with(List<ReplicaId> voters, List<ReplicaId> planned, List<ReplicaId> next) {
-    return new ShardRecord(
+  private ShardMetadata with(
+      List<ReplicaId> voters, List<ReplicaId> planned, List<ReplicaId> next) {
+    return new ShardMetadata(
         shard,
         version + 1,
         epoch,

@@ -5,9 +5,9 @@ import dev.holdfast.replication.cluster.Peer;
 
 /**
  * One node's ownership of one shard for one epoch: all that the runtime needs to write and to gate.
- * Use it only on the loop, and not at all once its {@link Tenant} has been fenced.
+ * Use it only on the loop, and not at all once its {@link OwnershipListener} has been fenced.
  */
-public interface Tenure {
+public interface Ownership {
   /** No entry is larger. */
   int ENTRY_BYTES_MAX = 4 << 20;
 
@@ -50,7 +50,7 @@ public interface Tenure {
 
   /**
    * True while the shard is being handed over. New requests should wait elsewhere, and all that was
-   * taken on goes on as usual. The pause ends in a fence, or in {@link Tenant#resumed}.
+   * taken on goes on as usual. The pause ends in a fence, or in {@link OwnershipListener#resumed}.
    */
   boolean isPaused();
 

@@ -16,10 +16,10 @@ import java.util.regex.Pattern;
  * checkpoint, a {@link HelperThread} that has taken too long or too much memory throws, and so does
  * a {@link TurnThread} whose turn has been given up. On any other thread it does nothing.
  */
-public final class Checkpoints {
+public final class CancellationPoints {
   private static final String MAY_NOT_EXIT = "an application may not end the node's process";
 
-  private Checkpoints() {}
+  private CancellationPoints() {}
 
   /** Comes before each turn of a loop. */
   public static void pass() {
@@ -75,7 +75,8 @@ public final class Checkpoints {
       return found;
     }
     return exits(method.getDeclaringClass().getName(), method.getName())
-        ? MethodHandles.lookup().findStatic(Checkpoints.class, method.getName(), found.type())
+        ? MethodHandles.lookup()
+            .findStatic(CancellationPoints.class, method.getName(), found.type())
         : found;
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>base ≤ folded ≤ folding ≤ min(durable, synced);  synced ≤ written ≤ end</pre>
  */
-public final class Copy {
+public final class ReplicaLog {
 
   /** What {@link #limitWrites} is given when writes need yield to nobody. */
   public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -25,7 +25,7 @@ public final class Copy {
   private final int shard;
   private final ShardLog log;
   private final RetainedLog retained;
-  private final Ledger ledger;
+  private final GroupCommit ledger;
   private final Store store;
   private final int batchBytes;
   private final Runnable onProgress;
@@ -45,10 +45,10 @@ public final class Copy {
   private boolean installing;
   private boolean dropped;
 
-  Copy(
+  ReplicaLog(
       int shard,
       Recovery.Recovered recovered,
-      Ledger ledger,
+      GroupCommit ledger,
       Store store,
       Archiver archiver,
       int batchBytes,

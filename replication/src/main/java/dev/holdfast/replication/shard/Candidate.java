@@ -4,7 +4,7 @@ import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
-import dev.holdfast.replication.cluster.ShardRecord;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the epoch, and fences the voters (T2) until it knows whose log to take (T3). If that is
- * another's, it catches up with it through a {@link Borrower}, which needs no coordinator. Only if
- * the two have parted does it give up, and have that voter named as the next claimant.
+ * another's, it catches up with it through a {@link LogFetcher}, which needs no coordinator. Only
+ * if the two have parted does it give up, and have that voter named as the next claimant.
  */
-final class Claimant implements Role {
+final class Candidate implements Role {
   /** A claim that gets nowhere for this many silences is given up, so that another may be made. */
   private static final int PATIENCE = 4;
 
@@ -36,7 +36,7 @@ final class Claimant implements Role {
   private int copiesGivenUp;
   private boolean hasGivenUpATail;
 
-  private @Nullable Borrower borrower;
+  private @Nullable LogFetcher borrower;
   private @Nullable NodeId lastLender;
 
   private record Answer(Peer from, Message.Promise promise) {
@@ -45,7 +45,7 @@ final class Claimant implements Role {
     }
   }
 
-  Claimant(Replica replica) {
+  Candidate(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
     tickedAt = host.now();
@@ -94,7 +94,7 @@ final class Claimant implements Role {
       // A copy decides only while the coordinator is away, when no other claim could follow this
       // one. So it is kept, and any voter that can make another after all is asked to.
       progressAt = host.now();
-      host.sendToOthers(replica.record().electors(), new Message.Invite(replica.record()));
+      host.sendToOthers(replica.record().electors(), new Message.TimeoutNow(replica.record()));
     }
     syncOwnLog();
     if (borrower != null) {
@@ -165,14 +165,14 @@ final class Claimant implements Role {
    * coordinator, so both ask it for the same record.
    */
   void giveWayTo(NodeId better) {
-    ShardRecord record = replica.record();
+    ShardMetadata record = replica.record();
     Answer answer = answers.get(better);
     abandon();
-    host.send(better, new Message.Invite(record));
+    host.send(better, new Message.TimeoutNow(record));
     if (answer != null) {
       replica.propose(
           record.claimedBy(answer.from()),
-          () -> host.send(better, new Message.News(replica.record())));
+          () -> host.send(better, new Message.MetadataUpdate(replica.record())));
     }
   }
 
@@ -202,7 +202,7 @@ final class Claimant implements Role {
     if (!synced || replica.copy.isInstalling() || !replica.hasRole(this)) {
       return;
     }
-    ShardRecord record = replica.record();
+    ShardMetadata record = replica.record();
     LogPoint end = replica.copy.log().endPoint();
     List<Report> reports = reports();
     Report best = Takeover.best(record, reports);
@@ -216,7 +216,7 @@ final class Claimant implements Role {
       replica.become(owner);
       answers.values().forEach(answer -> owner.onMessage(answer.from(), answer.promise()));
     } else if (borrower == null && Takeover.allows(best.end(), record, reports, host.roster())) {
-      borrower = new Borrower(replica, this, lenderOf(best));
+      borrower = new LogFetcher(replica, this, lenderOf(best));
       borrower.begin();
     }
   }
