@@ -10,6 +10,9 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -97,8 +100,8 @@ final class TargetOptions {
       paramLabel = "TIME:EVENT[:LENGTH]",
       description =
           "Do this to that cluster, so long after the warm-up: kill-owner, pause-owner,"
-              + " kill-follower, pause-follower, wipe-follower, lose-node, rolling-restart,"
-              + " add-nodes=N, provider-down or surge=3x. May be repeated. With a running cluster,"
+              + " kill-follower, pause-follower, wipe-follower, kill-majority, pause-majority,"
+              + " lose-node, rolling-restart, add-nodes=N, provider-down or surge=3x. May be repeated. With a running cluster,"
               + " you do it after that time, and the benchmark watches.")
   @Nullable List<Event> events;
 
@@ -119,6 +122,12 @@ final class TargetOptions {
       description = "Strike a node at its time even if the last event is not over.")
   boolean overlap;
 
+  @Option(
+      names = "--shuffle",
+      paramLabel = "SEED",
+      description = "Keep the events' times, and draw which event comes at which.")
+  @Nullable Long shuffleSeed;
+
   @Parameters(paramLabel = "-- OPTION", description = "Passed on to ./holdfast cluster.")
   @Nullable List<String> clusterOptions;
 
@@ -131,9 +140,11 @@ final class TargetOptions {
   }
 
   List<Event> events() {
-    return orNone(events).stream()
-        .map(event -> event.lastingByDefault(outage))
-        .sorted(Comparator.comparing(Event::at))
+    var given = orNone(events).stream().sorted(Comparator.comparing(Event::at)).toList();
+    var drawn = new ArrayList<>(given);
+    if (shuffleSeed != null) Collections.shuffle(drawn, new SplittableRandom(shuffleSeed));
+    return IntStream.range(0, given.size())
+        .mapToObj(i -> drawn.get(i).movedTo(given.get(i).at()).lastingByDefault(outage))
         .toList();
   }
 

@@ -31,7 +31,7 @@ final class Culprit implements Cause {
     busy.addAll(names);
     Rest rest =
         () -> {
-          for (var node : victims) strike(event, node);
+          strike(event, victims);
           if (event.kind() != Event.Kind.LOSE_NODE)
             for (var node : victims) Lookout.awaitReady(node);
           names.forEach(busy::remove);
@@ -39,37 +39,52 @@ final class Culprit implements Cause {
     return new Begun(victims, Duration.ZERO, rest);
   }
 
-  private void strike(Event event, Node node) throws IOException, InterruptedException {
+  private void strike(Event event, List<Node> nodes) throws IOException, InterruptedException {
     switch (event.kind()) {
-      case KILL_OWNER, KILL_FOLLOWER, WIPE_FOLLOWER -> {
-        stop(node, "KILL");
-        if (event.kind() == Event.Kind.WIPE_FOLLOWER) cluster.wipe(node);
+      case KILL_OWNER, KILL_FOLLOWER, KILL_MAJORITY, WIPE_FOLLOWER -> {
+        stop(nodes, "KILL");
+        if (event.kind() == Event.Kind.WIPE_FOLLOWER) cluster.wipe(nodes.getFirst());
         Thread.sleep(event.outage());
-        cluster.launch(node);
+        for (var node : nodes) cluster.launch(node);
       }
-      case PAUSE_OWNER, PAUSE_FOLLOWER -> {
-        signal(node, "STOP");
+      case PAUSE_OWNER, PAUSE_FOLLOWER, PAUSE_MAJORITY -> {
+        signal(nodes, "STOP");
         Thread.sleep(event.outage());
-        signal(node, "CONT");
+        signal(nodes, "CONT");
       }
-      case LOSE_NODE -> stop(node, "KILL");
+      case LOSE_NODE -> stop(nodes, "KILL");
       case ROLLING_RESTART -> {
-        stop(node, "TERM");
-        Lookout.awaitReady(cluster.launch(node));
-        Lookout.require(
-            lookout::isAtFullStrength,
-            "the cluster did not recover from restarting " + node.name());
+        for (var node : nodes) restart(node);
       }
-      case ADD_NODES -> cluster.launch(node);
+      case ADD_NODES -> {
+        for (var node : nodes) cluster.launch(node);
+      }
       case PROVIDER_DOWN, SURGE -> throw new IllegalArgumentException(event + " strikes no node");
     }
   }
 
+  private void restart(Node node) throws IOException, InterruptedException {
+    stop(List.of(node), "TERM");
+    Lookout.awaitReady(cluster.launch(node));
+    Lookout.require(
+        lookout::isAtFullStrength, "the cluster did not recover from restarting " + node.name());
+  }
+
   private List<Node> victims(Event event) throws IOException, InterruptedException {
     return switch (event.kind()) {
-      case KILL_OWNER, PAUSE_OWNER -> List.of(replicaOfHotShow(true));
+      case KILL_OWNER, PAUSE_OWNER -> replicasOfHotShow(true).subList(0, 1);
       case KILL_FOLLOWER, PAUSE_FOLLOWER, WIPE_FOLLOWER, LOSE_NODE ->
-          List.of(replicaOfHotShow(false));
+          replicasOfHotShow(false).subList(0, 1);
+      case KILL_MAJORITY -> {
+        var followers = replicasOfHotShow(false);
+        var victims = new ArrayList<>(replicasOfHotShow(true));
+        victims.addAll(followers.subList(0, (followers.size() + 1) / 2));
+        yield victims;
+      }
+      case PAUSE_MAJORITY -> {
+        var followers = replicasOfHotShow(false);
+        yield followers.subList(0, Math.min(followers.size(), (followers.size() + 1) / 2 + 1));
+      }
       case ROLLING_RESTART -> living();
       case ADD_NODES -> cluster.newNodes((int) event.amount());
       case PROVIDER_DOWN, SURGE -> List.of();
@@ -77,15 +92,15 @@ final class Culprit implements Cause {
   }
 
   /** A cluster that is swamped, or between two owners, may take a while to name one that fits. */
-  private Node replicaOfHotShow(boolean owner) throws IOException, InterruptedException {
+  private List<Node> replicasOfHotShow(boolean owner) throws IOException, InterruptedException {
     var fitting = new ArrayList<Node>();
     Lookout.require(
-        () -> fitting.addAll(replicasOfHotShow(owner)),
+        () -> fitting.addAll(askForReplicas(owner)),
         "the hot show has no living " + (owner ? "owner" : "follower"));
-    return fitting.getFirst();
+    return fitting;
   }
 
-  private List<Node> replicasOfHotShow(boolean owner) throws InterruptedException {
+  private List<Node> askForReplicas(boolean owner) throws InterruptedException {
     var placement = Lookout.askAny(living(), "/objects/show/" + hotShow.get()).orElse(null);
     if (placement == null) return List.of();
     var replicas = placement.path("replicas").valueStream().map(JsonNode::asString).toList();
@@ -105,15 +120,17 @@ final class Culprit implements Cause {
     return ProcessHandle.of(node.pid()).filter(ProcessHandle::isAlive).isPresent();
   }
 
-  private static void stop(Node node, String signal) throws IOException, InterruptedException {
-    signal(node, signal);
-    Lookout.require(() -> !isAlive(node), node.name() + " did not stop");
+  private static void stop(List<Node> nodes, String signal)
+      throws IOException, InterruptedException {
+    signal(nodes, signal);
+    for (var node : nodes) Lookout.require(() -> !isAlive(node), node.name() + " did not stop");
   }
 
-  private static void signal(Node node, String signal) throws IOException, InterruptedException {
-    var kill =
-        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.pid()).inheritIO().start();
-    if (kill.waitFor() != 0)
-      throw new IOException("could not send " + signal + " to " + node.name());
+  private static void signal(List<Node> nodes, String signal)
+      throws IOException, InterruptedException {
+    var command = new StringBuilder("kill -" + signal);
+    nodes.forEach(node -> command.append(' ').append(node.pid()));
+    var kill = new ProcessBuilder("sh", "-c", command.toString()).inheritIO().start();
+    if (kill.waitFor() != 0) throw new IOException("could not " + command);
   }
 }

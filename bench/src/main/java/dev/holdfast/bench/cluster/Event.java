@@ -23,6 +23,8 @@ public record Event(Duration at, Kind kind, double amount, @Nullable Duration le
     KILL_FOLLOWER,
     PAUSE_FOLLOWER,
     WIPE_FOLLOWER,
+    KILL_MAJORITY,
+    PAUSE_MAJORITY,
     LOSE_NODE,
     ROLLING_RESTART,
     ADD_NODES,
@@ -43,6 +45,10 @@ public record Event(Duration at, Kind kind, double amount, @Nullable Duration le
     return length == null ? new Event(at, kind, amount, outage) : this;
   }
 
+  public Event movedTo(Duration time) {
+    return new Event(time, kind, amount, length);
+  }
+
   Duration outage() {
     return Objects.requireNonNull(length);
   }
@@ -59,7 +65,7 @@ public record Event(Duration at, Kind kind, double amount, @Nullable Duration le
    * @param wholeSeconds when no shard was short of a replica any more, or after growing when the
    *     last shard had moved, if that time came
    * @param shares what each node held by then
-   * @param struck the place of the node that was struck in the run's list of nodes, if it was one
+   * @param struck the places in the run's list of the nodes that were killed or paused
    */
   public record Outcome(
       Kind kind,

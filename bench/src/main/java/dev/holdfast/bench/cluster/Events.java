@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Follows a run's events, and times the cluster's recovery from each. */
 public final class Events {
@@ -111,13 +112,12 @@ public final class Events {
         done,
         whole,
         lookout.shares(),
-        placeOfOne(begun.victims()));
+        event.kind() == Event.Kind.ROLLING_RESTART ? Set.of() : placesOf(begun.victims()));
   }
 
-  private Set<Integer> placeOfOne(List<Node> victims) {
-    if (victims.size() != 1) return Set.of();
-    return Set.of(
-        target.nodes().stream().map(Node::name).toList().indexOf(victims.getFirst().name()));
+  private Set<Integer> placesOf(List<Node> victims) {
+    var names = target.nodes().stream().map(Node::name).toList();
+    return victims.stream().map(node -> names.indexOf(node.name())).collect(Collectors.toSet());
   }
 
   private OptionalDouble awaitStrength(DoubleSupplier seconds) throws InterruptedException {

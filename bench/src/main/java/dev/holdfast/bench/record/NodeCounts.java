@@ -8,79 +8,113 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * For each second, how many of the hot show's requests were first sent to each node, and how many
- * of those were slow. That is enough to tell whether the p99 met its goal with any nodes left out,
- * at far less cost than a histogram for each node.
+ * For each tenth of a second, what became of the hot show's requests that were sent to each node.
+ * That is enough to tell whether the p99 met its goal with any nodes left out, at far less cost
+ * than a histogram for each node. A node is given by its place in the run's list of nodes.
  */
 public final class NodeCounts {
   /** The goal for the buyers' p99. A request that takes longer is slow. */
   public static final long GOAL_MICROS = 10_000;
 
-  private static final class Count {
-    long requests;
-    long slow;
+  public static final int SLICES_PER_SECOND = 10;
+
+  private static final long SLICE_MICROS = RunClock.SECOND_MICROS / SLICES_PER_SECOND;
+
+  /** The sum over some slices and nodes. */
+  public static final class Count {
+    private long requests;
+    private long slow;
+    private long failedAttempts;
+    private long slowestMicros;
+
+    public boolean metGoal() {
+      return slow * 100 <= requests;
+    }
+
+    /** The attempts that got a 429, a 503 or no answer. */
+    public long failedAttempts() {
+      return failedAttempts;
+    }
+
+    public long slowestMicros() {
+      return slowestMicros;
+    }
+
+    private void add(Count other) {
+      requests += other.requests;
+      slow += other.slow;
+      failedAttempts += other.failedAttempts;
+      slowestMicros = Math.max(slowestMicros, other.slowestMicros);
+    }
   }
 
-  private final Map<Integer, Map<Integer, Count>> byNodeBySecond = new HashMap<>();
+  private final Map<Integer, Map<Integer, Count>> byNodeBySlice = new HashMap<>();
 
-  /** The node is given by its place in the run's list of nodes. */
+  /** Notes the end of a request that was first sent to {@code node}. */
   public void record(int node, long dueMicros, long atMicros) {
-    add(
-        (int) (dueMicros / RunClock.SECOND_MICROS),
-        node,
-        1,
-        atMicros - dueMicros > GOAL_MICROS ? 1 : 0);
+    var count = countOf((int) (dueMicros / SLICE_MICROS), node);
+    count.requests++;
+    count.slow += atMicros - dueMicros > GOAL_MICROS ? 1 : 0;
+    count.slowestMicros = Math.max(count.slowestMicros, atMicros - dueMicros);
   }
 
-  /** Whether a second's p99 met the goal, without the requests first sent to some nodes. */
-  public boolean metGoal(int second, Set<Integer> nodesLeftOut) {
+  /** Notes that one attempt at {@code node} has failed. */
+  public void recordFailure(int node, long dueMicros) {
+    countOf((int) (dueMicros / SLICE_MICROS), node).failedAttempts++;
+  }
+
+  /** Sums the slices from {@code from} up to but without {@code to}. */
+  public Count sum(int from, int to, Set<Integer> nodesLeftOut) {
     var sum = new Count();
-    byNodeBySecond
-        .getOrDefault(second, Map.of())
-        .forEach((node, count) -> {
-          if (nodesLeftOut.contains(node)) return;
-          sum.requests += count.requests;
-          sum.slow += count.slow;
-        });
-    return sum.slow * 100 <= sum.requests;
+    for (int slice = from; slice < to; slice++) {
+      byNodeBySlice
+          .getOrDefault(slice, Map.of())
+          .forEach((node, count) -> {
+            if (!nodesLeftOut.contains(node)) sum.add(count);
+          });
+    }
+    return sum;
   }
 
   public long slowRequests() {
-    return byNodeBySecond.values().stream()
+    return byNodeBySlice.values().stream()
         .flatMap(byNode -> byNode.values().stream())
         .mapToLong(count -> count.slow)
         .sum();
   }
 
   void add(NodeCounts other) {
-    other.byNodeBySecond.forEach((second, byNode) ->
-        byNode.forEach((node, count) -> add(second, node, count.requests, count.slow)));
+    other.byNodeBySlice.forEach((slice, byNode) ->
+        byNode.forEach((node, count) -> countOf(slice, node).add(count)));
   }
 
   void write(DataOutputStream out) throws IOException {
-    for (var second : byNodeBySecond.entrySet()) {
-      for (var node : second.getValue().entrySet()) {
-        out.writeInt(second.getKey());
+    for (var slice : byNodeBySlice.entrySet()) {
+      for (var node : slice.getValue().entrySet()) {
+        out.writeInt(slice.getKey());
         out.writeInt(node.getKey());
         out.writeLong(node.getValue().requests);
         out.writeLong(node.getValue().slow);
+        out.writeLong(node.getValue().failedAttempts);
+        out.writeLong(node.getValue().slowestMicros);
       }
     }
     out.writeInt(-1);
   }
 
   void read(DataInputStream in) throws IOException {
-    for (int second = in.readInt(); second >= 0; second = in.readInt()) {
-      add(second, in.readInt(), in.readLong(), in.readLong());
+    for (int slice = in.readInt(); slice >= 0; slice = in.readInt()) {
+      var count = countOf(slice, in.readInt());
+      count.requests = in.readLong();
+      count.slow = in.readLong();
+      count.failedAttempts = in.readLong();
+      count.slowestMicros = in.readLong();
     }
   }
 
-  private void add(int second, int node, long requests, long slow) {
-    var count =
-        byNodeBySecond
-            .computeIfAbsent(second, _ -> new HashMap<>())
-            .computeIfAbsent(node, _ -> new Count());
-    count.requests += requests;
-    count.slow += slow;
+  private Count countOf(int slice, int node) {
+    return byNodeBySlice
+        .computeIfAbsent(slice, _ -> new HashMap<>())
+        .computeIfAbsent(node, _ -> new Count());
   }
 }

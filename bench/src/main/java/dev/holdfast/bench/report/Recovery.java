@@ -1,11 +1,16 @@
 package dev.holdfast.bench.report;
 
+import static dev.holdfast.bench.record.NodeCounts.SLICES_PER_SECOND;
+
 import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.record.Measure;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import dev.holdfast.bench.record.NodeCounts;
 
 /**
  * What one event cost the hot show's buyers, from its start until the next event that began after
@@ -37,8 +42,25 @@ record Recovery(Findings findings, int from, int to, int doneSecond) {
     for (int second = from;
         second < to && second < Math.max(calmFrom, doneSecond) + CALM_SECONDS;
         second++) {
-      if (!findings.nodeCounts().metGoal(second, nodesLeftOut)) calmFrom = second + 1;
+      if (!sum(second, second + 1, nodesLeftOut).metGoal()) calmFrom = second + 1;
     }
     return calmFrom < to ? OptionalInt.of(calmFrom) : OptionalInt.empty();
+  }
+
+  long failedAttempts(Set<Integer> nodesLeftOut) {
+    return sum(from, to, nodesLeftOut).failedAttempts();
+  }
+
+  /** The slowest wait of each tenth of a second, by when its request was due. */
+  LongStream slowestMillis(Set<Integer> nodesLeftOut) {
+    return IntStream.range(from * SLICES_PER_SECOND, to * SLICES_PER_SECOND)
+        .mapToObj(slice -> findings.nodeCounts().sum(slice, slice + 1, nodesLeftOut))
+        .mapToLong(count -> count.slowestMicros() / 1000);
+  }
+
+  private NodeCounts.Count sum(int fromSecond, int toSecond, Set<Integer> nodesLeftOut) {
+    return findings
+        .nodeCounts()
+        .sum(fromSecond * SLICES_PER_SECOND, toSecond * SLICES_PER_SECOND, nodesLeftOut);
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,6 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Writes a run's files, and prints its figures, ending in one line that sums it up. */
 public final class Report {
   private static final String ROW = "  %-28s %9s %9s %9s %9s%n";
+  private static final int SLICES_SHOWN = 40;
 
   private final JsonNode run;
   private final StringBuilder text = new StringBuilder();
@@ -125,7 +127,17 @@ public final class Report {
           Text.whole(event.path("refusals"))
               + " 429s, "
               + Text.whole(event.path("unavailable"))
-              + " 503s");
+              + " 503s; "
+              + Text.whole(event.path("failedAtOtherNodes"))
+              + " attempts failed at the other nodes");
+      line(
+          "slowest there, each 100 ms",
+          event
+              .path("slowestAtOtherNodesMs")
+              .valueStream()
+              .limit(SLICES_SHOWN)
+              .map(JsonNode::asString)
+              .collect(Collectors.joining(" ")));
     }
     for (var kind : List.of("replicas", "owned")) {
       var held =

@@ -86,6 +86,7 @@ class ReportTest {
       findings.nodeCounts().record(node, due, due + (slow ? 50_000 : 200));
     }
     findings.timeline().record(Traffic.HOT, Measure.RETRIED_429, 2_600_000, 2_600_100, 5);
+    for (int node = 0; node < 3; node++) findings.nodeCounts().recordFailure(node, 2_600_000);
     var pause =
         new Event.Outcome(
             Event.Kind.PAUSE_OWNER, "n1", 1.5, 3.5, OptionalDouble.of(4), Map.of(), Set.of(0));
@@ -94,6 +95,9 @@ class ReportTest {
     assertThat(event.path("calmAfterSeconds").asDouble()).isEqualTo(2.5);
     assertThat(event.path("calmAtOtherNodesAfterSeconds").asDouble()).isEqualTo(0.5);
     assertThat(event.path("refusals").asInt()).isEqualTo(5);
+    assertThat(event.path("failedAtOtherNodes").asInt()).isEqualTo(2);
+    assertThat(event.path("slowestAtOtherNodesMs").valueStream().map(JsonNode::asInt))
+        .startsWith(0, 0, 0, 0, 0, 50, 50, 50, 50, 0);
 
     for (int i = 0; i < 100; i++) findings.nodeCounts().record(1, 6_500_000, 6_600_000);
     assertThat(results(findings, pause).at("/events/0").has("calmAfterSeconds")).isFalse();
