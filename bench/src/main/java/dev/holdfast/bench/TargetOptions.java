@@ -11,11 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -101,8 +101,9 @@ final class TargetOptions {
       description =
           "Do this to that cluster, so long after the warm-up: kill-owner, pause-owner,"
               + " kill-follower, pause-follower, wipe-follower, kill-majority, pause-majority,"
-              + " lose-node, rolling-restart, add-nodes=N, provider-down or surge=3x. May be repeated. With a running cluster,"
-              + " you do it after that time, and the benchmark watches.")
+              + " lose-node, rolling-restart, add-nodes=N, provider-down or surge=3x. May be"
+              + " repeated. With a running cluster, you do it after that time, and the benchmark"
+              + " watches.")
   @Nullable List<Event> events;
 
   @Option(

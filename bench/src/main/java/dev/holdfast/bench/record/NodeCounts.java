@@ -84,8 +84,8 @@ public final class NodeCounts {
   }
 
   void add(NodeCounts other) {
-    other.byNodeBySlice.forEach((slice, byNode) ->
-        byNode.forEach((node, count) -> countOf(slice, node).add(count)));
+    other.byNodeBySlice.forEach(
+        (slice, byNode) -> byNode.forEach((node, count) -> countOf(slice, node).add(count)));
   }
 
   void write(DataOutputStream out) throws IOException {

@@ -5,12 +5,12 @@ import static dev.holdfast.bench.record.NodeCounts.SLICES_PER_SECOND;
 import dev.holdfast.bench.plan.Traffic;
 import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.record.Measure;
+import dev.holdfast.bench.record.NodeCounts;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import dev.holdfast.bench.record.NodeCounts;
 
 /**
  * What one event cost the hot show's buyers, from its start until the next event that began after
