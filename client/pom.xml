@@ -30,7 +30,7 @@
     <!-- No code comes with these: they make Maven package them before the tests start a cluster. -->
     <dependency>
       <groupId>dev.holdfast</groupId>
-      <artifactId>holdfast-server</artifactId>
+      <artifactId>holdfast-cli</artifactId>
       <type>pom</type>
       <scope>test</scope>
       <exclusions>

@@ -33,4 +33,4 @@ A *running* cluster of 7a7a7a1 cannot be upgraded in place. Its coordinator's se
 
 ## The test
 
-`server/src/test/backups/make` ran one application on each of the five builds, with a timer, a call, messages, a question and an answer all stuck, and twenty parcels going round five objects. `OldBackupsIT` restores each, and sees every piece finish once.
+`cli/src/test/backups/make` ran one application on each of the five builds, with a timer, a call, messages, a question and an answer all stuck, and twenty parcels going round five objects. `OldBackupsIT` restores each, and sees every piece finish once.

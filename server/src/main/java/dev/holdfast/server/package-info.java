@@ -1,6 +1,6 @@
 /**
- * The real world around {@code replication} and {@code runtime}: threads, sockets, disks and
- * ZooKeeper. Start at {@code node.Assembly}, which wires the parts that carry a request.
+ * The real world around {@code replication} and {@code runtime}: threads, sockets and disks. Start
+ * at {@code node.Assembly}, which wires the parts that carry a request.
  *
  * <p>A write meets them in this order:
  *
@@ -14,8 +14,7 @@
  *   <li>Later, {@code store} folds the entry.
  * </ol>
  *
- * <p>{@code coordinator} is off that path, as are the operator's {@code admin}, {@code backup} and
- * {@code cli}, and the {@code rehearsal}. {@code metrics}, {@code process} and {@code security}
- * serve the rest.
+ * <p>The operator's {@code admin} and {@code backup} are off that path, as is the {@code
+ * rehearsal}. {@code metrics} and {@code process} serve the rest.
  */
 package dev.holdfast.server;

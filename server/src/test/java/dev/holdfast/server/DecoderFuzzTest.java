@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaMethod;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
@@ -79,7 +78,7 @@ class DecoderFuzzTest {
   Stream<DynamicTest> everyDecoderReturnsOrRefuses() {
     List<Method> decoders =
         new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .withImportOption(it -> !it.contains("test-classes") && !it.contains("-tests.jar"))
                 .importPackages("dev.holdfast")
                 .stream()
                 .flatMap(type -> type.getMethods().stream())

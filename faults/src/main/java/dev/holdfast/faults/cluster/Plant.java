@@ -24,8 +24,8 @@ import javax.tools.ToolProvider;
  * of the server, so the shipped program holds neither the bug nor a switch for it.
  */
 public record Plant(Path checkout, String name) {
-  private static final String SERVER_JAR = "server/target/holdfast-server.jar";
-  private static final String LIBRARIES = "server/target/lib";
+  private static final String SERVER_JAR = "cli/target/holdfast-cli.jar";
+  private static final String LIBRARIES = "cli/target/lib";
   private static final String APPLICATION_JAR = "examples/larkfield/target/holdfast-larkfield.jar";
 
   /** Makes a folder whose {@code ./holdfast} runs the server with this bug in it. */

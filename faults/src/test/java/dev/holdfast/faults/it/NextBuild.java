@@ -14,8 +14,8 @@ import javax.tools.ToolProvider;
 
 /** Makes the server of a later release: this one, with other link versions and formats. */
 final class NextBuild {
-  static final Path PRESENT = Cluster.checkout().resolve("server/target/holdfast-server.jar");
-  private static final String BUILD = "dev/holdfast/server/release/Build";
+  static final Path PRESENT = Cluster.checkout().resolve("cli/target/holdfast-cli.jar");
+  private static final String BUILD = "dev/holdfast/host/release/Build";
   private static final Pattern RANGE =
       Pattern.compile("(LINKS|FORMATS) = new Versions\\(\\d+, (\\d+)\\)");
 
@@ -40,7 +40,7 @@ final class NextBuild {
 
   private static Path compile(Path folder, UnaryOperator<String> change) throws IOException {
     String source =
-        Files.readString(Cluster.checkout().resolve("server/src/main/java/" + BUILD + ".java"));
+        Files.readString(Cluster.checkout().resolve("host/src/main/java/" + BUILD + ".java"));
     assertThat(change.apply(source)).isNotEqualTo(source);
     Path changed = Files.writeString(folder.resolve("Build.java"), change.apply(source));
     assertThat(
@@ -49,7 +49,9 @@ final class NextBuild {
         .isZero();
     Path jar = Files.copy(PRESENT, folder.resolve(PRESENT.getFileName()));
     Files.createSymbolicLink(folder.resolve("lib"), PRESENT.resolveSibling("lib"));
+    // The main jar comes before its libraries, so a class in it hides the original.
     try (var contents = FileSystems.newFileSystem(jar)) {
+      Files.createDirectories(contents.getPath(BUILD).getParent());
       Files.copy(
           folder.resolve("Build.class"),
           contents.getPath(BUILD + ".class"),

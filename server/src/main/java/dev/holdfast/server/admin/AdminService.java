@@ -2,6 +2,7 @@ package dev.holdfast.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.host.release.Versions;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
@@ -14,7 +15,6 @@ import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
-import dev.holdfast.server.release.Versions;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.host.release.Build;
+import dev.holdfast.host.release.Rollout;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.server.admin.ShardHealth.Diagnosis;
-import dev.holdfast.server.release.Build;
-import dev.holdfast.server.release.Rollout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,5 +1,8 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.coordinator.ZooKeeperCoordinator;
+import dev.holdfast.host.release.Build;
+import dev.holdfast.host.release.Rollout;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -10,9 +13,6 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.inspect.StateQuery;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
-import dev.holdfast.server.release.Build;
-import dev.holdfast.server.release.Rollout;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.HashSet;

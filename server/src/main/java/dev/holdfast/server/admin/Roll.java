@@ -1,8 +1,8 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.coordinator.Registrant;
+import dev.holdfast.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.replication.cluster.Member;
-import dev.holdfast.server.coordinator.Registrant;
-import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.coordinator.SchemaRecord;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
-import dev.holdfast.server.coordinator.SchemaRecord;
 import dev.holdfast.server.disk.SchemaFile;
 import dev.holdfast.server.link.Jars;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package dev.holdfast.server.backup;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.Json;
-import dev.holdfast.server.disk.Folders;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -1,11 +1,11 @@
 package dev.holdfast.server.backup;
 
+import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.shard.SealedShard;
 import dev.holdfast.runtime.shard.Shards;
 import dev.holdfast.runtime.state.Origin;
-import dev.holdfast.server.coordinator.ClusterSettings;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

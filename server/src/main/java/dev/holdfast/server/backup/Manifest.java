@@ -1,7 +1,7 @@
 package dev.holdfast.server.backup;
 
+import dev.holdfast.host.release.Build;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
-import dev.holdfast.server.release.Build;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;

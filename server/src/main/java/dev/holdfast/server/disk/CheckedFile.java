@@ -1,5 +1,6 @@
 package dev.holdfast.server.disk;
 
+import dev.holdfast.host.folder.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,5 +1,9 @@
 package dev.holdfast.server.disk;
 
+import dev.holdfast.host.folder.FolderLock;
+import dev.holdfast.host.folder.FolderRefusedException;
+import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.release.Build;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
@@ -8,7 +12,6 @@ import dev.holdfast.replication.recovery.Refold;
 import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.server.release.Build;
 import dev.holdfast.server.store.Catalog;
 import dev.holdfast.server.store.DamagedStoreException;
 import dev.holdfast.server.store.Databases;
@@ -63,15 +66,6 @@ public final class DataFolder implements AutoCloseable {
 
   private @Nullable FoundDisk found;
   private @Nullable SegmentedLog log;
-
-  /** The folder is not this node's to use. The message says why, in words for an operator. */
-  public static final class RefusedException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    RefusedException(String message) {
-      super(message);
-    }
-  }
 
   /**
    * Locks the folder, making it if need be, and syncs and reads what it holds. It blocks.
@@ -281,14 +275,15 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private static void refuseIfForeign(
-      Path folder, DiskIdentity found, String clusterId, NodeId node) throws RefusedException {
+      Path folder, DiskIdentity found, String clusterId, NodeId node)
+      throws FolderRefusedException {
     if (!found.clusterId().equals(clusterId)) {
-      throw new RefusedException(
+      throw new FolderRefusedException(
           "the data folder %s belongs to cluster %s, but this is cluster %s; if the first one's coordinator was lost, keep this folder as it is, and run holdfast rebuild-coordinator on an empty coordinator"
               .formatted(folder, found.clusterId(), clusterId));
     }
     if (!found.node().equals(node)) {
-      throw new RefusedException(
+      throw new FolderRefusedException(
           "the data folder %s belongs to node %s, but this is node %s"
               .formatted(folder, found.node(), node));
     }

@@ -2,9 +2,9 @@ package dev.holdfast.server.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.host.folder.FolderRefusedException;
+import dev.holdfast.host.release.Build;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.server.disk.DataFolder.RefusedException;
-import dev.holdfast.server.release.Build;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -33,9 +33,10 @@ record DiskIdentity(String clusterId, NodeId node, long disk, int format) {
   /**
    * Empty if the bytes are damaged.
    *
-   * @throws RefusedException if they are intact, but of a format that this version does not know
+   * @throws FolderRefusedException if they are intact, but of a format that this version does not
+   *     know
    */
-  static Optional<DiskIdentity> decode(byte[] bytes) throws RefusedException {
+  static Optional<DiskIdentity> decode(byte[] bytes) throws FolderRefusedException {
     byte[] body = Arrays.copyOf(bytes, Math.max(0, bytes.length - CHECKSUM_LINE_BYTES));
     String text = new String(body, UTF_8);
     if (!new String(bytes, UTF_8).equals(text + checksumLine(body))) {
@@ -44,7 +45,7 @@ record DiskIdentity(String clusterId, NodeId node, long disk, int format) {
     var fields = FIELDS.matcher(text);
     int newest = Build.CURRENT.formats().newest();
     if (!fields.matches() || Integer.parseInt(fields.group(1)) > newest) {
-      throw new RefusedException(
+      throw new FolderRefusedException(
           "the data folder says \"%s\", but this version reads nothing after \"%s\""
               .formatted(text.lines().findFirst().orElse(""), HEADING + newest));
     }

@@ -1,5 +1,6 @@
 package dev.holdfast.server.disk;
 
+import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.port.LogArchive;

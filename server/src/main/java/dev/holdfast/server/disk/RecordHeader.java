@@ -1,6 +1,6 @@
 package dev.holdfast.server.disk;
 
-import static dev.holdfast.server.disk.Hashes.stir;
+import static dev.holdfast.host.folder.Hashes.stir;
 
 import dev.holdfast.replication.port.Network;
 import java.nio.ByteBuffer;

@@ -1,7 +1,8 @@
 package dev.holdfast.server.disk;
 
-import static dev.holdfast.server.disk.Hashes.stir;
+import static dev.holdfast.host.folder.Hashes.stir;
 
+import dev.holdfast.host.folder.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package dev.holdfast.server.http;
 
+import dev.holdfast.host.security.Tls;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
 import dev.holdfast.server.process.SocketBudget;
-import dev.holdfast.server.security.Tls;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;

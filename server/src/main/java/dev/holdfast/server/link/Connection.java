@@ -1,11 +1,11 @@
 package dev.holdfast.server.link;
 
+import dev.holdfast.host.log.Halt;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.link.Packet.Kind;
 import dev.holdfast.server.loop.Tripwire;
-import dev.holdfast.server.process.Halt;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

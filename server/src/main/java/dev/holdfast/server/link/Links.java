@@ -1,5 +1,6 @@
 package dev.holdfast.server.link;
 
+import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -7,7 +8,6 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
-import dev.holdfast.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

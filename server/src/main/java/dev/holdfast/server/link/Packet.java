@@ -1,9 +1,9 @@
 package dev.holdfast.server.link;
 
+import dev.holdfast.host.release.Build;
+import dev.holdfast.host.release.Versions;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
-import dev.holdfast.server.release.Build;
-import dev.holdfast.server.release.Versions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;

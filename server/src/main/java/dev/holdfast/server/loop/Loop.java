@@ -1,6 +1,6 @@
 package dev.holdfast.server.loop;
 
-import dev.holdfast.server.process.Halt;
+import dev.holdfast.host.log.Halt;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;

@@ -1,5 +1,8 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.coordinator.ClusterSettings;
+import dev.holdfast.coordinator.NodeReport;
+import dev.holdfast.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -7,9 +10,6 @@ import dev.holdfast.replication.rebuild.DiskReport;
 import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
-import dev.holdfast.server.coordinator.ClusterSettings;
-import dev.holdfast.server.coordinator.NodeReport;
-import dev.holdfast.server.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.server.disk.DataFolder;
 import dev.holdfast.server.disk.RestoreFile;
 import dev.holdfast.server.disk.SchemaFile;

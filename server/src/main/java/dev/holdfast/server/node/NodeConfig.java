@@ -1,11 +1,11 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.coordinator.Addresses;
+import dev.holdfast.host.security.Security;
+import dev.holdfast.host.security.WebNames;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
-import dev.holdfast.server.coordinator.Addresses;
-import dev.holdfast.server.security.Security;
-import dev.holdfast.server.security.WebNames;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;

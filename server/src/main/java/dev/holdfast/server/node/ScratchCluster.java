@@ -1,10 +1,10 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.Limits;
-import dev.holdfast.server.disk.Folders;
 import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;

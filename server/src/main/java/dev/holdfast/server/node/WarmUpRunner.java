@@ -1,9 +1,9 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.api.Rehearsal;
+import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.log.Halt;
 import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.server.disk.Folders;
-import dev.holdfast.server.process.Halt;
 import dev.holdfast.server.process.NativeHeap;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;

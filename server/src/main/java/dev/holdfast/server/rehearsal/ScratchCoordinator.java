@@ -1,5 +1,7 @@
 package dev.holdfast.server.rehearsal;
 
+import dev.holdfast.coordinator.Applicant;
+import dev.holdfast.coordinator.Membership;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -10,8 +12,6 @@ import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.placement.Copysets;
 import dev.holdfast.replication.recovery.Progress;
-import dev.holdfast.server.coordinator.Applicant;
-import dev.holdfast.server.coordinator.Membership;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.turn;
 
-import dev.holdfast.server.process.Halt;
+import dev.holdfast.host.log.Halt;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.JarURLConnection;

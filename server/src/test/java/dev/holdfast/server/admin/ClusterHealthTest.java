@@ -5,6 +5,8 @@ import static dev.holdfast.replication.recovery.Trust.TRUSTED;
 import static dev.holdfast.replication.recovery.Trust.UNPROVEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.host.release.Build;
+import dev.holdfast.host.release.Rollout;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -14,8 +16,6 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
-import dev.holdfast.server.release.Build;
-import dev.holdfast.server.release.Rollout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,8 @@ package dev.holdfast.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.folder.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.holdfast.host.folder.FolderRefusedException;
+import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.recovery.FoundDisk;
-import dev.holdfast.server.disk.DataFolder.RefusedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -49,10 +50,10 @@ class DataFolderTest {
   @Test
   void aFolderOfAnotherClusterOrNodeIsRefusedAndLeftAlone() throws IOException {
     assertThatThrownBy(() -> open("cluster-b", Run.NODE))
-        .isInstanceOf(RefusedException.class)
+        .isInstanceOf(FolderRefusedException.class)
         .hasMessageContaining("belongs to cluster cluster-a, but this is cluster cluster-b");
     assertThatThrownBy(() -> open(Run.CLUSTER, new NodeId("n2")))
-        .isInstanceOf(RefusedException.class)
+        .isInstanceOf(FolderRefusedException.class)
         .hasMessageContaining("belongs to node n1, but this is node n2");
     assertSameDisk();
   }
@@ -78,7 +79,7 @@ class DataFolderTest {
         data.resolve("identity"), newer + DiskIdentity.checksumLine(newer.getBytes(UTF_8)));
 
     assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE))
-        .isInstanceOf(RefusedException.class)
+        .isInstanceOf(FolderRefusedException.class)
         .hasMessageContaining("format 7");
   }
 

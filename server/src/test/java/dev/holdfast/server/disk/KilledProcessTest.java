@@ -3,8 +3,9 @@ package dev.holdfast.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.host.folder.FolderRefusedException;
+import dev.holdfast.host.folder.RunFolders;
 import dev.holdfast.replication.port.MarkFile.Mark;
-import dev.holdfast.server.disk.DataFolder.RefusedException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +44,7 @@ class KilledProcessTest {
       awaitSaves(process, 1);
 
       assertThatThrownBy(() -> Run.inspect(data))
-          .isInstanceOf(RefusedException.class)
+          .isInstanceOf(FolderRefusedException.class)
           .hasMessageContaining("in use by another process");
     } finally {
       process.destroyForcibly().waitFor();

@@ -3,6 +3,8 @@ package dev.holdfast.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.folder.RunFolders;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.port.MarkFile.Mark;

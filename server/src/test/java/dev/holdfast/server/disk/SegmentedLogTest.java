@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import java.io.IOException;

@@ -3,12 +3,12 @@ package dev.holdfast.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.host.security.Tls;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
-import dev.holdfast.server.security.Tls;
 import dev.holdfast.server.turn.CancellationPoints;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.host.security.Tls;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
-import dev.holdfast.server.security.Tls;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.epoll.Epoll;
 import java.io.EOFException;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.host.security.Tls;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
-import dev.holdfast.server.security.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;

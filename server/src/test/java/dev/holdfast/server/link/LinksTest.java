@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.host.release.Build;
+import dev.holdfast.host.security.Authority;
+import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
-import dev.holdfast.server.release.Build;
-import dev.holdfast.server.security.Authority;
-import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;

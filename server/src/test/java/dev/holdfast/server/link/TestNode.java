@@ -3,13 +3,13 @@ package dev.holdfast.server.link;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
-import dev.holdfast.server.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;

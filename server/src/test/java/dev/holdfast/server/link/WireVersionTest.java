@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.host.release.Build;
+import dev.holdfast.host.release.Versions;
 import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -12,8 +14,6 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
-import dev.holdfast.server.release.Build;
-import dev.holdfast.server.release.Versions;
 import io.netty.buffer.Unpooled;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;

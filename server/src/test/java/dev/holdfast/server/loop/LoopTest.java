@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.holdfast.server.process.Halt;
+import dev.holdfast.host.log.Halt;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

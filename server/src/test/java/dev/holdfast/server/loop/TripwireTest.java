@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.holdfast.server.FreePorts;
+import dev.holdfast.faults.cluster.FreePorts;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;

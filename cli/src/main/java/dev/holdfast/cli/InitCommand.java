@@ -1,0 +1,69 @@
+package dev.holdfast.cli;
+
+import dev.holdfast.coordinator.ClusterSettings;
+import dev.holdfast.coordinator.Founding;
+import dev.holdfast.host.security.Security;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = {
+      "Make a new cluster on a running coordinator, which may be any ZooKeeper ensemble.",
+      "Its shards are placed when the first nodes have all started. Repeating this does no harm."
+    })
+final class InitCommand implements Callable<Integer> {
+  @Option(
+      names = "--coordinator",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "A ZooKeeper connect string.")
+  ConnectString coordinator;
+
+  @Option(
+      names = "--nodes",
+      required = true,
+      paramLabel = "N",
+      showDefaultValue = Visibility.NEVER,
+      description = "How many nodes the cluster starts with.")
+  int nodes;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description = "Fixed for good: take 16 for each node that the cluster may grow to.")
+  @Nullable Integer shards;
+
+  @Option(names = "--replicas", paramLabel = "3|5", description = "Copies of each shard.")
+  int replicas = 3;
+
+  @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
+  @Nullable Path tls;
+
+  @Option(
+      names = "--restore",
+      paramLabel = "DIR",
+      description =
+          "A backup, which sets the number of shards. The cluster serves nobody until holdfast"
+              + " restore has loaded it.")
+  @Nullable Path restore;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var beginning = Beginning.of(restore);
+    var wanted = ClusterSettings.ofNewCluster(beginning.shards(shards, nodes), replicas, nodes);
+    ClusterSettings made =
+        Founding.initialise(
+            coordinator.text(),
+            tls == null ? Security.OFF : Security.load(tls),
+            wanted.restoring(beginning.backup()),
+            beginning.schemas());
+    System.out.println("Cluster " + made.id() + " has " + made.shape() + ".");
+    return 0;
+  }
+}

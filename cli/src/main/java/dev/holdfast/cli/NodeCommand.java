@@ -1,0 +1,242 @@
+package dev.holdfast.cli;
+
+import dev.holdfast.cli.operate.ApplicationOptions;
+import dev.holdfast.coordinator.Applicant;
+import dev.holdfast.host.folder.Boot;
+import dev.holdfast.host.log.Logs;
+import dev.holdfast.host.security.SecretWatcher;
+import dev.holdfast.host.security.Security;
+import dev.holdfast.host.security.WebNames;
+import dev.holdfast.replication.Settings;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.node.NativeLibraries;
+import dev.holdfast.server.node.NodeConfig;
+import dev.holdfast.server.node.NodeServer;
+import dev.holdfast.server.process.HeapBudget;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = {
+      "Run one node. It waits for the coordinator, and for the cluster's other first nodes.",
+      "On SIGTERM it hands its shards over before it stops."
+    })
+final class NodeCommand implements Callable<Integer> {
+  static final int PORTS = 3;
+
+  /** As much as leaves a restart under ten seconds. */
+  static final Duration REHEARSAL = Duration.ofSeconds(7);
+
+  @Option(
+      names = "--coordinator",
+      paramLabel = "HOST:PORT,...",
+      defaultValue = "127.0.0.1:2181",
+      description = "A ZooKeeper connect string.")
+  ConnectString coordinator;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description =
+          "Unique in the cluster, and kept across restarts. The default is the host name.")
+  @Nullable String name;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Nodes that may fail together. A shard's replicas are spread over zones.")
+  String zone = "default";
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "CORES",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Shards are shared out in proportion, and hot ones move to larger nodes. The default is"
+              + " the number of cores that the node may use.")
+  int capacity = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "Holds all that the node stores. The default is .holdfast/NAME.")
+  @Nullable Path data;
+
+  @Option(
+      names = "--run-dir",
+      paramLabel = "DIR",
+      description = "A folder that a reboot empties, and that is never backed up with the data.")
+  Path runFolder = Boot.defaultRunFolder();
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description =
+          "Where others reach this node. The default is the first name in its certificate, or else"
+              + " its address on the way to the coordinator.")
+  @Nullable String host;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "The address to listen on, if that is not --host.")
+  @Nullable String bind;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Serves clients. The next port serves operators, and the third other nodes.")
+  int port = 7000;
+
+  @Option(
+      names = "--repair-grace",
+      paramLabel = "TIME",
+      showDefaultValue = Visibility.NEVER,
+      description = "How long a replica may be away before it is replaced. The default is 30s.")
+  Duration repairGrace = Duration.ofNanos(Settings.DEFAULTS.repairGraceNanos());
+
+  @Option(
+      names = "--repair-rate",
+      paramLabel = "MIB",
+      description = "MiB a second that the node may spend on repair while it is otherwise idle.")
+  int repairRate = (int) (Settings.DEFAULTS.repairBytesPerSecond() >> 20);
+
+  @Option(
+      names = "--rehearsal",
+      paramLabel = "TIME",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "How long the node plays the application's sample traffic to itself before it takes"
+              + " clients, to get its code compiled. The default is 7s, and 0s is not at all.")
+  Duration rehearsal = REHEARSAL;
+
+  /**
+   * Lets a shop's pages use a cluster at another origin. It is off because any origin named here
+   * can act as a signed-in visitor. Turn it on for your own pages only. It is not about speed, and
+   * nothing was measured. See journal/bugs/078-other-site-acts-as-a-user.md.
+   */
+  @Option(
+      names = "--allow-origin",
+      paramLabel = "ORIGIN",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Pages of these origins, such as https://shop.example.com, may call and watch with their"
+              + " visitors' cookies, as the node's own pages may.")
+  List<String> origins = new ArrayList<>();
+
+  /**
+   * Lets operators reach a plain admin port by a DNS name. It is off because a web page could point
+   * a name of its own at that port. Turn it on for a name that you control. It is not about speed,
+   * and nothing was measured. See journal/bugs/077-web-page-drives-admin-port.md.
+   */
+  @Option(
+      names = "--admin-host",
+      paramLabel = "NAME",
+      split = ",",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Without --tls the admin port answers to these names, and otherwise only to IP addresses,"
+              + " localhost, --host and --bind.")
+  List<String> adminHosts = new ArrayList<>();
+
+  /**
+   * Lets an application with no authenticator serve other machines. It is off because any stranger
+   * could then call every route. Turn it on if the application is meant for everybody, or a proxy
+   * checks callers. It is not about speed. See journal/checking-callers-again.md.
+   */
+  @Option(
+      names = "--allow-anonymous",
+      description =
+          "Listen beyond loopback although the application has no authenticator, so that anybody"
+              + " may call it. --insecure implies this.")
+  boolean allowsAnonymous;
+
+  @Mixin SecurityOptions guard;
+
+  @Mixin LogOptions logs;
+
+  @Mixin ApplicationOptions application;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig config = config();
+    NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
+    if (application.hasSecrets()) {
+      new SecretWatcher(config.settings(), application::settingsWithSecrets, node::changeSettings)
+          .start();
+    }
+    node.awaitStopped();
+    return 0;
+  }
+
+  private static void closeOnSignal(NodeServer node) {
+    Runnable stop =
+        () -> {
+          node.close();
+          Logs.finish();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
+  }
+
+  NodeConfig config() throws IOException {
+    String nodeName = name != null ? name : InetAddress.getLocalHost().getHostName();
+    Applicant.checkName(nodeName);
+    Applicant.checkName(zone);
+    logs.apply(nodeName);
+    Path dataFolder = (data != null ? data : Path.of(".holdfast", nodeName)).toAbsolutePath();
+    Boot.checkRunFolder(runFolder, dataFolder);
+    Ports.checkRange(port, PORTS);
+    if (capacity < 1) {
+      throw new IllegalArgumentException("--capacity must be at least 1");
+    }
+    if (repairRate < 1) {
+      throw new IllegalArgumentException("--repair-rate must be at least 1");
+    }
+    Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+    NativeLibraries.load(List.of(temporary, dataFolder));
+    Security security = guard.load();
+    String advertised = host != null ? host : defaultHost(security);
+    InetAddress local = Ports.resolve(bind != null ? bind : advertised);
+    guard.check(security, local, advertised);
+    var heap = HeapBudget.ofThisProcess();
+    return new NodeConfig(
+        new NodeId(nodeName),
+        zone,
+        capacity,
+        dataFolder,
+        runFolder,
+        coordinator.text(),
+        new InetSocketAddress(local, port),
+        new InetSocketAddress(local, port + 1),
+        new InetSocketAddress(local, port + 2),
+        InetSocketAddress.createUnresolved(advertised, port + 2),
+        security,
+        allowsAnonymous || guard.insecure,
+        WebNames.of(origins, adminHosts),
+        application.jar(),
+        application.settingsWithSecrets(),
+        heap.fit(Settings.DEFAULTS.withRepair(repairGrace.toNanos(), (long) repairRate << 20)),
+        heap.fit(Limits.DEFAULTS),
+        rehearsal);
+  }
+
+  private String defaultHost(Security security) throws IOException {
+    return security instanceof Security.On on && !on.hosts().isEmpty()
+        ? on.hosts().getFirst()
+        : coordinator.localAddress();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.holdfast.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The command lines of a local cluster's processes. They need no folder or environment. */
+record Recipes(
+    ClusterFolder folder,
+    Shape shape,
+    @Nullable Path tls,
+    Path application,
+    Map<String, String> settings,
+    String heap,
+    List<String> jvmOptions,
+    List<String> nodeOptions) {
+
+  private static final long REHEARSAL_CORE_SECONDS = 120;
+  private static final long REHEARSAL_SECONDS_MAX = 20;
+
+  /** With so many cores for each, nodes use their heaps as on a large host. Otherwise, half. */
+  private static final int ROOMY_CORES = 4;
+
+  /** Starts a node again, by itself. */
+  List<String> node(int number, String name) {
+    return node(number, name, List.of());
+  }
+
+  /** Starts a node together with all the others, with which its rehearsal shares the cores. */
+  List<String> firstNode(int number, String name) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return node(number, name, List.of("--rehearsal", rehearsalSeconds(shape.nodes(), cores) + "s"));
+  }
+
+  /** With under two cores for each node, the little that got compiled is not worth the wait. */
+  static long rehearsalSeconds(int nodes, int cores) {
+    if (cores < 2 * nodes) {
+      return 0;
+    }
+    long needed = Math.ceilDiv(REHEARSAL_CORE_SECONDS * nodes, cores);
+    return Math.clamp(needed, NodeCommand.REHEARSAL.toSeconds(), REHEARSAL_SECONDS_MAX);
+  }
+
+  private List<String> node(int number, String name, List<String> defaults) {
+    var options = new ArrayList<>(shipped("node"));
+    options.addAll(shipped("large-host"));
+    options.addAll(heapSizes());
+    if (jvmOptions.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:-UseZGC");
+    }
+    jvmOptions.forEach(option -> options.add(option.replace("{name}", name)));
+    List<String> command = holdfast(options, "node", name);
+    command.addAll(List.of("--name", name, "--zone", shape.zoneOf(number)));
+    command.addAll(List.of("--host", Ports.LOOPBACK, "--port", "" + shape.portOf(number)));
+    command.addAll(List.of("--coordinator", shape.ensemble().connectString()));
+    command.addAll(List.of("--app", application.toString()));
+    settings.forEach((key, value) -> command.addAll(List.of("--set", key + "=" + value)));
+    command.addAll(defaults);
+    command.addAll(nodeOptions);
+    return command;
+  }
+
+  /** Returns the flags in a file of {@code deploy/jvm}. Of two that clash, the later wins. */
+  private static List<String> shipped(String name) {
+    try (var in =
+        Objects.requireNonNull(Recipes.class.getResourceAsStream("/jvm/" + name + ".options"))) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> heapSizes() {
+    Matcher size =
+        Pattern.compile("([1-9][0-9]{0,6})([mg])").matcher(heap.toLowerCase(Locale.ROOT));
+    if (!size.matches()) {
+      throw new IllegalArgumentException("--heap is a size such as 512m or 2g, not " + heap);
+    }
+    long mebibytes = Long.parseLong(size.group(1)) * (size.group(2).equals("g") ? 1024 : 1);
+    boolean isRoomy = Runtime.getRuntime().availableProcessors() >= ROOMY_CORES * shape.nodes();
+    String touched = (isRoomy ? mebibytes * 7 / 8 : mebibytes / 2) + "m";
+    return List.of("-Xmx" + heap, "-Xms" + touched, "-XX:SoftMaxHeapSize=" + touched);
+  }
+
+  List<String> coordinator(int id, String name) {
+    List<String> command =
+        holdfast(List.of("-Xmx512m", "-XX:+ExitOnOutOfMemoryError"), "coordinator", name);
+    command.addAll(List.of("--members", shape.ensemble().connectString(), "--id", "" + id));
+    return command;
+  }
+
+  private List<String> holdfast(List<String> options, String subcommand, String name) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(options);
+    command.addAll(List.of("-jar", Installation.jar().toString(), subcommand));
+    command.add(Configuration.IGNORE_ENVIRONMENT);
+    command.addAll(List.of("--data", folder.dataOf(name).toString()));
+    command.addAll(List.of("--run-dir", folder.runFolderOf(name).toString()));
+    if (tls != null) {
+      command.addAll(List.of("--tls", tls.toString()));
+    }
+    return command;
+  }
+}

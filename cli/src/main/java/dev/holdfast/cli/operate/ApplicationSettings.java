@@ -1,0 +1,70 @@
+package dev.holdfast.cli.operate;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** An application's settings and secrets. */
+public sealed class ApplicationSettings permits ApplicationOptions {
+  /** The setting that names Larkfield's payment provider. */
+  public static final String PAYMENTS = "payments";
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      showDefaultValue = Visibility.NEVER,
+      description = "A setting for the application.")
+  Map<String, String> settings = new TreeMap<>();
+
+  @Option(
+      names = "--secret",
+      paramLabel = "KEY=FILE",
+      showDefaultValue = Visibility.NEVER,
+      description = "A setting whose value is in a file, and so on no command line.")
+  Map<String, Path> secrets = new TreeMap<>();
+
+  @Option(
+      names = "--" + PAYMENTS,
+      paramLabel = "URL|off",
+      showDefaultValue = Visibility.NEVER,
+      description = "Short for --set payments=URL, which names Larkfield's payment provider.")
+  @Nullable String payments;
+
+  /** The settings, and the secrets among them. A launcher must not pass these on as flags. */
+  public Map<String, String> settingsWithSecrets() throws IOException {
+    Map<String, String> all = settings();
+    for (var secret : secrets.entrySet()) {
+      if (!Files.isReadable(secret.getValue())) {
+        throw new IOException(
+            "--secret " + secret.getKey() + " must name a file that this user can read");
+      }
+      all.put(secret.getKey(), Files.readString(secret.getValue()).strip());
+    }
+    return all;
+  }
+
+  public boolean hasSecrets() {
+    return !secrets.isEmpty();
+  }
+
+  /** The flags with which another process finds the same secrets. */
+  public Stream<String> secretFlags() {
+    return secrets.entrySet().stream()
+        .map(it -> "--secret=" + it.getKey() + "=" + it.getValue().toAbsolutePath());
+  }
+
+  /** A copy, in order of key. */
+  public Map<String, String> settings() {
+    var all = new TreeMap<>(settings);
+    if (payments != null) {
+      all.put(PAYMENTS, payments);
+    }
+    return all;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.holdfast.cli.operate;
+
+import dev.holdfast.host.release.Rollout;
+import dev.holdfast.runtime.app.Json;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "finish-upgrade",
+    description = {
+      "Switch on the stored format of a new release of Holdfast. Every node must be running it.",
+      "Until then any node can go back to the release before. Afterwards none can."
+    })
+public final class FinishUpgradeCommand implements Callable<Integer> {
+  @Mixin AdminPort admin;
+  @Mixin Report report;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Rollout rollout = Json.read(admin.ask("POST", "/finish-upgrade", ""), Rollout.class);
+    report.result(
+        rollout,
+        "The cluster stores format %d, the newest that its nodes have."
+            .formatted(rollout.format()));
+    return 0;
+  }
+}

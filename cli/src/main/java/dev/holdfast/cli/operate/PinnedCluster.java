@@ -1,0 +1,133 @@
+package dev.holdfast.cli.operate;
+
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.shard.Cut;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.server.admin.Roll;
+import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.backup.Exports;
+import dev.holdfast.server.backup.Manifest;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's data at one moment, to be read at leisure. It leads every node through a {@link Cut}.
+ */
+final class PinnedCluster {
+  private final AdminPort admin;
+  private final Roll roll;
+  private final long bytesPerSecond;
+  private final String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+  private final String path = "/backups/" + id;
+  private final Map<Roll.Entry, Map<Integer, Long>> held = new ConcurrentHashMap<>();
+
+  /** Takes one shard, which has been through so many epochs. */
+  interface ShardReader {
+    void read(int shard, long epochs, BackupFolder.Source chunks)
+        throws IOException, InterruptedException;
+  }
+
+  PinnedCluster(AdminPort admin, Roll roll, long bytesPerSecond) {
+    this.admin = admin;
+    this.roll = roll;
+    this.bytesPerSecond = bytesPerSecond;
+  }
+
+  String id() {
+    return id;
+  }
+
+  /** Call {@link #release} afterwards, even if this fails. */
+  void pin() throws IOException, InterruptedException {
+    byte[] format = Json.write(Manifest.FORMAT);
+    everywhere(node ->
+        held.put(
+            node, Json.read(admin.askAt(node, "PUT", path, format), Exports.Held.class).epochs()));
+    requireOneOwnerEach();
+    everywhere(node -> admin.askAt(node, "POST", path + "/pin"));
+  }
+
+  /** Proves that no shard changed hands during {@link #pin}, and lets messages flow again. */
+  void confirm() throws IOException, InterruptedException {
+    everywhere(node -> admin.askAt(node, "POST", path + "/confirm"));
+    // Only the process that pinned can be copied from, so none can change places after this.
+    everywhere(node ->
+        Json.read(admin.askAt(node, "GET", "/nodes"), Roll.class).requireCluster(roll.cluster()));
+  }
+
+  /** Reads at least the keys in a range of every shard, on one thread for each node. */
+  void read(Key from, Key to, Progress progress, ShardReader reader)
+      throws IOException, InterruptedException {
+    everywhere(node -> {
+      for (var shard : Objects.requireNonNull(held.get(node)).entrySet()) {
+        reader.read(
+            shard.getKey(), shard.getValue(), new Chunks(node, shard.getKey(), from, to, progress));
+        progress.finished(shard.getKey());
+      }
+    });
+  }
+
+  void release() throws IOException, InterruptedException {
+    everywhere(node -> {
+      try {
+        admin.askAt(node, "DELETE", path);
+      } catch (IOException _) {
+        // It lets go by itself within a minute or so.
+      }
+    });
+  }
+
+  void everywhere(Together.Step<Roll.Entry> step) throws IOException, InterruptedException {
+    Together.each(roll.nodes(), Math.max(1, roll.nodes().size()), step);
+  }
+
+  private void requireOneOwnerEach() throws IOException {
+    List<Integer> shards = held.values().stream().flatMap(it -> it.keySet().stream()).toList();
+    long served = shards.stream().distinct().count();
+    if (served < roll.shards()) {
+      throw new IOException(
+          "%d shards are not being served; see holdfast status.".formatted(roll.shards() - served));
+    }
+    if (shards.size() > served) {
+      throw new IOException("A shard is changing hands.");
+    }
+  }
+
+  private final class Chunks implements BackupFolder.Source {
+    private final Roll.Entry node;
+    private final int shard;
+    private final Key to;
+    private final Progress progress;
+    private byte @Nullable [] from;
+
+    Chunks(Roll.Entry node, int shard, Key from, Key to, Progress progress) {
+      this.node = node;
+      this.shard = shard;
+      this.from = from.bytes();
+      this.to = to;
+      this.progress = progress;
+    }
+
+    @Override
+    public byte @Nullable [] next() throws IOException, InterruptedException {
+      if (from == null || !new Key(from).isBelow(to)) {
+        return null;
+      }
+      long askedAt = System.nanoTime();
+      var part = Exports.Part.decode(admin.askAt(node, "POST", path + "/shards/" + shard, from));
+      from = part.next();
+      progress.moved(part.puts().length);
+      long shareNanos = TimeUnit.SECONDS.toNanos(part.puts().length) / bytesPerSecond;
+      Thread.sleep(Duration.ofNanos(askedAt + shareNanos - System.nanoTime()));
+      return part.puts();
+    }
+  }
+}

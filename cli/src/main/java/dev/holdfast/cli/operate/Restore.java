@@ -1,0 +1,182 @@
+package dev.holdfast.cli.operate;
+
+import dev.holdfast.server.admin.Roll;
+import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.backup.DamagedBackupException;
+import dev.holdfast.server.backup.Imports;
+import dev.holdfast.server.backup.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Sends each shard's file to whichever node owns the shard, in rounds, until all are open. A shard
+ * whose owner fails is sent again from its start: the puts are the same, and nothing else writes.
+ * Each request says how many chunks came before it, and an owner that lacks any of them refuses.
+ * Requests and surveys are bound to the cluster that answered first, whoever has its addresses
+ * later.
+ */
+final class Restore {
+  private static final int AT_ONCE_MAX = 16;
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A request that fails only after so long has run out of time. */
+  private static final Duration TIMED_OUT = Duration.ofSeconds(10);
+
+  /** After so many false starts a shard's chunks are no sign of progress, or it might never end. */
+  private static final int FALSE_STARTS_MAX = 10;
+
+  private final AdminPort admin;
+  private final BackupFolder folder;
+  private final Manifest manifest;
+  private final Report report;
+  private final Progress progress;
+  private final LongSupplier nanos;
+  private final Map<Integer, Integer> falseStarts = new ConcurrentHashMap<>();
+  private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
+  private final AtomicInteger timeOuts = new AtomicInteger();
+  private int atOnce = AT_ONCE_MAX;
+  private volatile long movedAtNanos;
+  private volatile String lastFailure = "No node owns them.";
+
+  private record Restored(
+      String id, String cluster, String began, int shards, long bytes, List<Integer> emptied) {}
+
+  Restore(AdminPort admin, BackupFolder folder, Report report, LongSupplier nanos)
+      throws IOException {
+    this.admin = admin;
+    this.folder = folder;
+    this.report = report;
+    this.nanos = nanos;
+    manifest = folder.manifest();
+    progress = new Progress(report, manifest.shards().size());
+  }
+
+  /** Returns whether every shard has the backup's data, and none has lost it since. */
+  boolean run() throws IOException, InterruptedException {
+    int shards = manifest.shards().size();
+    var target = admin.get("/restore", Imports.Standing.class);
+    String cluster = target.cluster();
+    if (!target.backup().equals(manifest.id()) || admin.nodesUp().shards() != shards) {
+      throw new IOException(
+          "cluster %s was not made for this backup, and nothing was changed. Make a new one with holdfast init --restore %s"
+              .formatted(cluster, folder.path()));
+    }
+    report.progress(
+        "Checking the %s of backup %s."
+            .formatted(Progress.size(manifest.totalBytes()), manifest.id()));
+    Together.each(
+        manifest.shards(),
+        Runtime.getRuntime().availableProcessors(),
+        shard -> verified.put(shard.shard(), folder.verify(shard)));
+
+    report.progress("Loading %d shards.".formatted(shards));
+    List<Integer> lost = List.copyOf(loadUntilAllAreOpen(cluster).emptied);
+    report.result(
+        new Restored(manifest.id(), cluster, manifest.began(), shards, manifest.totalBytes(), lost),
+        lost.isEmpty()
+            ? "Cluster %s is serving all %d shards, with every write that was saved before %s."
+                .formatted(cluster, shards, manifest.began())
+            : """
+            Cluster %s is serving all %d shards, but the backup's data is gone from %s
+            They were restored, and then reopened empty after an accepted loss. A restore never
+            overwrites a shard that has served. To get that data back, restore into a new cluster.\
+            """
+                .formatted(cluster, shards, StatusText.shards(lost)));
+    return lost.isEmpty();
+  }
+
+  /** Only a survey ends it, since a shard that was loaded earlier may have been lost since. */
+  private RestoreSurvey loadUntilAllAreOpen(String cluster)
+      throws IOException, InterruptedException {
+    movedAtNanos = nanos.getAsLong();
+    while (true) {
+      var survey = RestoreSurvey.take(admin, cluster, this::note);
+      requireReaders(survey);
+      survey.open.forEach(progress::finished);
+      int left = manifest.shards().size() - survey.open.size();
+      if (left == 0) {
+        return survey;
+      }
+      if (nanos.getAsLong() - movedAtNanos > PATIENCE.toNanos()) {
+        throw new IOException(
+            "%d shards are not open yet. %s See holdfast status, and then run this again."
+                .formatted(left, lastFailure));
+      }
+      // In the order of shards, which mixes the nodes.
+      Together.each(
+          survey.sealed.entrySet(), atOnce, it -> load(cluster, it.getKey(), it.getValue()));
+      narrowIfCrowded(survey.sealed.size());
+      Thread.sleep(PAUSE);
+    }
+  }
+
+  /** Chunks that share a slow link would all run out of time, in every round. */
+  private void narrowIfCrowded(int shardsTried) {
+    int sharing = Math.min(atOnce, shardsTried);
+    if (2 * timeOuts.getAndSet(0) > shardsTried && sharing > 1) {
+      atOnce = sharing / 2;
+      movedAtNanos = nanos.getAsLong();
+      report.progress("  the link may be slow, so only %d will be sent at once.".formatted(atOnce));
+    }
+  }
+
+  /** A node takes rows without looking at them, and would later misread those of a later format. */
+  private void requireReaders(RestoreSurvey survey) throws IOException {
+    for (Map.Entry<String, Integer> node : survey.formats.entrySet()) {
+      if (node.getValue() < manifest.format()) {
+        throw new IOException(
+            "the backup has format %d, and %s is of an earlier build that may not read it. Run the nodes and this command from the same build."
+                .formatted(manifest.format(), node.getKey()));
+      }
+    }
+  }
+
+  private void load(String cluster, int shard, Roll.Entry owner)
+      throws DamagedBackupException, InterruptedException {
+    BackupFolder.Verified file = Objects.requireNonNull(verified.get(shard));
+    String after = "/restore/" + cluster + "/shards/" + shard + "/after/";
+    var sent = new AtomicInteger();
+    var askedAtNanos = new AtomicLong(nanos.getAsLong());
+    try {
+      folder.read(
+          file,
+          chunk -> {
+            admin.askAt(owner, "POST", after + sent.get(), chunk);
+            askedAtNanos.set(nanos.getAsLong());
+            sent.incrementAndGet();
+            progress.moved(chunk.length);
+            if (falseStarts.getOrDefault(shard, 0) < FALSE_STARTS_MAX) {
+              movedAtNanos = nanos.getAsLong();
+            }
+          });
+      admin.askAt(
+          owner, "POST", after + file.chunkChecksums().size() + "/open/" + file.shard().epochs());
+      progress.finished(shard);
+      movedAtNanos = nanos.getAsLong();
+    } catch (DamagedBackupException damage) {
+      throw damage;
+    } catch (IOException failure) {
+      falseStarts.merge(shard, sent.get() > 0 ? 1 : 0, Integer::sum);
+      if (nanos.getAsLong() - askedAtNanos.get() > TIMED_OUT.toNanos()) {
+        timeOuts.incrementAndGet();
+      }
+      note(failure);
+    }
+  }
+
+  private void note(IOException failure) {
+    String why = String.valueOf(failure.getMessage());
+    if (!why.equals(lastFailure)) {
+      lastFailure = why;
+      report.progress("  will try again. " + why);
+    }
+  }
+}

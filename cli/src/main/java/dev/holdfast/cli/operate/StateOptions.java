@@ -1,0 +1,101 @@
+package dev.holdfast.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code inspect --state}. */
+final class StateOptions {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+
+  @Option(names = "--state", required = true, description = "Show what the object has stored.")
+  boolean wanted;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "Only this cell or map.",
+      showDefaultValue = Visibility.NEVER)
+  String name = "";
+
+  @Option(
+      names = "--after",
+      paramLabel = "KEY",
+      description = "Begin that map after this key.",
+      showDefaultValue = Visibility.NEVER)
+  @Nullable String after;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Entries of each map, up to 1000.")
+  int limit = 20;
+
+  void show(ObjectAddress object, AdminPort admin, Report report)
+      throws IOException, InterruptedException {
+    String path =
+        "/objects/%s/state?limit=%d&name=%s"
+            .formatted(object, limit, URLEncoder.encode(name, UTF_8));
+    byte[] json =
+        admin.ask(
+            "GET", after == null ? path : path + "&after=" + URLEncoder.encode(after, UTF_8), "");
+    report.jsonResult(json, textOf(JSON.readTree(json)));
+  }
+
+  private String textOf(JsonNode view) {
+    var lines = new ArrayList<String>();
+    view.path("cells").forEachEntry((cell, value) -> lines.add("cell " + cell + "  " + value));
+    view.path("maps")
+        .forEachEntry((map, page) -> {
+          lines.add("map " + map);
+          page.path("entries")
+              .forEach(it -> lines.add("  " + it.path("key") + "  " + it.path("value")));
+          if (page.hasNonNull("next")) {
+            lines.add(
+                "  and more: --name " + map + " --after " + quoted(page.path("next").asString()));
+          }
+        });
+    for (JsonNode work : view.path("work")) {
+      lines.add(work.path("kind").asString() + " (" + work.path("count") + ")");
+      work.path("items").forEach(item -> lines.add("  " + lineOf(item)));
+    }
+    if (lines.isEmpty()) {
+      lines.add(
+          view.path("object").asString()
+              + " has stored nothing"
+              + (name.isEmpty() ? "." : " there."));
+    }
+    // Stored text comes from outside, and must not be able to command a terminal.
+    return lines.stream()
+        .map(it -> it.replaceAll("\\p{Cc}", " "))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static String lineOf(JsonNode item) {
+    var words = new ArrayList<String>();
+    Stream.of("name", "state", "time", "detail")
+        .filter(item::hasNonNull)
+        .forEach(it -> words.add(item.path(it).asString()));
+    if (item.path("failures").asInt() > 0) {
+      words.add("failures: " + item.path("failures"));
+    }
+    if (item.hasNonNull("content")) {
+      words.add(item.path("content").toString());
+    }
+    return String.join("  ", words).stripTrailing();
+  }
+
+  /** For a shell, into which the operator will paste it. */
+  private static String quoted(String key) {
+    return key.matches("[\\w.-]+") ? key : "'" + key.replace("'", "'\\''") + "'";
+  }
+}

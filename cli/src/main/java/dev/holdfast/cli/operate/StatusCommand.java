@@ -1,0 +1,64 @@
+package dev.holdfast.cli.operate;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.holdfast.host.release.Rollout;
+import dev.holdfast.server.admin.ClusterHealth;
+import dev.holdfast.server.admin.Parked;
+import dev.holdfast.server.admin.SteadyHealth;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "status",
+    description = {
+      "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
+      "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping"
+          + " or the coordinator is out of reach,"
+          + " 5 if an object is quarantined, suspended, stuck, backlogged or waiting, an"
+          + " event is parked or a node has lately run out of heap, and otherwise with 0."
+    })
+public final class StatusCommand implements Callable<Integer> {
+  private static final int SHORT = 3;
+  private static final int SHUT = 4;
+  private static final int HELD_UP = 5;
+  private static final Duration HANDOVER_TIME_MAX = Duration.ofSeconds(3);
+  private static final Duration CENSUS_PAUSE = Duration.ofMillis(250);
+
+  record Status(@JsonUnwrapped ClusterHealth health, Parked application, Rollout releases) {}
+
+  @Mixin AdminPort admin;
+
+  @Mixin Report report;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterHealth health = steadyHealth();
+    Parked parked = admin.get("/parked", Parked.class);
+    Rollout rollout = admin.get("/releases", Rollout.class);
+    String heldUp = ParkedText.summary(parked);
+    report.result(new Status(health, parked, rollout), StatusText.of(health, rollout) + heldUp);
+    if (health.unservedShards() > 0) {
+      return SHUT;
+    }
+    // Rolling restarts go on at 0 or 5, and no node can start without the coordinator.
+    if (health.underReplicatedShards() > 0
+        || !health.coordinatorUp()
+        || !health.startingOrStopping().isEmpty()) {
+      return SHORT;
+    }
+    return heldUp.isEmpty() ? 0 : HELD_UP;
+  }
+
+  private ClusterHealth steadyHealth() throws IOException, InterruptedException {
+    var steady = new SteadyHealth(admin.health());
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIME_MAX.toNanos();
+    while (steady.isInDoubt() && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(CENSUS_PAUSE);
+      steady.add(admin.health());
+    }
+    return steady.health();
+  }
+}

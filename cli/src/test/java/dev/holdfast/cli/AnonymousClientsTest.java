@@ -1,0 +1,99 @@
+package dev.holdfast.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.api.Definition;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The test holds the admin port, so a node that is let start gets no further than that. */
+@Timeout(60)
+class AnonymousClientsTest {
+  @TempDir Path folder;
+  private final StringWriter errors = new StringWriter();
+
+  public static final class Open implements Application {
+    @Override
+    public void define(Definition app) {
+      app.type("thing", _ -> new Object());
+    }
+  }
+
+  public static final class Guarded implements Application {
+    @Override
+    public void define(Definition app) {
+      new Open().define(app);
+      app.authenticator(knock -> knock.header("User"));
+    }
+  }
+
+  @BeforeEach
+  void makeCertificates() {
+    assertThat(run("certs --dir @ localhost")).isZero();
+  }
+
+  @Test
+  void aNodeWithNoAuthenticatorRefusesToListenBeyondLoopbackEvenWithTls() throws IOException {
+    assertThat(start(Open.class, "0.0.0.0", "--tls @/localhost")).isEqualTo(2);
+
+    assertThat(errors.toString()).contains("no authenticator", "--allow-anonymous");
+    assertThat(folder.resolve("data")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0.0.0.0, --tls @/localhost --allow-anonymous",
+    "0.0.0.0, --insecure",
+    "127.0.0.1, --tls @/localhost"
+  })
+  void aNodeWithNoAuthenticatorListensIfToldToOrOnLoopback(String bind, String flags)
+      throws IOException {
+    start(Open.class, bind, flags);
+
+    assertThat(errors.toString()).contains("cannot listen");
+  }
+
+  @Test
+  void aNodeWithAnAuthenticatorNeedsNoFlagToListenBeyondLoopback() throws IOException {
+    start(Guarded.class, "0.0.0.0", "--tls @/localhost");
+
+    assertThat(errors.toString()).contains("cannot listen");
+  }
+
+  private int start(Class<? extends Application> app, String bind, String flags)
+      throws IOException {
+    try (var jar = new JarOutputStream(Files.newOutputStream(folder.resolve("app.jar")))) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + Application.class.getName()));
+      jar.write(app.getName().getBytes(UTF_8));
+    }
+    try (var taken = new ServerSocket(0, 1, InetAddress.getByName(bind))) {
+      int port = taken.getLocalPort();
+      return run(
+          ("node --name a --data @/data --app @/app.jar --host localhost --bind %s --port %d"
+                  + " --coordinator 127.0.0.1:%d %s")
+              .formatted(bind, port - 1, port, flags));
+    }
+  }
+
+  private int run(String arguments) {
+    return Commands.commandLine(Map.of())
+        .setErr(new PrintWriter(errors, true))
+        .execute(arguments.replace("@", folder.toString()).split(" "));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.holdfast.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.ObjectInputStream;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which package may use which. Maven keeps the modules in order, and this the packages in them. */
+class PackagesTest {
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(it -> !it.contains("test-classes") && !it.contains("-tests.jar"))
+          .importPackages("dev.holdfast");
+
+  /** A module's layers run from the bottom up. A package may use only those that come before it. */
+  @ParameterizedTest
+  @CsvSource({
+    "host, log release folder security",
+    "server, metrics process store disk loop turn link call http feed backup admin rehearsal node"
+  })
+  void aPackageUsesOnlyTheLayersBelowIt(String module, String order) {
+    String prefix = "dev.holdfast." + module + ".";
+    List<String> layers = List.of(order.split(" "));
+    Set<String> upward = new TreeSet<>();
+    for (JavaClass user : CODE) {
+      if (user.getPackageName().startsWith(prefix)) {
+        assertThat(layers).contains(layerOf(user, prefix));
+        int height = layers.indexOf(layerOf(user, prefix));
+        user.getDirectDependenciesFromSelf().stream()
+            .map(dependency -> dependency.getTargetClass().getBaseComponentType())
+            .filter(used -> used.getPackageName().startsWith(prefix))
+            .filter(used -> layers.indexOf(layerOf(used, prefix)) > height)
+            .forEach(used -> upward.add(user.getName() + " uses " + used.getName()));
+      }
+    }
+
+    assertThat(upward).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "org.apache.zookeeper.., dev.holdfast.coordinator..",
+    "org.apache.curator.., dev.holdfast.coordinator..",
+    "org.rocksdb.., dev.holdfast.server.store..",
+    "picocli.., dev.holdfast.cli.."
+  })
+  void aLibraryStaysInItsPackage(String library, String home) {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(home)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library)
+        .check(CODE);
+  }
+
+  @Test
+  void nothingUsesJavaDeserialization() {
+    noClasses().should().dependOnClassesThat().areAssignableTo(ObjectInputStream.class).check(CODE);
+  }
+
+  private static String layerOf(JavaClass type, String prefix) {
+    return type.getPackageName().substring(prefix.length()).split("\\.")[0];
+  }
+}

@@ -1,0 +1,112 @@
+package dev.holdfast.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
+import dev.holdfast.server.admin.ClusterHealth;
+import dev.holdfast.server.admin.Roll;
+import dev.holdfast.server.admin.Schemas;
+import dev.holdfast.server.backup.Exports;
+import dev.holdfast.server.backup.Manifest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Against the admin port of a cluster of one node, whose address another cluster may take. */
+class BackupCommandTest {
+  @TempDir Path folder;
+  private HttpServer port;
+  private volatile String cluster = "first";
+  private volatile String replacedAfter = "never";
+  private volatile boolean pinned;
+
+  @BeforeEach
+  void listen() throws IOException {
+    port = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    port.createContext("/", this::answer);
+    port.start();
+  }
+
+  @AfterEach
+  void stop() {
+    port.stop(0);
+  }
+
+  @Test
+  void aClusterThatStaysIsCopied() throws Exception {
+    assertThat(run()).isZero();
+    assertThat(folder.resolve("backup/backup.json")).content().contains("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/cluster", "/schemas"})
+  void aClusterThatTakesTheAddressesBeforeOrAfterThePinIsNotCopied(String step) {
+    replacedAfter = step;
+
+    assertThatIOException()
+        .isThrownBy(this::run)
+        .withMessageContaining("Cluster second answers at the addresses of cluster first");
+    assertThat(folder.resolve("backup/backup.json")).doesNotExist();
+  }
+
+  private int run() throws Exception {
+    var command = new BackupCommand();
+    command.dir = folder.resolve("backup");
+    command.pause = Duration.ZERO;
+    command.report = new Report();
+    command.admin = new AdminPort();
+    command.admin.addresses = List.of(port.getAddress());
+    return command.call();
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getPath();
+      boolean unknown = path.contains("/shards/") && !pinned;
+      byte[] body = bodyOf(path);
+      pinned |= path.endsWith("/pin");
+      if (path.equals(replacedAfter) && cluster.equals("first")) {
+        cluster = "second";
+        pinned = false;
+      }
+      exchange.sendResponseHeaders(unknown ? 404 : 200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private byte[] bodyOf(String path) {
+    if (path.contains("/shards/")) {
+      return new Exports.Part(new byte[0], null).encode();
+    }
+    var node = new ClusterHealth.Node("n1", true, true, "default", "active", 1, 1, 0);
+    return switch (path) {
+      case "/schemas" -> Json.write(Schemas.Encoded.of(SchemaHistory.EMPTY));
+      case "/format" -> Json.write(Manifest.FORMAT);
+      case "/nodes" ->
+          Json.write(
+              new Roll(
+                  cluster,
+                  1,
+                  List.of(
+                      new Roll.Entry(
+                          "n1", port.getAddress().getHostString(), port.getAddress().getPort()))));
+      case "/cluster" ->
+          Json.write(new ClusterHealth(List.of(node), true, 1, 0, 0, List.of(), List.of()));
+      default -> "{\"epochs\":{\"0\":1}}".getBytes(UTF_8);
+    };
+  }
+}

@@ -1,0 +1,121 @@
+package dev.holdfast.cli.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.holdfast.server.admin.Roll;
+import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.backup.Imports;
+import dev.holdfast.server.backup.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ResourceLock(Resources.SYSTEM_OUT)
+class RestoreTest {
+  private static final int CHUNKS = 5;
+
+  @TempDir Path folder;
+  private final AtomicLong nanos = new AtomicLong();
+  private final AtomicInteger failuresLeft = new AtomicInteger();
+  private FakeAdminPort port;
+  private volatile boolean open;
+  private volatile Integer nodesFormat = Manifest.FORMAT;
+
+  @BeforeEach
+  void listen() throws IOException {
+    port = new FakeAdminPort(this::answer);
+  }
+
+  @AfterEach
+  void stop() {
+    port.close();
+  }
+
+  @Test
+  void aShardThatTakesMinutesToLoadIsSentAgainWhenItsOwnerFails() throws Exception {
+    failuresLeft.set(2);
+
+    assertThat(restore()).isTrue();
+    assertThat(open).isTrue();
+  }
+
+  @Test
+  void aShardThatFailsHalfwayEveryTimeIsGivenUp() {
+    failuresLeft.set(100);
+
+    assertThatIOException().isThrownBy(this::restore).withMessageContaining("not open yet");
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(ints = 5)
+  void aNodeThatMayNotReadTheBackupsFormatIsSentNoneOfIt(Integer format) {
+    nodesFormat = format;
+
+    assertThatIOException().isThrownBy(this::restore).withMessageContaining("earlier build");
+    assertThat(nanos).as("the time that chunks took").hasValue(0);
+  }
+
+  @Test
+  void aNodeOfALaterFormatTakesIt() throws Exception {
+    nodesFormat = Manifest.FORMAT + 1;
+
+    assertThat(restore()).isTrue();
+  }
+
+  private boolean restore() throws IOException, InterruptedException {
+    var backup = new BackupFolder(folder.resolve("backup"));
+    backup.create();
+    var chunks = new ArrayDeque<>(Collections.nCopies(CHUNKS, new byte[1]));
+    List<Manifest.Shard> shards = List.of(backup.write(0, 1, chunks::poll));
+    backup.finish(new Manifest(Manifest.FORMAT, "backup", "old", "", "", "", shards));
+    return new Restore(port.admin(), backup, new Report(), nanos::get).run();
+  }
+
+  private Optional<?> answer(String path) {
+    var node = new Roll.Entry("n1", port.address().getHostString(), port.address().getPort());
+    List<Integer> none = List.of();
+    List<Integer> shard = List.of(0);
+    return switch (path) {
+      case "/nodes" -> Optional.of(new Roll("new", 1, List.of(node)));
+      case "/cluster" -> Optional.of(FakeAdminPort.health(true, "active", 1, 0));
+      case "/restore" ->
+          Optional.of(
+              new Imports.Standing(
+                  "new",
+                  "backup",
+                  nodesFormat,
+                  open ? none : shard,
+                  open ? shard : none,
+                  none,
+                  none));
+      default -> load(path);
+    };
+  }
+
+  /** Each chunk takes a minute, and it is the last that fails. */
+  private Optional<?> load(String path) {
+    nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+    if (path.endsWith("/after/" + (CHUNKS - 1)) && failuresLeft.getAndDecrement() > 0) {
+      return Optional.empty();
+    }
+    open = path.contains("/open/");
+    return Optional.of("done");
+  }
+}

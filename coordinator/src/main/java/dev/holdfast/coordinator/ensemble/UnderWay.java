@@ -1,0 +1,53 @@
+package dev.holdfast.coordinator.ensemble;
+
+import java.net.InetAddress;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The unfinished handshakes of one port. At the bound, the address that has most gives up its
+ * oldest, so a flood pushes out its own and not a member's. Any thread may use it.
+ */
+final class UnderWay<T> {
+  private final int max;
+  private final Consumer<T> abort;
+
+  /** The oldest first. */
+  private final Map<T, InetAddress> handshakes = new LinkedHashMap<>();
+
+  private final Map<InetAddress, Integer> counts = new HashMap<>();
+
+  UnderWay(int max, Consumer<T> abort) {
+    this.max = max;
+    this.abort = abort;
+  }
+
+  synchronized void enter(T handshake, InetAddress from) {
+    if (handshakes.size() == max) {
+      T oldest = oldestOfTheBusiest();
+      leave(oldest);
+      abort.accept(oldest);
+    }
+    handshakes.put(handshake, from);
+    counts.merge(from, 1, Integer::sum);
+  }
+
+  synchronized void leave(T handshake) {
+    InetAddress from = handshakes.remove(handshake);
+    if (from != null) {
+      counts.computeIfPresent(from, (_, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  private T oldestOfTheBusiest() {
+    Integer most = Collections.max(counts.values());
+    return handshakes.entrySet().stream()
+        .filter(it -> most.equals(counts.get(it.getValue())))
+        .findFirst()
+        .orElseThrow()
+        .getKey();
+  }
+}

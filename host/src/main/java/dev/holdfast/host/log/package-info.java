@@ -1,0 +1,2 @@
+/** A process's messages for the operator, and the way it halts. */
+package dev.holdfast.host.log;

@@ -1,0 +1,43 @@
+package dev.holdfast.host.release;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The answer to {@code GET /releases}: what each node runs.
+ *
+ * @param format the one that the cluster has switched on
+ * @param absent the nodes that are neither running nor declared lost
+ */
+public record Rollout(int format, List<Node> nodes, List<String> absent) {
+
+  /** A running node, with the name and digest of its application's jar. */
+  public record Node(String name, Build build, String jar) {}
+
+  /** The newest format that every running node has. */
+  public int sharedFormat() {
+    return nodes.stream().mapToInt(it -> it.build.formats().newest()).min().orElse(format);
+  }
+
+  public List<Node> unableToLinkTo(Build build) {
+    return nodes.stream().filter(it -> !it.build.canLinkTo(build)).toList();
+  }
+
+  /** Why the newest format that any node has may not be switched on yet. */
+  public Optional<String> obstacle() {
+    int newest = nodes.stream().mapToInt(it -> it.build.formats().newest()).max().orElse(format);
+    List<String> behind =
+        nodes.stream().filter(it -> !it.build.formats().contains(newest)).map(Node::name).toList();
+    if (!behind.isEmpty()) {
+      return Optional.of(
+          "Upgrade these nodes first, since they lack format %d: %s."
+              .formatted(newest, String.join(", ", behind)));
+    }
+    if (newest > format && !absent.isEmpty()) {
+      return Optional.of(
+          "These nodes are not running, and may lack format %d: %s. Start them on the new release."
+              .formatted(newest, String.join(", ", absent)));
+    }
+    return Optional.empty();
+  }
+}

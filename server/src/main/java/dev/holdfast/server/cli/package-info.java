@@ -1,6 +1,0 @@
-/**
- * The command line. {@link dev.holdfast.server.cli.Commands} lists the commands. Those that make a
- * cluster and run its processes are here, and those that work on a running one are in {@code
- * operate}.
- */
-package dev.holdfast.server.cli;

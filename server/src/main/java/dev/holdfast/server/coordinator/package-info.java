@@ -1,9 +1,0 @@
-/**
- * The coordinator, kept in ZooKeeper. {@link dev.holdfast.server.coordinator.ZooKeeperCoordinator}
- * is a node's way in, and {@code Layout} shows what is stored where.
- *
- * <p>Safety rests on compare-and-set, and on reads that follow a write in the same session.
- * Sessions, watches and the published map are hints: they may be late, and are never waited for
- * once a node runs.
- */
-package dev.holdfast.server.coordinator;

@@ -1,2 +1,0 @@
-/** Which release a process runs, and with which others it can share a cluster. */
-package dev.holdfast.server.release;
