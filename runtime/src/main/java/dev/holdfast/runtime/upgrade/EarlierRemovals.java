@@ -70,7 +70,8 @@ record EarlierRemovals(List<String> lastJars, List<Removal> removals) {
   /** Forgets a last jar that another has followed in {@code jars}. */
   EarlierRemovals within(SequencedSet<String> jars) {
     return new EarlierRemovals(
-        lastJars.stream().filter(it -> it.equals(jars.getLast())).toList(), removals);
+        lastJars.stream().filter(it -> !jars.isEmpty() && it.equals(jars.getLast())).toList(),
+        removals);
   }
 
   Optional<Declaration> amendmentOf(Declaration declared) {
