@@ -33,4 +33,12 @@ public interface Network {
   default boolean isReceiving(NodeId from) {
     return false;
   }
+
+  /**
+   * Whether the live link to a node is open, in this version of the links or a later one. A node of
+   * the last release closes the link on a frame that it does not know.
+   */
+  default boolean speaks(NodeId node, int linkVersion) {
+    return true;
+  }
 }

@@ -97,6 +97,11 @@ public final class Detours implements Network {
     return network.hasRoom(way == null || way.via == null ? to : way.via);
   }
 
+  @Override
+  public boolean speaks(NodeId node, int linkVersion) {
+    return network.speaks(node, linkVersion);
+  }
+
   /** Returns whether frames to a node depend on the link to it. */
   public boolean isDirect(NodeId node) {
     Way way = ways.get(node);

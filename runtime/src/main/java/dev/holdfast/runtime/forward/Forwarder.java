@@ -1,5 +1,8 @@
 package dev.holdfast.runtime.forward;
 
+import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -40,6 +43,7 @@ public final class Forwarder {
   private final ArrayDeque<Route> throttled = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
+  private long[] demand = {};
   private long attempts;
   private long pendingBytes;
   private int pendingCount;
@@ -73,6 +77,7 @@ public final class Forwarder {
     int shard = errand.object().shard(map);
     long now = ports.clock().nanos();
     Route route = routeTo(shard, now);
+    countDemand(shard, errand);
     if (!hasRoomIn(route, errand)) {
       done.accept(new Outcome.Refused(Refusal.NODE_FULL));
       return () -> {};
@@ -134,6 +139,21 @@ public final class Forwarder {
       newlyInDoubt.remove().inquireIfInDoubt();
     }
     channels.flush();
+  }
+
+  /**
+   * Returns, by shard, how many writes have entered at this node since the last call, whatever
+   * became of them. An owner that is swamped gets little done, so its own count would mislead.
+   */
+  public SortedMap<Integer, Long> takeDemand() {
+    var taken = new TreeMap<Integer, Long>();
+    for (int shard = 0; shard < demand.length; shard++) {
+      if (demand[shard] > 0) {
+        taken.put(shard, demand[shard]);
+        demand[shard] = 0;
+      }
+    }
+    return taken;
   }
 
   /** Returns the number of errands that have no outcome yet. */
@@ -211,6 +231,13 @@ public final class Forwarder {
     return errand.weightBytes() > Route.LARGE_BYTES
         ? route.bytes() < leftBytes - limits.nodeWaitingBytes() / 4
         : route.smallBytes() < leftBytes;
+  }
+
+  private void countDemand(int shard, Invocation errand) {
+    if (shard >= demand.length) {
+      demand = Arrays.copyOf(demand, map.shardCount());
+    }
+    demand[shard] += errand instanceof Invocation.Request(var it) && it.readOnly() ? 0 : 1;
   }
 
   private Route routeTo(int shard, long nowNanos) {

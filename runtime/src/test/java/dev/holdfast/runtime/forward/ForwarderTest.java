@@ -204,6 +204,16 @@ class ForwarderTest {
   }
 
   @Test
+  void writesAreCountedWhereTheyEnterThoughTheirOwnerAnswersNothing() {
+    rig.log.syncs = false;
+    List.of(increment, count, increment).forEach(rig.outsider::send);
+
+    assertThat(rig.outsider.shards.forwarder().takeDemand().values()).containsExactly(2L);
+    assertThat(rig.outsider.shards.forwarder().takeDemand()).isEmpty();
+    assertThat(rig.a.shards.forwarder().takeDemand()).isEmpty();
+  }
+
+  @Test
   void aRestartedNodeIgnoresTheAnswersMeantForItsLastRun() {
     rig.log.syncs = false;
     rig.outsider.send(increment);

@@ -57,6 +57,10 @@ final class Link {
     return (best == null ? waitingBytes : best.backlogBytes()) < ROOM_BYTES;
   }
 
+  boolean speaks(int linkVersion) {
+    return best != null && best.decoder.version() >= linkVersion;
+  }
+
   boolean isReceiving() {
     return open.stream().anyMatch(Connection::isReceiving);
   }

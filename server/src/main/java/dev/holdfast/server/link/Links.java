@@ -124,6 +124,12 @@ public final class Links implements Network {
     return link != null && link.isReceiving();
   }
 
+  @Override
+  public boolean speaks(NodeId node, int linkVersion) {
+    Link link = live.get(node);
+    return node.equals(self.node()) || (link != null && link.speaks(linkVersion));
+  }
+
   /** Writes all that was sent since the last flush, with one system call for each connection. */
   public void flush() {
     for (Connection next = unflushed.poll(); next != null; next = unflushed.poll()) {

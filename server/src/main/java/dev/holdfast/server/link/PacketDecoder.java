@@ -19,6 +19,12 @@ final class PacketDecoder extends ByteToMessageDecoder {
   }
 
   private Expecting expecting = Expecting.PREAMBLE;
+  private int version;
+
+  /** The newest link version that both ends speak, or 0 until the peer has named its own. */
+  int version() {
+    return version;
+  }
 
   /** Whether a packet has begun to arrive, and not yet ended. */
   boolean isWithinPacket() {
@@ -31,7 +37,7 @@ final class PacketDecoder extends ByteToMessageDecoder {
       switch (expecting) {
         case PREAMBLE -> {
           if (in.isReadable(Packet.PREAMBLE_BYTES)) {
-            Packet.readPreamble(in);
+            version = Packet.readPreamble(in);
             expecting = Expecting.HELLO;
           }
         }
