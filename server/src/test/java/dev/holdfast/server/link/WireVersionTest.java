@@ -33,7 +33,15 @@ import org.junit.jupiter.api.Test;
 class WireVersionTest {
   /** One for each version, from the second. Add to these, and change none. */
   private static final List<String> FINGERPRINTS =
-      List.of("d9666743", "4203c645", "bac3a178", "9911236c", "dc5c485b", "dcb6fad7", "14184814", "14184814");
+      List.of(
+          "d9666743",
+          "4203c645",
+          "bac3a178",
+          "9911236c",
+          "dc5c485b",
+          "dcb6fad7",
+          "14184814",
+          "14184814");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
