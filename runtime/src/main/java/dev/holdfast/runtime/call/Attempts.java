@@ -354,7 +354,7 @@ final class Attempts {
   }
 
   private void tellLane(PendingCall call, Consumer<CallLane> news) {
-    tell(call.caller(), (Chore) turn -> news.accept(CallLane.of(turn, call.caller().lane())));
+    tell(call.caller(), (Chore) _ -> news.accept(call.caller().runner()));
   }
 
   private void tell(Caller caller, Event event) {

@@ -46,6 +46,6 @@ final class BacklogWindow {
 
   /** For the object's worker. */
   void onHandled() {
-    handled.incrementAndGet();
+    handled.setRelease(handled.getPlain() + 1);
   }
 }

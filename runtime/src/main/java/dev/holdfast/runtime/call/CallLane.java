@@ -45,6 +45,9 @@ final class CallLane implements Runner, Guarded {
   private final UrgentCalls urgent = new UrgentCalls();
   private boolean retriesGoNext;
 
+  /** The series and the tenure never change while the activation lives. */
+  private @Nullable String handlePrefix;
+
   /** The call whose handler is running, which that handler must not end a second time. */
   private @Nullable PendingCall answering;
 
@@ -57,7 +60,7 @@ final class CallLane implements Runner, Guarded {
     this.outlet = outlet;
     this.dispatcher = dispatcher;
     turn = queues.turn();
-    caller = new Caller(queues, lane.name(), outlet);
+    caller = new Caller(queues, this, lane.name(), outlet);
     outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough());
@@ -103,7 +106,9 @@ final class CallLane implements Runner, Guarded {
   @Override
   public void beforeCommit() {
     watermark.observe(turn.wallMillis());
-    outbox.sendAdded(outbox::handOver);
+    if (outbox.hasAdded()) {
+      outbox.sendAdded(outbox::handOver);
+    }
   }
 
   @Override
@@ -158,7 +163,11 @@ final class CallLane implements Runner, Guarded {
     lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
     doubts.onMade();
     turn.state().endChange();
-    return new CallId(caller.name().destination(), series, number).handleFor(turn.address());
+    if (handlePrefix == null) {
+      String destination = caller.name().destination();
+      handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.tenure());
+    }
+    return queues.nameCall(handlePrefix, number);
   }
 
   /** Returns the open call of this number, whose answer may be parked, or null. */
@@ -184,7 +193,7 @@ final class CallLane implements Runner, Guarded {
 
   /** Returns whether the lane is waiting for the outcome of just this attempt. */
   boolean awaits(PendingCall attempt) {
-    return outbox.handedOver(attempt.number()) == attempt;
+    return attempt.isHandedOver();
   }
 
   /** Ends a call by running its handler, unless its caller has been deleted since. */

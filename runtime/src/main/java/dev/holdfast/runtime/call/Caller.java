@@ -10,6 +10,7 @@ import java.util.List;
 /** One activation's lane of calls, as its {@link Dispatcher} sees it. For the calls' thread. */
 final class Caller {
   private final ObjectQueues queues;
+  private final CallLane runner;
   private final ObjectAddress address;
   private final String lane;
   private final LaneName name;
@@ -18,12 +19,18 @@ final class Caller {
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
 
-  Caller(ObjectQueues queues, String lane, Outlet outlet) {
+  Caller(ObjectQueues queues, CallLane runner, String lane, Outlet outlet) {
+    this.runner = runner;
     this.queues = queues;
     this.lane = lane;
     this.outlet = outlet;
     address = queues.turn().address();
     name = LaneName.parse(lane);
+  }
+
+  /** For the turn of an event that was {@linkplain #post posted} here. */
+  CallLane runner() {
+    return runner;
   }
 
   ObjectAddress address() {

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import org.jspecify.annotations.Nullable;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Cancellation;
@@ -45,6 +46,26 @@ public final class ShardCalls implements Runner.Factory {
    */
   private final Map<String, Long> stuckCalls = new ConcurrentHashMap<>();
 
+  /** A declaration's lane, which is opened only for its first call. */
+  private static final class LaneOnDemand {
+    private final Turn turn;
+    private final LaneName name;
+    private @Nullable CallLane lane;
+
+    LaneOnDemand(Turn turn, LaneName name) {
+      this.turn = turn;
+      this.name = name;
+    }
+
+    CallLane get() {
+      turn.state().requireWritable();
+      if (lane == null) {
+        lane = CallLane.of(turn, name.text());
+      }
+      return lane;
+    }
+  }
+
   /** Makes the calls of a shard. */
   public ShardCalls(ObjectHost host, ShardQueues queues, Dispatchers node) {
     this.host = host;
@@ -58,23 +79,18 @@ public final class ShardCalls implements Runner.Factory {
   /** For a constructor, on its worker: declares a kind of call. */
   public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
     register(turn, instance, kind);
-    String lane = kind.name().text();
-    return (path, request) -> {
-      turn.state().requireWritable();
-      return CallLane.of(turn, lane).start(series, requirePath(path), kind.encode(request));
-    };
+    var lane = new LaneOnDemand(turn, kind.name());
+    return (path, request) -> lane.get().start(series, requirePath(path), kind.encode(request));
   }
 
   /** For a constructor, on its worker: declares a kind of call with whole requests. */
   public <M> HttpCaller<M> declare(Turn turn, Instance instance, HttpCallKind<M> kind) {
     register(turn, instance, kind);
-    String lane = kind.name().text();
-    return (request, memo) -> {
-      turn.state().requireWritable();
-      String path = requirePath(request.target());
-      return CallLane.of(turn, lane)
-          .start(series, path, kind.encode(request, memo, turn.wallMillis()));
-    };
+    var lane = new LaneOnDemand(turn, kind.name());
+    return (request, memo) ->
+        lane.get()
+            .start(
+                series, requirePath(request.target()), kind.encode(request, memo, turn.wallMillis()));
   }
 
   /** For a handler, on its worker: ends one of its object's calls without an answer. */

@@ -110,11 +110,14 @@ final class MessageLane implements Runner {
   /** Setting messages aside is left to a turn of its own, since this one may be nearly full. */
   @Override
   public void beforeCommit() {
-    outbox.sendAddedWhile(
-        added -> mayJoinFlight(added.envelope()), added -> handOver(added.envelope(), false));
-    if (lane.items() != reportedItems && !queues.isClosed()) {
-      backlog.onChanged(turn.address(), lane.items());
-      reportedItems = lane.items();
+    if (outbox.hasAdded()) {
+      outbox.sendAddedWhile(
+          added -> mayJoinFlight(added.envelope()), added -> handOver(added.envelope(), false));
+    }
+    long heavyItems = backlog.countIfHeavy(lane.items());
+    if (heavyItems != reportedItems && !queues.isClosed()) {
+      backlog.onChanged(turn.address(), heavyItems);
+      reportedItems = heavyItems;
     }
   }
 
@@ -125,7 +128,7 @@ final class MessageLane implements Runner {
     } else {
       Flight flight = flightTo(message.receiver());
       aside.add(message, !flight.isEmpty());
-      setFlight(message.receiver(), flight.closed());
+      setFlight(message.receiver(), flight, flight.closed());
     }
   }
 
@@ -161,7 +164,8 @@ final class MessageLane implements Runner {
     outbox.schedule().take(queue);
     if (sent < messages.size() || page.hasMore()) {
       ObjectAddress receiver = ReceiverQueues.receiverOf(queue);
-      setFlight(receiver, flightTo(receiver).closed());
+      Flight flight = flightTo(receiver);
+      setFlight(receiver, flight, flight.closed());
     }
     return true;
   }
@@ -170,7 +174,7 @@ final class MessageLane implements Runner {
     Flight flight = flightTo(message.receiver());
     var attempt =
         new Outgoing(message, flight.last(), isAside, !isAside && canWait(message, flight));
-    setFlight(message.receiver(), flight.with(attempt));
+    setFlight(message.receiver(), flight, flight.with(attempt));
     outbox.handOver(attempt);
     if (isAside) {
       addAsideBytes(attempt.weightBytes());
@@ -189,7 +193,7 @@ final class MessageLane implements Runner {
     for (Carrier.Finished outcome : outcomes) {
       Envelope message = outcome.attempt().envelope();
       Invariant.check(
-          outbox.handedOver(message.number()) != null && !flightTo(message.receiver()).isEmpty(),
+          outcome.attempt().isHandedOver() && !flightTo(message.receiver()).isEmpty(),
           "a message that is not in flight has an outcome");
     }
     outcomes.forEach(it -> finish(it.attempt(), it.isAccepted()));
@@ -211,7 +215,7 @@ final class MessageLane implements Runner {
     }
     Flight before = flightTo(receiver);
     Flight flight = isAccepted ? before.afterAccepting(attempt) : before.afterFailing(attempt);
-    setFlight(receiver, flight);
+    setFlight(receiver, before, flight);
     if (flight.isEmpty()) {
       aside.onLanded(receiver, flight);
     }
@@ -235,8 +239,7 @@ final class MessageLane implements Runner {
     return flights.getOrDefault(receiver, Flight.NONE);
   }
 
-  private void setFlight(ObjectAddress receiver, Flight flight) {
-    Flight before = flightTo(receiver);
+  private void setFlight(ObjectAddress receiver, Flight before, Flight flight) {
     queues.books().onUndo(() -> putFlight(receiver, before));
     putFlight(receiver, flight);
   }

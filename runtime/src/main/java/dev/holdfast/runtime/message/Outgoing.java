@@ -8,16 +8,21 @@ import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Outbox;
 
-/**
- * A message that has not been accepted yet, while it is in its sender's memory.
- *
- * @param predecessor the last earlier message to the same receiver that may still be open
- * @param canWait whether it may leave a few milliseconds late, in company
- */
-record Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside, boolean canWait)
-    implements Outbox.Item {
+/** A message that has not been accepted yet, while it is in its sender's memory. */
+final class Outgoing extends Outbox.Item {
   /** Its objects, and their places in the outbox and the forwarder. */
   private static final int OVERHEAD_BYTES = 384;
+
+  private final Envelope envelope;
+  private final ItemNumber predecessor;
+  private final boolean canWait;
+
+  Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside, boolean canWait) {
+    super(envelope.number(), OVERHEAD_BYTES + envelope.payload().length, isAside, false);
+    this.envelope = envelope;
+    this.predecessor = predecessor;
+    this.canWait = canWait;
+  }
 
   /** Reads a message's row. */
   static Envelope decode(ObjectAddress sender, ItemNumber number, byte[] row) {
@@ -40,13 +45,17 @@ record Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside, bool
     return Trace.write(message.trace(), out).toBytes();
   }
 
-  @Override
-  public ItemNumber number() {
-    return envelope.number();
+  Envelope envelope() {
+    return envelope;
   }
 
-  @Override
-  public int weightBytes() {
-    return OVERHEAD_BYTES + envelope.payload().length;
+  /** Returns the last earlier message to the same receiver that may still be open. */
+  ItemNumber predecessor() {
+    return predecessor;
+  }
+
+  /** Returns whether it may leave a few milliseconds late, in company. */
+  boolean canWait() {
+    return canWait;
   }
 }

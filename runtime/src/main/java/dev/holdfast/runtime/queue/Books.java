@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.queue;
 
+import java.util.Arrays;
+import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Layout;
@@ -10,16 +12,22 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One object's lanes, and the <em>wake row</em> that describes them. Every turn that changes a lane
+ * One object's lanes, and the <em>wake row</em> that describes them. Every batch that changes a lane
  * writes that row, so it is always exact. It exists only while the object has work, and an empty
  * row among those that a load reads says whether it does.
  */
 public final class Books {
   private static final byte[] NOTHING = {};
+  private static final Lane[] NO_LANES = {};
 
   private final @Nullable Storage storage;
   private final long tenure;
-  private final List<Lane> lanes = new ArrayList<>(0);
+  private Lane[] lanes = NO_LANES;
+
+  /** The lanes as of the last commit. The loop may seal a batch while a turn adds another. */
+  private Lane[] committedLanes = NO_LANES;
+
+  private ObjectState.@Nullable LateRow wakeRow;
 
   /** Restores what this turn has changed in memory, if it is run backwards. */
   private final List<Runnable> undoLog = new ArrayList<>(0);
@@ -28,15 +36,15 @@ public final class Books {
   private boolean isChanged;
 
   /** Without a {@code storage}, only what the wake row says can be asked. */
-  Books(@Nullable Storage storage, long tenure, byte @Nullable [] wakeRow) {
+  Books(@Nullable Storage storage, long tenure, byte @Nullable [] stored) {
     this.storage = storage;
     this.tenure = tenure;
-    if (wakeRow != null) {
+    if (stored != null) {
       isStored = true;
-      var in = new Decoder(wakeRow);
+      var in = new Decoder(stored);
       boolean inherited = in.number() != tenure;
       while (in.hasMore()) {
-        lanes.add(Lane.load(this, in, inherited));
+        add(Lane.load(this, in, inherited));
       }
     }
   }
@@ -58,8 +66,7 @@ public final class Books {
         freeId = Math.max(freeId, lane.id() + 1);
       }
     }
-    lanes.add(new Lane(this, kind, name, freeId));
-    return lanes.getLast();
+    return add(new Lane(this, kind, name, freeId));
   }
 
   /** Has {@code undo} run if the turn is undone. Call it before the change, which may not end. */
@@ -67,31 +74,27 @@ public final class Books {
     undoLog.add(undo);
   }
 
-  /** Writes the wake row, if the turn has changed it. */
-  public void save() {
+  /** As a turn ends: has its batch write the wake row, if the turn has changed that. */
+  void save(ObjectState state) {
     if (!isChanged) {
       return;
     }
-    Encoder out = new Encoder(128).number(tenure);
-    boolean hasWork = false;
-    for (Lane lane : lanes) {
-      if (!lane.isEmpty()) {
-        lane.save(out);
-        hasWork = true;
-      }
+    int bytesMax = saveSummary();
+    if (wakeRow == null || wakeRow.valueBytesMax() != bytesMax) {
+      wakeRow = new ObjectState.LateRow(Layout.WAKE, bytesMax, this::encodeCommitted);
     }
-    storage().write(Layout.WAKE, hasWork ? out.toBytes() : null);
-    if (hasWork != isStored) {
-      storage().write(Layout.WORK_SUMMARY, hasWork ? NOTHING : null);
-      boolean wasStored = isStored;
-      onUndo(() -> isStored = wasStored);
-      isStored = hasWork;
-    }
-    isChanged = false;
+    state.writeAtSeal(wakeRow);
+  }
+
+  /** For a conversion, which has no turns: writes the wake row at once. */
+  void saveNow() {
+    var _ = saveSummary();
+    var _ = committed();
+    storage().write(Layout.WAKE, encodeCommitted());
   }
 
   List<Lane> lanes() {
-    return lanes;
+    return List.of(lanes);
   }
 
   Storage storage() {
@@ -103,10 +106,19 @@ public final class Books {
     isChanged = true;
   }
 
-  /** Returns whether the turn changed anything. */
+  /** Under the batch's lock: lets the turn's changes stand, and returns whether it had any. */
   boolean committed() {
-    boolean changed = !undoLog.isEmpty();
-    undoLog.clear();
+    if (!undoLog.isEmpty()) {
+      undoLog.clear();
+    }
+    isChanged = false;
+    if (committedLanes != lanes) {
+      committedLanes = lanes;
+    }
+    boolean changed = false;
+    for (Lane lane : lanes) {
+      changed |= lane.commit();
+    }
     return changed;
   }
 
@@ -114,6 +126,44 @@ public final class Books {
     while (!undoLog.isEmpty()) {
       undoLog.removeLast().run();
     }
+    for (Lane lane : lanes) {
+      lane.undo();
+    }
     isChanged = false;
+  }
+
+  private Lane add(Lane lane) {
+    Lane[] more = Arrays.copyOf(lanes, lanes.length + 1);
+    more[lanes.length] = lane;
+    lanes = more;
+    return lane;
+  }
+
+  /** Notes whether the object has work, and returns the most that its wake row may take. */
+  private int saveSummary() {
+    int bytesMax = 0;
+    for (Lane lane : lanes) {
+      if (!lane.isEmpty()) {
+        lane.passTombstones();
+        bytesMax += lane.encodedBytesMax();
+      }
+    }
+    boolean hasWork = bytesMax > 0;
+    if (hasWork != isStored) {
+      storage().write(Layout.WORK_SUMMARY, hasWork ? NOTHING : null);
+      onUndo(() -> isStored = !hasWork);
+      isStored = hasWork;
+    }
+    return Encoder.sizeOf(tenure) + bytesMax;
+  }
+
+  /** Under the batch's lock, on any thread. */
+  private byte @Nullable [] encodeCommitted() {
+    Encoder out = new Encoder(128).number(tenure);
+    boolean hasWork = false;
+    for (Lane lane : committedLanes) {
+      hasWork |= lane.encodeCommitted(out);
+    }
+    return hasWork ? out.toBytes() : null;
   }
 }

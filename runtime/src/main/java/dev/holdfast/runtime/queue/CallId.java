@@ -39,14 +39,19 @@ public record CallId(String destination, long series, ItemNumber number) {
     return parse(call.id().substring(owner.length()));
   }
 
-  /** Returns the handle that the author is given. */
-  public Call handleFor(ObjectAddress caller) {
-    return new Call(caller.type() + "/" + caller.id() + " " + this);
+  /** Returns the text that the handles of a caller's calls have before their counts. */
+  public static String handlePrefix(
+      ObjectAddress caller, String destination, long series, long tenure) {
+    return caller.type() + "/" + caller.id() + " " + prefix(destination, series, tenure);
   }
 
   @Override
   public String toString() {
+    return prefix(destination, series, number.tenure()) + number.count();
+  }
+
+  private static String prefix(String destination, long series, long tenure) {
     String seriesText = Long.toUnsignedString(series, Character.MAX_RADIX);
-    return destination + ":" + number.tenure() + ":" + seriesText + "-" + number.count();
+    return destination + ":" + tenure + ":" + seriesText + "-";
   }
 }

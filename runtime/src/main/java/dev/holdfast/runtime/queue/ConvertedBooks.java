@@ -19,7 +19,7 @@ public final class ConvertedBooks {
   public static void change(ObjectAddress object, Conversion into, Consumer<Books> change) {
     Books books = Books.read(new Converted(object, into), TENURE);
     change.accept(books);
-    books.save();
+    books.saveNow();
   }
 
   private record Converted(ObjectAddress object, Conversion into) implements Storage {

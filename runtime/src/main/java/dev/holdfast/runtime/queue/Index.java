@@ -30,15 +30,27 @@ public final class Index {
   private static final int REMOVALS_PER_LOOK = 8192;
 
   /** A prefix of the floor is a floor too, and keeps the wake row small. */
-  private static final int FLOOR_BYTES_MAX = 24;
+  static final int FLOOR_BYTES_MAX = 24;
 
+  private final Lane lane;
+  private final int bit;
   private final Books books;
   private final Key prefix;
-  private final TakenKeys taken = new TakenKeys();
+  private Taken taken = Taken.NONE;
   private long size;
 
   /** Every row below this is taken. It means nothing while all rows are. */
   private Key cursor = START;
+
+  // As the last commit left them.
+  private long committedSize;
+  private Key committedCursor = START;
+  private Key committedFloor = START;
+
+  /** The number that {@link #cursorNumber} last read, and the key that it read it from. */
+  private long number;
+
+  private Key numberedKey = START;
 
   private int removals;
 
@@ -48,8 +60,10 @@ public final class Index {
   /** A key and its value. */
   public record Row(Key key, byte[] value) {}
 
-  Index(Books books, Key prefix) {
-    this.books = books;
+  Index(Lane lane, int bit, Key prefix) {
+    this.lane = lane;
+    this.bit = bit;
+    books = lane.books();
     this.prefix = prefix;
   }
 
@@ -65,7 +79,7 @@ public final class Index {
 
   /** Returns whether any row is not taken. */
   public boolean hasUntaken() {
-    return size > taken.size();
+    return size > taken.size;
   }
 
   /** Returns the value of a key, or null. */
@@ -98,14 +112,12 @@ public final class Index {
 
   /** Notes that the activation has a row in hand. */
   public void take(Key key) {
-    books.onUndo(() -> taken.remove(key));
-    Invariant.check(taken.add(key), "a row was taken twice");
-  }
-
-  /** Has a row that was taken read again. */
-  public void putBack(Key key) {
-    resize(size, hasUntaken() ? cursor.min(key) : key);
-    forget(key);
+    if (taken == Taken.NONE) {
+      taken = new TakenKeys();
+    }
+    var keys = (TakenKeys) taken;
+    books.onUndo(() -> keys.remove(key));
+    Invariant.check(keys.add(key), "a row was taken twice");
   }
 
   /** Returns the lowest key that is taken, or null if none is. */
@@ -168,8 +180,22 @@ public final class Index {
     return cursor;
   }
 
+  /** Returns the number that the {@link #cursor} begins with. */
+  long cursorNumber() {
+    if (numberedKey != cursor) {
+      number = Key.readNumber(new Decoder(cursor.bytes()));
+      numberedKey = cursor;
+    }
+    return number;
+  }
+
+  /** Has an outbox say which rows are taken. It must let go of each before it removes it. */
+  void takenBy(Taken items) {
+    taken = items;
+  }
+
   void clear() {
-    while (!taken.isEmpty()) {
+    while (taken instanceof TakenKeys && !taken.isEmpty()) {
       forget(taken.first());
     }
     resize(0, START);
@@ -187,11 +213,27 @@ public final class Index {
     isUnused = false;
     size = in.number();
     cursor = new Key(in.bytes());
+    commit();
   }
 
-  void save(Encoder out) {
-    byte[] floor = floor().bytes();
-    out.number(size)
+  void commit() {
+    committedSize = size;
+    committedCursor = cursor;
+    committedFloor = floor();
+  }
+
+  void undo() {
+    size = committedSize;
+    cursor = committedCursor;
+  }
+
+  boolean hasCommittedRows() {
+    return committedSize > 0;
+  }
+
+  void encodeCommitted(Encoder out) {
+    byte[] floor = committedFloor.bytes();
+    out.number(committedSize)
         .bytes(floor.length > FLOOR_BYTES_MAX ? Arrays.copyOf(floor, FLOOR_BYTES_MAX) : floor);
   }
 
@@ -218,9 +260,9 @@ public final class Index {
   }
 
   private void forget(Key key) {
-    if (taken.contains(key)) {
-      books.onUndo(() -> taken.add(key));
-      taken.remove(key);
+    if (!taken.isEmpty() && taken instanceof TakenKeys keys && keys.contains(key)) {
+      books.onUndo(() -> keys.add(key));
+      keys.remove(key);
     }
   }
 
@@ -231,12 +273,7 @@ public final class Index {
 
   private void move(long newSize, Key newCursor) {
 
-    long oldSize = size;
-    Key oldCursor = cursor;
-    books.onUndo(() -> {
-      size = oldSize;
-      cursor = oldCursor;
-    });
+    lane.touch(bit);
     size = newSize;
     cursor = newCursor;
   }

@@ -22,7 +22,7 @@ public record ItemNumber(long tenure, long count) implements Comparable<ItemNumb
 
   /** Returns a key that keeps the order of the numbers, and that more can follow. */
   public Key toKey() {
-    return Index.START.number(tenure).number(count);
+    return Index.START.numbers(tenure, count);
   }
 
   /** Reads what {@link #encode} wrote. */

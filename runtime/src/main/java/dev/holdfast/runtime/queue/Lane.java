@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import java.util.Objects;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Layout;
@@ -18,6 +19,12 @@ public final class Lane {
 
   private static final Table[] TABLES = Table.values();
   private static final Figure[] FIGURES = Figure.values();
+  private static final int FIGURES_BIT = 1 << TABLES.length;
+
+  /** The bits of the first three tables. The others have no rows unless one of these has. */
+  private static final int ITEM_TABLES = 0b111;
+
+  private static final int NUMBER_BYTES_MAX = 10;
 
   /** The sorts of work. */
   public enum Kind {
@@ -78,6 +85,12 @@ public final class Lane {
   private final byte[] header;
   private final @Nullable Index[] tables = new Index[TABLES.length];
   private final long[] figures = new long[FIGURES.length];
+  private final long[] committedFigures = new long[FIGURES.length];
+
+  /** What this turn has changed: a bit for each table, and {@link #FIGURES_BIT}. */
+  private int touched;
+
+  private int encodedBytesMax;
   private boolean inherited;
 
   /** The {@code id} stands for the name in keys, and no other lane of the kind has it. */
@@ -87,6 +100,7 @@ public final class Lane {
     this.name = name;
     this.id = id;
     header = new Encoder().choice(kind).text(name).number(id).toBytes();
+    encodedBytesMax = header.length + (1 + FIGURES.length) * NUMBER_BYTES_MAX;
   }
 
   static Lane load(Books books, Decoder in, boolean inherited) {
@@ -102,6 +116,7 @@ public final class Lane {
     for (int i = 0; i < FIGURES.length; i++, present >>= 1) {
       long value = (present & 1) != 0 ? in.number() : 0;
       lane.figures[i] = inherited && !FIGURES[i].outlastsTenure ? 0 : value;
+      lane.committedFigures[i] = lane.figures[i];
     }
     return lane;
   }
@@ -122,7 +137,8 @@ public final class Lane {
     Index table = tables[which.ordinal()];
     if (table == null) {
       int tag = FIRST_TABLE_TAG + kind.ordinal() * TABLES.length + which.ordinal();
-      table = new Index(books, Layout.WORK.tag(tag).number(id));
+      table = new Index(this, 1 << which.ordinal(), Layout.WORK.tag(tag).number(id));
+      encodedBytesMax += NUMBER_BYTES_MAX + 1 + Index.FLOOR_BYTES_MAX;
       tables[which.ordinal()] = table;
     }
     return table;
@@ -137,9 +153,8 @@ public final class Lane {
   /** Sets one of its figures, as part of the turn. */
   @SuppressWarnings("EnumOrdinal") // Stored by position.
   public void set(Figure figure, long value) {
-    long old = get(figure);
-    if (value != old) {
-      books.onUndo(() -> figures[figure.ordinal()] = old);
+    if (value != get(figure)) {
+      touched |= FIGURES_BIT;
       books.changed();
       figures[figure.ordinal()] = value;
     }
@@ -202,28 +217,78 @@ public final class Lane {
     return isEmpty() || isSettled ? NEVER : 0;
   }
 
-  void save(Encoder out) {
+  Books books() {
+    return books;
+  }
+
+  /** Notes that a table is about to change. */
+  void touch(int tableBit) {
+    touched |= tableBit;
+  }
+
+  /** Lets the turn's changes stand, and returns whether it had any. */
+  boolean commit() {
+    if (touched == 0) {
+      return false;
+    }
+    for (int left = touched & ~FIGURES_BIT; left != 0; left &= left - 1) {
+      Objects.requireNonNull(tables[Integer.numberOfTrailingZeros(left)]).commit();
+    }
+    if ((touched & FIGURES_BIT) != 0) {
+      System.arraycopy(figures, 0, committedFigures, 0, figures.length);
+    }
+    touched = 0;
+    return true;
+  }
+
+  void undo() {
+    for (Index table : tables) {
+      if (table != null) {
+        table.undo();
+      }
+    }
+    System.arraycopy(committedFigures, 0, figures, 0, figures.length);
+    touched = 0;
+  }
+
+  void passTombstones() {
     if (sizeOf(Table.WAITING) > 0) {
       table(Table.WAITING).passTombstones();
     }
+  }
+
+  int encodedBytesMax() {
+    return encodedBytesMax;
+  }
+
+  /**
+   * Under the batch's lock, on any thread: adds the lane to a wake row as the last commit left it,
+   * and returns whether it had any rows then.
+   */
+  boolean encodeCommitted(Encoder out) {
     long present = 0;
-    for (int i = figures.length - 1; i >= 0; i--) {
-      present = present << 1 | (figures[i] == 0 ? 0 : 1);
+    for (int i = 0; i < tables.length; i++) {
+      Index table = tables[i];
+      present |= table != null && table.hasCommittedRows() ? 1L << i : 0;
     }
-    for (int i = tables.length - 1; i >= 0; i--) {
-      present = present << 1 | (sizeOf(TABLES[i]) == 0 ? 0 : 1);
+    if ((present & ITEM_TABLES) == 0) {
+      return false;
+    }
+    for (int i = 0; i < figures.length; i++) {
+      present |= committedFigures[i] == 0 ? 0 : (long) FIGURES_BIT << i;
     }
     out.raw(header).number(present);
     for (Index table : tables) {
-      if (table != null && !table.isEmpty()) {
-        table.save(out);
+      if (table != null && table.hasCommittedRows()) {
+        table.encodeCommitted(out);
       }
     }
-    for (long figure : figures) {
+    for (long figure : committedFigures) {
       if (figure != 0) {
         out.number(figure);
       }
     }
+    return true;
   }
 
   @SuppressWarnings("EnumOrdinal") // Stored by position.

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.api.Call;
+import java.util.Arrays;
 import dev.holdfast.runtime.turn.Companion;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Postbox;
@@ -22,7 +24,7 @@ public final class ObjectQueues implements Companion {
   private final Turn turn;
   private final Postbox postbox;
   private final Books books;
-  private final List<Open> open = new CopyOnWriteArrayList<>();
+  private volatile Open[] open = {};
 
   private final List<Link> links = new CopyOnWriteArrayList<>();
 
@@ -30,6 +32,9 @@ public final class ObjectQueues implements Companion {
   private int current;
 
   private int eventsInARow;
+
+  private @Nullable Call lastCall;
+  private ItemNumber lastCallNumber = ItemNumber.NONE;
 
   /** A lane, its runner, and what the shard's tally has been told of it. */
   private static final class Open {
@@ -50,9 +55,13 @@ public final class ObjectQueues implements Companion {
     }
 
     void updateTally() {
-      tally.add(lane.backlog() - backlog, lane.inDoubt() - inDoubt);
-      backlog = lane.backlog();
-      inDoubt = lane.inDoubt();
+      long moreBacklog = lane.backlog() - backlog;
+      long moreInDoubt = lane.inDoubt() - inDoubt;
+      if (moreBacklog != 0 || moreInDoubt != 0) {
+        tally.add(moreBacklog, moreInDoubt);
+        backlog = lane.backlog();
+        inDoubt += moreInDoubt;
+      }
     }
   }
 
@@ -119,6 +128,24 @@ public final class ObjectQueues implements Companion {
     return shard.abandonedThrough(turn.address());
   }
 
+  /** Returns the handle of a new call, for its author. */
+  public Call nameCall(String prefix, ItemNumber number) {
+    lastCall = new Call(prefix + number.count());
+    lastCallNumber = number;
+    return lastCall;
+  }
+
+  /**
+   * Returns the number in one of the object's handles, or null if it names no call. A timer usually
+   * names the call that was just made, whose handle need not be parsed.
+   */
+  @SuppressWarnings("ReferenceEquality") // Any other handle is parsed.
+  public @Nullable ItemNumber numberOf(Call handle) {
+    return handle == lastCall
+        ? lastCallNumber
+        : CallId.of(handle, turn.address()).map(CallId::number).orElse(null);
+  }
+
   /** Returns the runner of one of the object's lanes. */
   public Runner runnerOf(Lane lane) {
     for (Open it : open) {
@@ -129,13 +156,15 @@ public final class ObjectQueues implements Companion {
     Runner.Factory factory = shard.factoryOf(lane.kind());
     Outlet outlet = factory.outletOf(turn.address(), lane);
     Runner runner = factory.open(this, lane, outlet);
-    open.add(new Open(lane, runner, linkTo(outlet), shard.tallyOf(outlet.destination())));
+    Open[] more = Arrays.copyOf(open, open.length + 1);
+    more[open.length] = new Open(lane, runner, linkTo(outlet), shard.tallyOf(outlet.destination()));
+    open = more;
     return runner;
   }
 
   /** Returns the object's runners that are of a type. */
   public <R> List<R> runners(Class<R> type) {
-    var found = new ArrayList<R>(open.size());
+    var found = new ArrayList<R>(open.length);
     for (Open it : open) {
       if (type.isInstance(it.runner)) {
         found.add(type.cast(it.runner));
@@ -146,11 +175,12 @@ public final class ObjectQueues implements Companion {
 
   @Override
   public @Nullable Event next(long dueByMillis) {
-    for (int left = open.size(); left > 0; left--) {
-      Runner runner = open.get(current % open.size()).runner;
+    Open[] all = open;
+    for (int left = all.length; left > 0; left--) {
+      Runner runner = all[current].runner;
       Event event = runner.next(dueByMillis);
       if (event == null || ++eventsInARow >= runner.eventsInARow()) {
-        current = (current + 1) % open.size();
+        current = current + 1 < all.length ? current + 1 : 0;
         eventsInARow = 0;
       }
       if (event != null) {
@@ -163,8 +193,8 @@ public final class ObjectQueues implements Companion {
 
   @Override
   public boolean holdsBack(long cameAtMillis) {
-    for (int i = 0; i < open.size(); i++) {
-      if (open.get(i).runner.holdsBack(cameAtMillis)) {
+    for (Open it : open) {
+      if (it.runner.holdsBack(cameAtMillis)) {
         return true;
       }
     }
@@ -173,17 +203,17 @@ public final class ObjectQueues implements Companion {
 
   @Override
   public void beforeCommit() {
-    for (int i = 0; i < open.size(); i++) {
-      open.get(i).runner.beforeCommit();
+    for (Open it : open) {
+      it.runner.beforeCommit();
     }
-    books.save();
+    books.save(turn.state());
   }
 
   @Override
   public void committed() {
     if (books.committed() && !isClosed()) {
-      for (int i = 0; i < open.size(); i++) {
-        open.get(i).updateTally();
+      for (Open it : open) {
+        it.updateTally();
       }
     }
   }
@@ -195,8 +225,8 @@ public final class ObjectQueues implements Companion {
 
   @Override
   public boolean isPinned() {
-    for (int i = 0; i < open.size(); i++) {
-      if (open.get(i).link.share.heldBytes() > 0) {
+    for (Open it : open) {
+      if (it.link.share.heldBytes() > 0) {
         return true;
       }
     }
@@ -236,13 +266,15 @@ public final class ObjectQueues implements Companion {
   Map<Outlet, Long> dueMillisByOutlet(long nowMillis) {
     var times = new LinkedHashMap<Outlet, Long>();
     links.forEach(link -> times.put(link.outlet, Lane.NEVER));
-    open.forEach(it -> times.merge(it.link.outlet, it.runner.dueMillis(nowMillis), Math::min));
+    for (Open it : open) {
+      times.merge(it.link.outlet, it.runner.dueMillis(nowMillis), Math::min);
+    }
     return times;
   }
 
   /** For any thread: returns the object's backlog for a destination, as of its last turn. */
   long backlogFor(String destination) {
-    return open.stream()
+    return Stream.of(open)
         .filter(it -> it.link.outlet.destination().equals(destination))
         .mapToLong(it -> it.backlog)
         .sum();
@@ -265,9 +297,9 @@ public final class ObjectQueues implements Companion {
    */
   private void setAlarms() {
     long nowMillis = turn.wallMillis();
-    for (int i = 0; i < open.size(); i++) {
-      Link link = open.get(i).link;
-      long millis = Math.max(nowMillis, open.get(i).runner.dueMillis(nowMillis));
+    for (Open it : open) {
+      Link link = it.link;
+      long millis = Math.max(nowMillis, it.runner.dueMillis(nowMillis));
       link.hasWaited = false;
       if (millis < link.alarmMillis && (millis > nowMillis || link.share.heldBytes() == 0)) {
         link.alarmMillis = millis;

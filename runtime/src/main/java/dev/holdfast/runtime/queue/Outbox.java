@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.turn.Sink;
@@ -31,19 +32,48 @@ public final class Outbox<T extends Outbox.Item> {
   private static final int SLACK_BYTES_MAX = 128 << 10;
 
   /** An item in memory. */
-  public interface Item {
+  public abstract static class Item {
+    private final ItemNumber number;
+    private final int weightBytes;
+    private final boolean isAside;
+    private final boolean isBacklog;
+    private boolean isHandedOver;
+
+    // Where its outbox keeps it while it is handed over.
+    HandedOver<?>.@Nullable Ring ring;
+    int place;
+
+    /** Makes an item that is not handed over. */
+    protected Item(ItemNumber number, int weightBytes, boolean isAside, boolean isBacklog) {
+      this.number = number;
+      this.weightBytes = weightBytes;
+      this.isAside = isAside;
+      this.isBacklog = isBacklog;
+    }
+
     /** Returns its number. */
-    ItemNumber number();
+    public final ItemNumber number() {
+      return number;
+    }
 
-    /** Returns the memory that it takes while it is handed over. It must never change. */
-    int weightBytes();
+    /** Returns the memory that it takes while it is handed over. */
+    public final int weightBytes() {
+      return weightBytes;
+    }
 
-    /** Returns whether its row is among those that are set aside. It must never change. */
-    boolean isAside();
+    /** Returns whether its row is among those that are set aside. */
+    public final boolean isAside() {
+      return isAside;
+    }
 
-    /** Returns whether it was read back, and new items may pass it. It must never change. */
-    default boolean isBacklog() {
-      return false;
+    /** Returns whether it was read back, and new items may pass it. */
+    public final boolean isBacklog() {
+      return isBacklog;
+    }
+
+    /** For the object's worker: returns whether its outbox awaits the outcome of just this. */
+    public final boolean isHandedOver() {
+      return isHandedOver;
     }
   }
 
@@ -55,13 +85,16 @@ public final class Outbox<T extends Outbox.Item> {
   private final Index aside;
   private final Schedule schedule;
   private final Backoff backoff;
-  private final Map<ItemNumber, T> handedOver = new HashMap<>();
+  private final HandedOver<T> readyInHand = new HandedOver<>();
+  private final Map<ItemNumber, T> asideInHand = new HashMap<>();
 
   /** The weight of the {@linkplain Item#isBacklog backlog} that is handed over. */
   private long backlogBytes;
 
   /** What this turn has added, and may hand over itself. */
   private final List<T> added = new ArrayList<>();
+
+  private final Runnable forgetAllAdded = added::clear;
 
   /** Opens the outbox of a lane. {@code sink} gets what is handed over, once the gate allows. */
   public Outbox(ObjectQueues queues, Lane lane, Outlet outlet, Sink<T> sink) {
@@ -70,6 +103,7 @@ public final class Outbox<T extends Outbox.Item> {
     books = queues.books();
     link = queues.linkTo(outlet);
     ready = lane.table(Lane.Table.READY);
+    ready.takenBy(readyInHand);
     aside = lane.table(Lane.Table.ASIDE);
     schedule = new Schedule(lane);
     backoff = new Backoff(lane, queues.newRandom(), queues.turn().wallMillis());
@@ -99,7 +133,7 @@ public final class Outbox<T extends Outbox.Item> {
   /** As {@link #add}, for an item that need not wait for older ones. */
   public void addAhead(T item, byte[] value) {
     if (added.isEmpty()) {
-      books.onUndo(added::clear);
+      books.onUndo(forgetAllAdded);
     }
     added.add(item);
     ready.add(item.number().toKey(), value);
@@ -108,6 +142,11 @@ public final class Outbox<T extends Outbox.Item> {
   /** Keeps an item that this turn may have added, and is about to remove, from being sent. */
   public void forgetAdded(ItemNumber number) {
     added.removeIf(item -> item.number().equals(number));
+  }
+
+  /** Returns whether this turn has added anything that it may hand over itself. */
+  public boolean hasAdded() {
+    return !added.isEmpty();
   }
 
   /** As a turn ends: gives {@code sender} the items that it added, for as long as there is room. */
@@ -191,9 +230,7 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** Sends an item through the gate to the outlet, whether that has room or not. */
   public void handOver(T item) {
-    if (!item.isAside()) {
-      ready.take(item.number().toKey());
-    }
+    Invariant.check(!item.isHandedOver(), "an item was handed over twice");
     books.onUndo(() -> release(item));
     hold(item);
     queues.turn().emit(sink, item, item.weightBytes());
@@ -201,12 +238,13 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** Returns the item of this number if it is handed over, and otherwise null. */
   public @Nullable T handedOver(ItemNumber number) {
-    return handedOver.get(number);
+    T item = readyInHand.find(number);
+    return item != null || asideInHand.isEmpty() ? item : asideInHand.get(number);
   }
 
   /** Returns whether any item is handed over. */
   public boolean hasHandedOver() {
-    return !handedOver.isEmpty();
+    return !readyInHand.isEmpty() || !asideInHand.isEmpty();
   }
 
   /**
@@ -214,10 +252,9 @@ public final class Outbox<T extends Outbox.Item> {
    * the same turn.
    */
   public void takeBack(ItemNumber number) {
-    T item = handedOver.get(number);
+    T item = handedOver(number);
     if (item != null) {
-      books.onUndo(() -> hold(item));
-      release(item);
+      takeBack(item);
     }
   }
 
@@ -231,7 +268,11 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** Ends an item. Its {@code group} counts only if it is set aside. */
   public void remove(T item, Key group) {
-    takeBack(item.number());
+    if (item.isHandedOver()) {
+      takeBack(item);
+    } else {
+      takeBack(item.number());
+    }
     Key key = item.number().toKey();
     if (item.isAside()) {
       aside.remove(group.raw(key.bytes()));
@@ -240,16 +281,38 @@ public final class Outbox<T extends Outbox.Item> {
     }
   }
 
+  private void takeBack(T item) {
+    books.onUndo(() -> hold(item));
+    release(item);
+  }
+
   private void hold(T item) {
-    handedOver.put(item.number(), item);
-    link.share.add(item.weightBytes());
-    backlogBytes += item.isBacklog() ? item.weightBytes() : 0;
+    if (item.isHandedOver()) {
+      return;
+    } else if (item.isAside()) {
+      asideInHand.put(item.number(), item);
+    } else {
+      readyInHand.add(item);
+    }
+    charge(item, true);
   }
 
   private void release(T item) {
-    handedOver.remove(item.number());
-    link.share.add(-item.weightBytes());
-    backlogBytes -= item.isBacklog() ? item.weightBytes() : 0;
+    if (!item.isHandedOver()) {
+      return;
+    } else if (item.isAside()) {
+      asideInHand.remove(item.number());
+    } else {
+      readyInHand.remove(item);
+    }
+    charge(item, false);
+  }
+
+  private void charge(Item item, boolean isHandedOver) {
+    item.isHandedOver = isHandedOver;
+    int change = isHandedOver ? item.weightBytes : -item.weightBytes;
+    backlogBytes += item.isBacklog ? change : 0;
+    link.share.add(change);
   }
 
   private static long slackOf(long heldBytes) {

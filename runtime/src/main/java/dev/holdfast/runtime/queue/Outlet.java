@@ -21,6 +21,10 @@ public final class Outlet {
 
   private static final int ACTIVATIONS_MIN = 64;
 
+  // All workers share an outlet's counts, so a large share is rounded up, and seldom changes them.
+  private static final int EXACT_BYTES_MAX = 64 << 10;
+  private static final int SLACK_PART = 64;
+
   /** What the application's jar makes of an outlet. */
   public enum Status {
     OPEN,
@@ -90,6 +94,10 @@ public final class Outlet {
    */
   final class Share {
     private long heldBytes;
+
+    /** What the outlet counts: what is held, or a little more. */
+    private long roundedBytes;
+
     private boolean closed;
 
     /** Returns whether it may take another item, and would still if it held {@code slack} more. */
@@ -105,10 +113,12 @@ public final class Outlet {
       return heldBytes;
     }
 
-    synchronized void add(long change) {
-      long before = chargedBytes();
+    void add(long change) {
       heldBytes += change;
-      charge(chargedBytes() - before);
+      long slackBytes = heldBytes < EXACT_BYTES_MAX ? 0 : heldBytes / SLACK_PART;
+      if (heldBytes > roundedBytes || heldBytes + 2 * slackBytes < roundedBytes) {
+        round(heldBytes + slackBytes);
+      }
     }
 
     synchronized void close() {
@@ -116,8 +126,14 @@ public final class Outlet {
       closed = true;
     }
 
+    private synchronized void round(long newBytes) {
+      long before = chargedBytes();
+      roundedBytes = newBytes;
+      charge(chargedBytes() - before);
+    }
+
     private long chargedBytes() {
-      return closed || heldBytes == 0 ? 0 : activationBytes + heldBytes;
+      return closed || roundedBytes == 0 ? 0 : activationBytes + roundedBytes;
     }
 
     private void charge(long change) {

@@ -51,7 +51,7 @@ public final class Schedule {
     }
 
     private Key place() {
-      return blocker.number(dueMillis).raw(name.bytes());
+      return blocker.number(dueMillis, name);
     }
   }
 
@@ -109,7 +109,7 @@ public final class Schedule {
 
   /** Returns a time before which no waiting entry is due, but for those that are taken. */
   public long nextDueMillis() {
-    return waiting.hasUntaken() ? timeOf(waiting.cursor()) : Lane.NEVER;
+    return waiting.hasUntaken() ? waiting.cursorNumber() : Lane.NEVER;
   }
 
   /**

@@ -1,48 +1,31 @@
 package dev.holdfast.runtime.queue;
 
 import dev.holdfast.runtime.state.Key;
-import java.util.LinkedHashSet;
 import java.util.NavigableSet;
-import java.util.SequencedSet;
 import java.util.TreeSet;
 
-/**
- * A set of keys that knows its lowest. Nearly all come in rising order, and those need no tree, in
- * which a show's thousands of open charges cost a twentieth of its time.
- */
-final class TakenKeys {
-  private final SequencedSet<Key> rising = new LinkedHashSet<>();
-  private final NavigableSet<Key> others = new TreeSet<>();
+/** Taken rows of which only the keys are kept, as of a schedule's entries that are due. */
+final class TakenKeys extends Taken {
+  private final NavigableSet<Key> keys = new TreeSet<>();
 
-  int size() {
-    return rising.size() + others.size();
-  }
-
-  boolean isEmpty() {
-    return size() == 0;
-  }
-
+  @Override
   boolean contains(Key key) {
-    return (!rising.isEmpty() && rising.contains(key)) || others.contains(key);
+    return keys.contains(key);
+  }
+
+  @Override
+  Key first() {
+    return keys.first();
   }
 
   boolean add(Key key) {
-    boolean rises = rising.isEmpty() || rising.getLast().isBelow(key);
-    return rises
-        ? !others.contains(key) && rising.add(key)
-        : !rising.contains(key) && others.add(key);
+    boolean isNew = keys.add(key);
+    size = keys.size();
+    return isNew;
   }
 
   void remove(Key key) {
-    if (!rising.remove(key)) {
-      others.remove(key);
-    }
-  }
-
-  Key first() {
-    if (rising.isEmpty()) {
-      return others.first();
-    }
-    return others.isEmpty() ? rising.getFirst() : rising.getFirst().min(others.first());
+    keys.remove(key);
+    size = keys.size();
   }
 }

@@ -72,13 +72,37 @@ public final class Key implements Comparable<Key> {
 
   /** Appends a number that keeps its order: a byte for its sign and size, and then its digits. */
   public Key number(long value) {
-    int size = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / 8;
-    byte[] longer = Arrays.copyOf(bytes, bytes.length + 1 + size);
-    longer[bytes.length] = (byte) (value < 0 ? ZERO - 1 - size : ZERO + size);
-    for (int i = 0; i < size; i++) {
-      longer[longer.length - 1 - i] = (byte) (value >> (8 * i));
-    }
+    byte[] longer = Arrays.copyOf(bytes, bytes.length + sizeOf(value));
+    putNumber(value, longer, bytes.length);
     return new Key(longer);
+  }
+
+  /** Appends two numbers. */
+  public Key numbers(long first, long second) {
+    byte[] longer = Arrays.copyOf(bytes, bytes.length + sizeOf(first) + sizeOf(second));
+    putNumber(second, longer, putNumber(first, longer, bytes.length));
+    return new Key(longer);
+  }
+
+  /** Appends a number, and then another key. */
+  public Key number(long value, Key rest) {
+    byte[] longer = Arrays.copyOf(bytes, bytes.length + sizeOf(value) + rest.length());
+    System.arraycopy(rest.bytes, 0, longer, putNumber(value, longer, bytes.length), rest.length());
+    return new Key(longer);
+  }
+
+  private static int sizeOf(long number) {
+    return 1 + (Long.SIZE + 7 - Long.numberOfLeadingZeros(number < 0 ? ~number : number)) / 8;
+  }
+
+  /** Returns where the number ends. */
+  private static int putNumber(long value, byte[] into, int at) {
+    int digits = sizeOf(value) - 1;
+    into[at] = (byte) (value < 0 ? ZERO - 1 - digits : ZERO + digits);
+    for (int i = 0; i < digits; i++) {
+      into[at + digits - i] = (byte) (value >> (8 * i));
+    }
+    return at + 1 + digits;
   }
 
   /** Appends bytes as they are. */

@@ -168,12 +168,12 @@ final class Writes {
   }
 
   /**
-   * Returns the most that these writes add to a section.
+   * Returns the most that these writes and {@code moreBytes} add to a section.
    *
    * @throws IllegalStateException if no entry has room for them
    */
-  int requireFit() {
-    long total = section.headerBytes() + bytes;
+  int requireFit(int moreBytes) {
+    long total = section.headerBytes() + bytes + moreBytes;
     if (total > Ownership.ENTRY_BYTES_MAX) {
       throw tooLarge(total);
     }

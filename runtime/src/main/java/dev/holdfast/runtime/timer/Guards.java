@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.timer;
 
+import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.api.Call;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -19,13 +20,16 @@ sealed interface Guards {
   record Named(List<ItemNumber> calls) implements Guards {
     private static final int CALLS_MAX = 1000;
 
-    static Named of(List<Call> calls, ObjectAddress object) {
+    static Named of(List<Call> calls, ObjectQueues queues) {
       if (calls.size() > CALLS_MAX) {
         throw new IllegalArgumentException("a timer may name at most " + CALLS_MAX + " calls");
       }
       var numbers = new ArrayList<ItemNumber>(calls.size());
       for (Call call : calls) {
-        CallId.of(call, object).ifPresent(id -> numbers.add(id.number()));
+        ItemNumber number = queues.numberOf(call);
+        if (number != null) {
+          numbers.add(number);
+        }
       }
       return new Named(numbers);
     }

@@ -1,0 +1,20 @@
+package dev.holdfast.runtime.queue;
+
+import dev.holdfast.runtime.state.Key;
+
+/** The rows of an {@link Index} that its activation has in hand. */
+abstract class Taken {
+  /** Stays empty. */
+  static final Taken NONE = new TakenKeys();
+
+  int size;
+
+  final boolean isEmpty() {
+    return size == 0;
+  }
+
+  abstract boolean contains(Key key);
+
+  /** Returns the lowest key. There must be one. */
+  abstract Key first();
+}
