@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.call;
 
-import org.jspecify.annotations.Nullable;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Cancellation;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the calls of one shard's objects share, for one tenure: the series of their keys, their
@@ -90,7 +90,9 @@ public final class ShardCalls implements Runner.Factory {
     return (request, memo) ->
         lane.get()
             .start(
-                series, requirePath(request.target()), kind.encode(request, memo, turn.wallMillis()));
+                series,
+                requirePath(request.target()),
+                kind.encode(request, memo, turn.wallMillis()));
   }
 
   /** For a handler, on its worker: ends one of its object's calls without an answer. */

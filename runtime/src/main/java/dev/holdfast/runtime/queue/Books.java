@@ -1,20 +1,20 @@
 package dev.holdfast.runtime.queue;
 
-import java.util.Arrays;
-import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.Storage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One object's lanes, and the <em>wake row</em> that describes them. Every batch that changes a lane
- * writes that row, so it is always exact. It exists only while the object has work, and an empty
- * row among those that a load reads says whether it does.
+ * One object's lanes, and the <em>wake row</em> that describes them. Every batch that changes a
+ * lane writes that row, so it is always exact. It exists only while the object has work, and an
+ * empty row among those that a load reads says whether it does.
  */
 public final class Books {
   private static final byte[] NOTHING = {};

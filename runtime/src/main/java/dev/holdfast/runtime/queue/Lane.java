@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.queue;
 
-import java.util.Objects;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Layout;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

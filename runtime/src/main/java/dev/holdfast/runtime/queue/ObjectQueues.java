@@ -1,12 +1,12 @@
 package dev.holdfast.runtime.queue;
 
 import dev.holdfast.api.Call;
-import java.util.Arrays;
 import dev.holdfast.runtime.turn.Companion;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Postbox;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

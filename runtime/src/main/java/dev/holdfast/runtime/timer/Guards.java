@@ -1,12 +1,10 @@
 package dev.holdfast.runtime.timer;
 
-import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.api.Call;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.queue.CallId;
 import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Schedule;
 import java.util.ArrayList;
 import java.util.List;
