@@ -1,5 +1,8 @@
 package dev.holdfast.runtime.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import java.util.List;
@@ -10,6 +13,9 @@ import java.util.stream.Stream;
 public final class Problems {
 
   private static final List<String> OWN_FIELDS = List.of("status", "code", "detail");
+  private static final byte[] STATUS = "{\"status\":".getBytes(UTF_8);
+  private static final byte[] CODE = ",\"code\":".getBytes(UTF_8);
+  private static final byte[] DETAIL = ",\"detail\":".getBytes(UTF_8);
 
   private static final List<Response> REFUSALS =
       Stream.of(Refusal.values())
@@ -76,17 +82,16 @@ public final class Problems {
   }
 
   static Response of(int status, String code, String detail, Map<String, Object> fields) {
-    byte[] body =
-        Json.document(out -> {
-          out.writeStartObject().writeNumberProperty("status", status);
-          out.writeStringProperty("code", code).writeStringProperty("detail", detail);
-          for (Map.Entry<String, Object> field : fields.entrySet()) {
-            if (!OWN_FIELDS.contains(field.getKey())) {
-              Json.writeValue(out.writeName(field.getKey()), field.getValue());
-            }
-          }
-          out.writeEndObject();
-        });
-    return new Response(status, body);
+    var out = new Encoder(128);
+    JsonShape.writeNumber(status, out.raw(STATUS));
+    Json.writeValue(code, out.raw(CODE));
+    Json.writeValue(detail, out.raw(DETAIL));
+    for (Map.Entry<String, Object> field : fields.entrySet()) {
+      if (!OWN_FIELDS.contains(field.getKey())) {
+        Json.writeValue(field.getKey(), out.tag(','));
+        Json.writeValue(field.getValue(), out.tag(':'));
+      }
+    }
+    return new Response(status, out.tag('}').toBytes());
   }
 }

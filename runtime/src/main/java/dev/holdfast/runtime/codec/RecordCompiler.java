@@ -39,15 +39,15 @@ import org.jspecify.annotations.Nullable;
  * return new Seat(FIRST.read(in, present, depth), (int) SECOND.readNumber(in, present));
  * }</pre>
  */
-final class RecordCompiler {
+public final class RecordCompiler {
   /** Writes the components of a record in order. */
-  interface Writer {
+  public interface Writer {
     /** Returns the union of the bits that the components' writers returned. */
     long write(Object record, Encoder out, int depth);
   }
 
   /** Writes one component of a record. */
-  interface ComponentWriter {
+  public interface ComponentWriter {
     /** Writes anything but an {@code int} or a {@code long}. */
     long write(@Nullable Object value, Encoder out, int depth);
 
@@ -75,6 +75,10 @@ final class RecordCompiler {
   }
 
   /** Compiles a writer, given one for each component. */
+  public static Writer writer(Class<?> record, List<? extends ComponentWriter> components) {
+    return writer(RecordClass.of(record), components);
+  }
+
   static Writer writer(RecordClass record, List<? extends ComponentWriter> components) {
     var compiler = new RecordCompiler(record);
     return compiler.implement(Writer.class, code -> compiler.write(code, components));
