@@ -107,7 +107,8 @@ final class JsonCursor {
       value = value * 10 + (json[position] - '0');
     }
     int digits = position - start;
-    require(digits > 0 && digits <= DIGITS_MAX && (json[start] != '0' || (digits == 1 && !negative)));
+    require(
+        digits > 0 && digits <= DIGITS_MAX && (json[start] != '0' || (digits == 1 && !negative)));
     return negative ? -value : value;
   }
 

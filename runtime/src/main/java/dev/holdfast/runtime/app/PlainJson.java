@@ -29,7 +29,9 @@ final class PlainJson implements JsonShape {
   /** The primitives, as bits. */
   private final long required;
 
-  /** Only a hint, so threads may race for it. It never falls, or they would share its cache line. */
+  /**
+   * Only a hint, so threads may race for it. It never falls, or they would share its cache line.
+   */
   private int expectedBytes = 16;
 
   /**

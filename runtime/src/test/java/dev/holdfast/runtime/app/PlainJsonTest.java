@@ -105,7 +105,8 @@ class PlainJsonTest {
       """
       {"zone":"a b","seats":[0,-7,2147483647,4,5],"price":922337203685477580,"isPaid":true, \
       "paidAt":null,"size":"large","lines":[{"count":10,"name":""},null],"xPos":[[],[1]],\
-      "get_it":false}""";
+      "get_it":false}\
+      """;
 
   private static final PlainJson ORDERS = requireNonNull(JsonShapes.ofRecord(Order.class));
 
@@ -136,8 +137,31 @@ class PlainJsonTest {
     var random = new Random(1);
     List<String> pieces =
         List.of(
-            "{", "}", "[", "]", "\"", ",", ":", " ", "\n", "\f", "0", "9", "e", ".", "-", "+", "\\",
-            "\0", "\u007f", "\u00ff", "null", "true", "\"price\":1,", "\"zone\":null,", "\"x\":1,");
+            "{",
+            "}",
+            "[",
+            "]",
+            "\"",
+            ",",
+            ":",
+            " ",
+            "\n",
+            "\f",
+            "0",
+            "9",
+            "e",
+            ".",
+            "-",
+            "+",
+            "\\",
+            "\0",
+            "\u007f",
+            "\u00ff",
+            "null",
+            "true",
+            "\"price\":1,",
+            "\"zone\":null,",
+            "\"x\":1,");
     int accepted = 0;
     for (int i = 0; i < 200_000; i++) {
       var text = new StringBuilder(ORDER);
@@ -151,7 +175,9 @@ class PlainJsonTest {
         accepted++;
         byte[] wrapped = ("[" + text + "]").getBytes(ISO_8859_1);
         byte[] expected = Json.write(List.of(direct));
-        assertThat(Json.write(Json.read(wrapped, Order[].class))).as("%s", text).isEqualTo(expected);
+        assertThat(Json.write(Json.read(wrapped, Order[].class)))
+            .as("%s", text)
+            .isEqualTo(expected);
         assertThat(Json.write(Json.readAnswer(wrapped, Order[].class, Set.of())))
             .isEqualTo(expected);
       }
