@@ -1,5 +1,6 @@
 package dev.holdfast.client;
 
+import java.util.HashMap;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -24,8 +25,8 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
 
 /**
  * Refuses to write a value that a helper method would turn into another: a record's {@code getX()}
- * that differs from its component {@code x}, or an enum's {@code toString()} that its own creator
- * reads as another constant. Ignoring the helper would be no safer, since {@code getCard()} may be
+ * that differs from its component {@code x}, or an enum's {@code toString()} that another constant
+ * shares or that its own creator reads as another constant. Ignoring the helper would be no safer, since {@code getCard()} may be
  * there to mask a card's number.
  *
  * <p>This is a copy of the runtime's class, on which the client may not depend.
@@ -82,18 +83,32 @@ final class AmbiguousValues extends ValueSerializerModifier {
   private static void requireOwnConstants(Class<?> written, BeanDescription.Supplier bean) {
     // A constant with a body has a class of its own.
     Class<?> type = written.isAnonymousClass() ? written.getSuperclass() : written;
-    if (!type.isEnum()
-        || bean.get().findJsonValueAccessor() != null
-        || Stream.of(type.getDeclaredMethods())
-            .noneMatch(it -> it.isAnnotationPresent(JsonCreator.class))) {
+    if (!type.isEnum() || bean.get().findJsonValueAccessor() != null) {
       return;
     }
+    boolean hasCreator =
+        Stream.of(type.getDeclaredMethods())
+            .anyMatch(it -> it.isAnnotationPresent(JsonCreator.class));
     var plain = new JsonMapper();
+    requireDistinctTexts(type, plain);
     for (Object constant : type.getEnumConstants()) {
-      if (isMisread((Enum<?>) constant, plain)) {
+      if (hasCreator && isMisread((Enum<?>) constant, plain)) {
         throw new IllegalStateException(
             "%s.%s is sent as its toString(), which its @JsonCreator reads as something else. Put @JsonValue on a method that returns what the creator reads."
                 .formatted(type.getName(), ((Enum<?>) constant).name()));
+      }
+    }
+  }
+
+  /** An annotation may give a constant another text than its {@code toString()}. */
+  private static void requireDistinctTexts(Class<?> type, JsonMapper plain) {
+    var earlier = new HashMap<String, Enum<?>>();
+    for (Object constant : type.getEnumConstants()) {
+      Enum<?> twin = earlier.put(constant.toString(), (Enum<?>) constant);
+      if (twin != null && plain.valueToTree(twin).equals(plain.valueToTree(constant))) {
+        throw new IllegalStateException(
+            "%s.%s and %s have one toString(), and would be sent alike. Put @JsonValue on a method that tells them apart."
+                .formatted(type.getName(), twin.name(), ((Enum<?>) constant).name()));
       }
     }
   }

@@ -142,6 +142,35 @@ class AmbiguousValuesTest {
     }
   }
 
+  enum Alike {
+    REFUNDED,
+    CHARGED_BACK;
+
+    @Override
+    public String toString() {
+      return "Returned";
+    }
+  }
+
+  enum ToldApart {
+    @JsonProperty("refunded")
+    REFUNDED,
+    CHARGED_BACK;
+
+    @Override
+    public String toString() {
+      return "Returned";
+    }
+  }
+
+  @Test
+  void anEnumWhoseConstantsWouldBeSentAlikeIsRefused() {
+    for (Object value : List.of(Alike.REFUNDED, List.of(Alike.REFUNDED), Map.of(Alike.REFUNDED, 1))) {
+      assertRefused(value, "Alike.REFUNDED and CHARGED_BACK have one toString()");
+    }
+    assertWritten(List.of(ToldApart.values()), "['refunded','Returned']");
+  }
+
   @Test
   void aGetterThatDiffersFromItsComponentIsRefused() {
     assertRefused(new Price(1250), "getNetAmount() differs from the component netAmount");
