@@ -1,5 +1,6 @@
 package dev.holdfast.api;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -123,6 +124,25 @@ public interface Context {
    * for it any longer, and once the turn is saved it is not repeated.
    */
   Cancellation cancel(Call call);
+
+  /**
+   * Puts off a reply until a later turn. The handler returns the result, and its client waits while
+   * the object serves others. The wait is saved with this turn, so a repeat under the request's key
+   * gets the same final answer, on any node and after any change of owner.
+   *
+   * <p>A client whose node has no room to keep it waiting, or cannot reach the object, gets 503.
+   *
+   * @param deadline from {@link #now}, of 30 minutes at most
+   * @param otherwise the answer if no turn has replied by the deadline. It waits for no call, so it
+   *     must not say that a call has failed.
+   */
+  PendingReply defer(Duration deadline, Reply otherwise);
+
+  /**
+   * Gives the answer to a reply that this object has put off, as part of this turn. Returns false,
+   * and has no effect, if it has an answer already or its deadline has passed.
+   */
+  boolean reply(PendingReply pending, Reply reply);
 
   /** Declares how this object handles a message that is addressed to its type. */
   <M> void on(Message<M> message, Consumer<M> handler);

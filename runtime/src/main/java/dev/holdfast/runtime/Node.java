@@ -1,5 +1,6 @@
 package dev.holdfast.runtime;
 
+import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -84,7 +85,7 @@ public final class Node {
             runtimePorts,
             limits);
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
-    desk = new Ingress(shards.forwarder(), runtimePorts);
+    desk = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -200,6 +201,7 @@ public final class Node {
     switch (frame[0]) {
       case Forwarder.PROTOCOL -> shards.forwarder().onFrame(from, frame);
       case Feeds.PROTOCOL -> feeds.onFrame(frame);
+      case ReplyNotifier.PROTOCOL -> shards.replyWaiters().onFrame(frame);
       default -> throw new MalformedException("unknown protocol");
     }
   }

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.request;
 
+import dev.holdfast.runtime.reply.ReplyWaiters;
+import dev.holdfast.runtime.reply.Interim;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Invocation;
@@ -13,12 +15,14 @@ import java.util.function.Consumer;
 /** Takes the requests of this node's own clients, and makes them safe to forward more than once. */
 public final class Ingress {
   private final Forwarder forwarder;
+  private final ReplyWaiters waiters;
   private final RuntimePorts ports;
   private final String keyPrefix;
   private long keysMade;
 
   /** Makes a desk for one run of a node. */
-  public Ingress(Forwarder forwarder, RuntimePorts ports) {
+  public Ingress(Forwarder forwarder, ReplyWaiters waiters, RuntimePorts ports) {
+    this.waiters = waiters;
     this.forwarder = forwarder;
     this.ports = ports;
     // No HTTP header can hold a line feed, so no client's key can be one of these.
@@ -31,8 +35,38 @@ public final class Ingress {
         request.readOnly() || request.idempotencyKey() != null
             ? request
             : request.withKey(keyPrefix + Long.toString(++keysMade, Character.MAX_RADIX), false);
-    return forwarder.carry(
-        new Invocation.Request(keyed), outcome -> done.accept(responseTo(outcome)));
+    var submission = new Submission(keyed, done);
+    submission.cancel = forwarder.carry(new Invocation.Request(keyed), submission);
+    return submission;
+  }
+
+  /** A request that is with the forwarder, and then with the waiters if its reply is put off. */
+  private final class Submission implements Consumer<Outcome>, Runnable {
+    private final ObjectRequest request;
+    private final Consumer<Response> done;
+    private Runnable cancel = () -> {};
+    private boolean cancelled;
+
+    Submission(ObjectRequest request, Consumer<Response> done) {
+      this.request = request;
+      this.done = done;
+    }
+
+    @Override
+    public void accept(Outcome outcome) {
+      Response response = responseTo(outcome);
+      if (Interim.is(response) && !cancelled) {
+        cancel = waiters.add(request, response, done);
+      } else {
+        done.accept(response);
+      }
+    }
+
+    @Override
+    public void run() {
+      cancelled = true;
+      cancel.run();
+    }
   }
 
   private Response responseTo(Outcome outcome) {

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.runtime.reply.DeferredReplies;
+import dev.holdfast.runtime.reply.Await;
 import dev.holdfast.api.Cell;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.Blueprint;
@@ -57,6 +59,7 @@ public final class ShardEngine {
   private final ObjectHost objects;
   private final ParkedEvents parked;
   private final RequestKeys keys;
+  private final DeferredReplies replies;
   private final Clerk clerk;
   private final ShardTimers timers;
   private final ShardQueues queues;
@@ -86,6 +89,7 @@ public final class ShardEngine {
             this::retryParked);
     parked = new ParkedEvents(objects, head, new AllKeepers());
     keys = new RequestKeys(objects, head);
+    replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
     clerk = new Clerk(objects);
     queues = new ShardQueues(objects, origin.ordinalOf(tenure), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
@@ -140,6 +144,10 @@ public final class ShardEngine {
   private void receive(ObjectRequest request, Sender done) {
     if (request.isListing()) {
       clerk.ask(request, done);
+      return;
+    }
+    if (request.method().equals(Await.METHOD)) {
+      objects.offer(request.object(), replies.eventOf(request, done));
       return;
     }
     RuntimeMetrics metrics = objects.ports().metrics();
@@ -212,6 +220,10 @@ public final class ShardEngine {
   /** Returns the messages that the shard has yet to deliver. */
   public ShardMessages messages() {
     return messages;
+  }
+
+  DeferredReplies replies() {
+    return replies;
   }
 
   ShardCalls calls() {

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.runtime.reply.ReplyWaiters;
+import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.cluster.Peer;
@@ -57,6 +59,8 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final Activations activations;
   private final Forwarder forwarder;
   private final Dispatchers dispatchers;
+  private final ReplyWaiters replyWaiters;
+  private final ReplyNotifier replyNotifier;
   private final Outlet messageOutlet;
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
@@ -82,6 +86,8 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     activations = new Activations(limits);
     messageOutlet = ShardMessages.newOutlet(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
+    replyWaiters = new ReplyWaiters(self.node(), map, forwarder, ports.clock(), limits);
+    replyNotifier = new ReplyNotifier(self.node(), network, ports.clock(), replyWaiters::onFrame);
     dispatchers = new Dispatchers(application, forwarder, ports, limits);
   }
 
@@ -119,6 +125,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
    */
   public boolean isWaiting() {
     return forwarder.pendingCount() > 0
+        || replyWaiters.isWaiting()
         || dispatchers.areBusy()
         || activations.supervision().hasWork()
         || served.values().stream()
@@ -144,6 +151,8 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   public void tick() {
     long now = ports.clock().nanos();
     forwarder.tick(now);
+    replyWaiters.tick(now);
+    replyNotifier.tick(now);
     dispatchers.tick();
     served.values().forEach(tenant -> tenant.tick(now));
     activations.supervision().inspect(now, ports.workersSpin().getAsBoolean());
@@ -264,6 +273,11 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     return forwarder;
   }
 
+  /** Returns where this node's clients wait for replies that have been put off. */
+  public ReplyWaiters replyWaiters() {
+    return replyWaiters;
+  }
+
   /** Returns the objects that are in memory. */
   public Activations activations() {
     return activations;
@@ -308,6 +322,10 @@ public final class Shards implements OwnershipListener.Factory, Reception {
 
   Blueprint application() {
     return application;
+  }
+
+  ReplyNotifier replyNotifier() {
+    return replyNotifier;
   }
 
   Subscribers subscribers() {

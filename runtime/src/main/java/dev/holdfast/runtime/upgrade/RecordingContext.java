@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.upgrade;
 
+import dev.holdfast.api.Reply;
+import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Calls;
@@ -137,6 +139,16 @@ final class RecordingContext implements Context {
       String name, String destination, Class<M> memoType, BiConsumer<M, CallResult> handler) {
     Calls<M> calls = calls(name, destination, memoType, Void.class, (_, _) -> {});
     return (request, memo) -> calls.start(request.target(), memo);
+  }
+
+  @Override
+  public PendingReply defer(Duration deadline, Reply otherwise) {
+    throw refusal();
+  }
+
+  @Override
+  public boolean reply(PendingReply pending, Reply reply) {
+    throw refusal();
   }
 
   @Override

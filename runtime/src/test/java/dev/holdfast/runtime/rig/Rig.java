@@ -496,7 +496,7 @@ public final class Rig implements Clock {
               feeds.subscribers(),
               ports,
               limits);
-      desk = new Ingress(shards.forwarder(), ports);
+      desk = new Ingress(shards.forwarder(), shards.replyWaiters(), ports);
       sites.add(this);
     }
 

@@ -79,7 +79,7 @@ final class Engine implements Clock, Network {
             TimeLimit.NONE);
     var detours = new Detours(self.node(), this, this, (_, _) -> {});
     shards = new Shards(self, map, detours, store, application, feeds.subscribers(), ports, limits);
-    desk = new Ingress(shards.forwarder(), ports);
+    desk = new Ingress(shards.forwarder(), shards.replyWaiters(), ports);
 
     ShardMetadata record = ShardMetadata.initial(0, List.of(new ReplicaId(self.node(), 1)));
     while (record.epoch() < epoch) {

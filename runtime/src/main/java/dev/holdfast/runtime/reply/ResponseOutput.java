@@ -1,0 +1,17 @@
+package dev.holdfast.runtime.reply;
+
+import java.util.function.Consumer;
+import dev.holdfast.runtime.turn.Output;
+import dev.holdfast.runtime.port.Response;
+/** A response behind the output gate, which counts against its object's memory meanwhile. */
+record ResponseOutput(Response response, Consumer<Response> recipient) implements Output {
+  @Override
+  public void release() {
+    recipient.accept(response);
+  }
+
+  @Override
+  public int weightBytes() {
+    return 64 + response.sizeBytes();
+  }
+}
