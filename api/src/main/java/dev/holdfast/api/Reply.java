@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A reply may have 8 MiB. One that is kept counts among its turn's writes, which may have 4 MiB
  * in all. Beyond either, the turn is rolled back and the client gets 500.
  */
-public sealed interface Reply permits Reply.Success, Reply.Problem, Reply.Raw, Reply.WithHeaders, PendingReply {
+public sealed interface Reply
+    permits Reply.Success, Reply.Problem, Reply.Raw, Reply.WithHeaders, PendingReply {
   /** Returns the HTTP status. */
   int status();
 
@@ -84,8 +85,9 @@ public sealed interface Reply permits Reply.Success, Reply.Problem, Reply.Raw, R
    * A 2xx status, with a body to send as {@code application/json} unless it is null.
    *
    * <p>The turn fails if a record's {@code getX()} or {@code isX()} differs from its component
-   * {@code x}, unless {@code @JsonProperty("x")} marks the one to send. So it does if two constants of an enum
-   * have one {@code toString()}, or its {@code @JsonCreator} reads that as another value.
+   * {@code x}, unless {@code @JsonProperty("x")} marks the one to send. So it does if two constants
+   * of an enum have one {@code toString()}, or its {@code @JsonCreator} reads that as another
+   * value.
    */
   record Success(int status, @Nullable Object body) implements Reply {
     public Success {
@@ -145,7 +147,8 @@ public sealed interface Reply permits Reply.Success, Reply.Problem, Reply.Raw, R
         throw new IllegalArgumentException("the reply has headers already: use withHeader");
       }
       if (reply instanceof PendingReply) {
-        throw new IllegalArgumentException("a pending reply has no headers: give them to its answer");
+        throw new IllegalArgumentException(
+            "a pending reply has no headers: give them to its answer");
       }
       headers.requireSendable(RESERVED);
       if (headers.all("content-type").size() > 1) {

@@ -165,7 +165,8 @@ class AmbiguousValuesTest {
 
   @Test
   void anEnumWhoseConstantsWouldBeSentAlikeIsRefused() {
-    for (Object value : List.of(Alike.REFUNDED, List.of(Alike.REFUNDED), Map.of(Alike.REFUNDED, 1))) {
+    for (Object value :
+        List.of(Alike.REFUNDED, List.of(Alike.REFUNDED), Map.of(Alike.REFUNDED, 1))) {
       assertRefused(value, "Alike.REFUNDED and CHARGED_BACK have one toString()");
     }
     assertWritten(List.of(ToldApart.values()), "['refunded','Returned']");

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime;
 
-import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -27,6 +26,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
+import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.runtime.request.Ingress;
 import dev.holdfast.runtime.shard.Shards;
 import java.util.function.Consumer;

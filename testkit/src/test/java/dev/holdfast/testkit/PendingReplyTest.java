@@ -1,19 +1,21 @@
 package dev.holdfast.testkit;
 
-import dev.holdfast.api.Cell;
-import dev.holdfast.api.Definition;
-import java.time.Duration;
-import java.time.Instant;
-import dev.holdfast.api.PendingReply;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.time.Duration.ofSeconds;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
+import dev.holdfast.api.Counter;
+import dev.holdfast.api.Definition;
+import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
-import dev.holdfast.api.Counter;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
 class PendingReplyTest {
   @RegisterExtension final TestCluster cluster = TestCluster.of(PendingReplyTest::define);
 

@@ -1,12 +1,12 @@
 package dev.holdfast.runtime.app;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -26,8 +26,8 @@ import tools.jackson.databind.ser.ValueSerializerModifier;
 /**
  * Refuses to write a value that a helper method would turn into another: a record's {@code getX()}
  * that differs from its component {@code x}, or an enum's {@code toString()} that another constant
- * shares or that its own creator reads as another constant. Ignoring the helper would be no safer, since {@code getCard()} may be
- * there to mask a card's number.
+ * shares or that its own creator reads as another constant. Ignoring the helper would be no safer,
+ * since {@code getCard()} may be there to mask a card's number.
  *
  * <p>The Java client may depend on no other module, so it has a copy. Its tests try both.
  */

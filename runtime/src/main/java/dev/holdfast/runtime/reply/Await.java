@@ -1,10 +1,11 @@
 package dev.holdfast.runtime.reply;
 
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+
 /**
  * An entry node's question about a pending reply. The owner answers at once, with the final reply
  * or with an {@link Interim}, and in the second case tells the node when there is a final one.

@@ -1,12 +1,13 @@
 package dev.holdfast.runtime.reply;
 
-import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.InvocationEvent;
 import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.forward.Sender;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.turn.Turn;
+
 /** An {@link Await} at its object's owner. Its turn runs none of the application's code. */
 record AwaitEvent(Await await, DeferredReplies replies, ReplyNotifier notifier, Sender done)
     implements InvocationEvent {

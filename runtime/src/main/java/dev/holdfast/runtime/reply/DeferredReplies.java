@@ -1,20 +1,21 @@
 package dev.holdfast.runtime.reply;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.holdfast.replication.wire.Decoder;
-import java.time.Duration;
-import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.turn.ExternalEvent;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.api.PendingReply;
-import dev.holdfast.runtime.request.RequestKeys;
-import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.app.Router;
-import dev.holdfast.runtime.forward.Sender;
-import dev.holdfast.runtime.turn.Turn;
 import dev.holdfast.api.Reply;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.app.Router;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.forward.Sender;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.request.RequestKeys;
+import dev.holdfast.runtime.turn.ExternalEvent;
+import dev.holdfast.runtime.turn.Turn;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The replies that one shard's objects have put off, for one tenure. Any worker may use it.
  *

@@ -1,10 +1,11 @@
 package dev.holdfast.runtime.reply;
 
-import java.util.Optional;
+import dev.holdfast.api.Headers;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.api.Headers;
+import java.util.Optional;
+
 /**
  * The response that stands for a pending reply, between nodes and under its request's key. It is a
  * 503 with a header, so a node that knows nothing of pending replies tells its client to try again.
@@ -12,7 +13,8 @@ import dev.holdfast.api.Headers;
 public final class Interim {
   /** What a client gets if its node has no room to keep it waiting. */
   static final Response TRY_AGAIN =
-      Problems.of(503, "pending", "The request has run, and has no answer yet. Repeat it with its key.");
+      Problems.of(
+          503, "pending", "The request has run, and has no answer yet. Repeat it with its key.");
 
   private static final String ID = "holdfast-pending";
   private static final String MILLIS_LEFT = "holdfast-millis-left";

@@ -1,17 +1,18 @@
 package dev.holdfast.runtime.reply;
 
-import dev.holdfast.runtime.port.Clock;
-import java.util.function.Consumer;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.turn.Output;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import dev.holdfast.replication.port.Network;
-import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.turn.Output;
-import dev.holdfast.runtime.port.Response;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Consumer;
+
 /**
  * Sends a final reply to the nodes whose clients wait for it. That only saves time: a node that
  * hears nothing asks again. For the loop only.

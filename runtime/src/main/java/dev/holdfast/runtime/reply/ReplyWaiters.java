@@ -1,28 +1,29 @@
 package dev.holdfast.runtime.reply;
 
-import dev.holdfast.runtime.port.Clock;
-import java.util.Comparator;
-import java.util.function.Consumer;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.Forwarder;
-import java.util.HashMap;
 import dev.holdfast.runtime.forward.Invocation;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.port.Response;
 import java.util.Set;
-import dev.holdfast.replication.cluster.ShardMap;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
 /**
  * This node's clients whose replies are pending. They wait here and not in the forwarder, which
  * would take their silence for an owner's failure. The owner is asked about each reply at once, at

@@ -1,8 +1,9 @@
 package dev.holdfast.runtime.reply;
 
-import java.util.function.Consumer;
-import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.turn.Output;
+import java.util.function.Consumer;
+
 /** A response behind the output gate, which counts against its object's memory meanwhile. */
 record ResponseOutput(Response response, Consumer<Response> recipient) implements Output {
   @Override

@@ -1,7 +1,5 @@
 package dev.holdfast.runtime.request;
 
-import dev.holdfast.runtime.reply.ReplyWaiters;
-import dev.holdfast.runtime.reply.Interim;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Invocation;
@@ -10,6 +8,8 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.reply.Interim;
+import dev.holdfast.runtime.reply.ReplyWaiters;
 import java.util.function.Consumer;
 
 /** Takes the requests of this node's own clients, and makes them safe to forward more than once. */

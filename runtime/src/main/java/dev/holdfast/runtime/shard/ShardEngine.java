@@ -1,7 +1,5 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.runtime.reply.DeferredReplies;
-import dev.holdfast.runtime.reply.Await;
 import dev.holdfast.api.Cell;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.Blueprint;
@@ -30,6 +28,8 @@ import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.Runner;
 import dev.holdfast.runtime.queue.ShardQueues;
+import dev.holdfast.runtime.reply.Await;
+import dev.holdfast.runtime.reply.DeferredReplies;
 import dev.holdfast.runtime.request.RequestEvent;
 import dev.holdfast.runtime.request.RequestKeys;
 import dev.holdfast.runtime.state.FormerNames;

@@ -1,7 +1,5 @@
 package dev.holdfast.runtime.upgrade;
 
-import dev.holdfast.api.Reply;
-import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Calls;
@@ -13,8 +11,10 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.api.HttpCaller;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Question;
+import dev.holdfast.api.Reply;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.codec.AnswerSchema;
