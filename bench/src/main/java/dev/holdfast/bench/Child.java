@@ -103,7 +103,7 @@ public final class Child {
 
   private static Part part(Role role, int index, Workload workload, Setup setup, Team team)
       throws IOException, InterruptedException {
-    boolean rehearse = setup.plan().warmupSeconds() == 0;
+    boolean rehearse = setup.plan().warmupSeconds() == 0 || setup.plan().hot().mix() != null;
     return switch (role) {
       case BUYERS -> {
         if (rehearse) Rehearsal.run(setup);

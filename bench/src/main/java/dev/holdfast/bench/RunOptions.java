@@ -36,6 +36,12 @@ final class RunOptions {
   @Nullable Path out;
 
   @Option(
+      names = "--names",
+      paramLabel = "PREFIX",
+      description = "Begins the name of each show and account. It must be new to the cluster.")
+  @Nullable String names;
+
+  @Option(
       names = "--refusals",
       paramLabel = "retry|count",
       description =

@@ -42,6 +42,14 @@ final class Sale extends Workload {
 
   @Option(
       order = Workloads.FIRST,
+      names = "--warmup",
+      paramLabel = "TIME",
+      defaultValue = "0s",
+      description = "How long the other shows run before the sale opens.")
+  Duration warmup;
+
+  @Option(
+      order = Workloads.FIRST,
       names = "--vary",
       paramLabel = "SEED",
       description = "Draw the whole mix from wide ranges. Flags that you give still count.")
@@ -103,6 +111,13 @@ final class Sale extends Workload {
 
   @Option(
       order = Workloads.FIRST,
+      names = "--other-with-account",
+      paramLabel = "SHARE",
+      description = "Their holds that name an account.")
+  double otherWithAccount;
+
+  @Option(
+      order = Workloads.FIRST,
       names = "--provider-spread",
       paramLabel = "S",
       description = "The sigma of the provider's log-normal delay.")
@@ -136,10 +151,10 @@ final class Sale extends Workload {
     var hot = new Plan.Hot(rate, seats, false, watchers, mix.toMix(this), List.of());
     var plan =
         plan(
-            Duration.ZERO,
+            warmup,
             duration,
             hot,
-            new Plan.Others(otherShows, otherRate, otherZipf, 0),
+            new Plan.Others(otherShows, otherRate, otherZipf, 0, otherWithAccount),
             Plan.Backend.FULL);
     require(Dates.fit(plan, mix.toMix(this)), "a date must have seats for a second of the sale");
     return plan;

@@ -58,7 +58,8 @@ final class Worker {
 
   private Results conduct(Target target, Plan plan) throws IOException, InterruptedException {
     var urls = target.nodes().stream().map(Node::http).toList();
-    var names = new ShowNames("bench-" + Long.toString(System.currentTimeMillis(), 36) + "-");
+    var fresh = "bench-" + Long.toString(System.currentTimeMillis(), 36) + "-";
+    var names = new ShowNames(options.names == null ? fresh : options.names);
     if (plan.hot().rate() > 0) System.out.println("The hot show is " + names.of(Plan.HOT_SHOW));
     else System.out.println("The busiest show is " + names.of(1));
     var admins = new HashMap<URI, URI>();

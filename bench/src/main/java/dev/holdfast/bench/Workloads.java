@@ -131,8 +131,15 @@ final class Workloads {
         order = FIRST,
         names = "--writes-per-node",
         paramLabel = "N",
-        description = "Writes a second for each node. A hold and its payment are two.")
+        description = "Writes a second for each node. A hold, its payment and its ticket are one each.")
     int writesPerNode = 1333;
+
+    @Option(
+        order = FIRST,
+        names = "--with-account",
+        paramLabel = "SHARE",
+        description = "Holds that name an account, and so send it a ticket once they are paid.")
+    double withAccount = 0.5;
 
     @Option(order = FIRST, names = "--zipf", paramLabel = "S", description = ZIPF)
     double zipf = 1;
@@ -175,9 +182,10 @@ final class Workloads {
       var others =
           new Plan.Others(
               nodes * objectsPerNode,
-              Math.ceilDiv(nodes * writesPerNode, WRITES_PER_HOLD),
+              (int) Math.ceil(nodes * writesPerNode / (WRITES_PER_HOLD + withAccount)),
               zipf,
-              objectKb);
+              objectKb,
+              withAccount);
       return plan(
           warmup,
           duration,

@@ -30,12 +30,12 @@ final class TicketAudit {
   TicketAudit(Accounts accounts, Map<Integer, ShowAudit> dates, List<Fact.AccountRead> reads) {
     this.accounts = accounts;
     this.dates = dates;
-    this.expected = new int[accounts.count() + 1];
+    this.expected = new int[accounts.last() + 1];
     this.readsByAccount =
         reads.stream().collect(Collectors.groupingBy(read -> (int) read.account()));
-    for (var date : dates.values()) {
-      for (var hold : date.history().holds()) {
-        int account = accounts.of(hold.buyer);
+    for (var date : dates.entrySet()) {
+      for (var hold : date.getValue().history().holds()) {
+        int account = accounts.of(date.getKey(), hold.buyer);
         named.set(account);
         if (hold.paidAt != 0) expected[account]++;
       }
@@ -98,7 +98,7 @@ final class TicketAudit {
     return hold != null
         && hold.paidAt == ticket.paidAt()
         && hold.id == ticket.hold()
-        && accounts.of(hold.buyer) == account;
+        && accounts.of(ticket.show(), hold.buyer) == account;
   }
 
   private long lag(Fact.AccountRead read, Ticket missing) {

@@ -16,7 +16,7 @@ interface Crowd extends Judge.Listener {
     if (mix == null || traffic == Traffic.OTHERS) {
       return traffic == Traffic.HOT && plan.hot().contested()
           ? new RushingCrowd(plan.hot().seats(), lane, random)
-          : new OrderlyCrowd(plan, venue.seating(), traffic, lane, random);
+          : new OrderlyCrowd(venue, traffic, lane, random);
     }
     if (traffic == Traffic.HOT) return new SaleCrowd(venue, mix, lane, random);
     if (traffic == Traffic.OFFICE) return new BackOffice(venue.dates(), mix.office(), random);

@@ -11,6 +11,7 @@ public final class Demand {
   private static final long SECOND_MICROS = 1_000_000;
 
   private final double rampMicros;
+  private final long opensMicros;
   private final Mix.@Nullable Bursts bursts;
   private final List<Plan.Surge> surges;
 
@@ -18,15 +19,18 @@ public final class Demand {
     boolean crowd = traffic == Traffic.HOT || traffic == Traffic.ACCOUNTS;
     var mix = plan.hot().mix();
     this.rampMicros = plan.warmupSeconds() * SECOND_MICROS / 2.0;
+    boolean isSale = mix != null && traffic != Traffic.OTHERS;
+    this.opensMicros = isSale ? plan.warmupSeconds() * SECOND_MICROS : 0;
     this.bursts = crowd && mix != null ? mix.bursts() : null;
     this.surges = crowd ? plan.hot().surges() : List.of();
   }
 
   /**
-   * The rate climbs from nothing over the first half of the warm-up. Of two surges, the larger
+   * The rate climbs from nothing over the first half of the warm-up, but a sale opens at its full rate when that is over. Of two surges, the larger
    * counts.
    */
   public double at(long micros) {
+    if (micros < opensMicros) return 0;
     double surge = 1;
     for (var each : surges)
       if (each.span().contains(micros)) surge = Math.max(surge, each.factor());

@@ -53,9 +53,17 @@ public record Plan(
   /** For a while the hot show's crowd is {@code factor} times as large. */
   public record Surge(Span span, double factor) {}
 
-  /** The other shows, which share {@code rate} holds a second by Zipf's law. */
-  public record Others(int shows, int rate, double zipf, int objectKb) {
+  /**
+   * The other shows, which share {@code rate} holds a second by Zipf's law.
+   *
+   * @param withAccount the share of their holds that name an account, and so send it a ticket
+   */
+  public record Others(int shows, int rate, double zipf, int objectKb, double withAccount) {
     public static final Others NONE = new Others(0, 0, 1, 0);
+
+    public Others(int shows, int rate, double zipf, int objectKb) {
+      this(shows, rate, zipf, objectKb, 0);
+    }
   }
 
   /** How much of the contract the system under test serves. */

@@ -3,16 +3,13 @@ package dev.holdfast.bench.plan;
 /**
  * The tables that follow from a plan. They are costly to make, so a process's threads share them.
  */
-public record Venue(Plan plan, Seating seating, Dates dates, Accounts accounts) {
+public record Venue(Plan plan, Seating seating, Dates dates, Accounts accounts, Accounts otherAccounts) {
   private static final Mix.Customers NO_CUSTOMERS = new Mix.Customers(0, 0, 0);
 
   public static Venue of(Plan plan) {
     var mix = plan.hot().mix();
-    return new Venue(
-        plan,
-        new Seating(plan),
-        new Dates(plan),
-        new Accounts(mix == null ? NO_CUSTOMERS : mix.customers()));
+    var accounts = new Accounts(mix == null ? NO_CUSTOMERS : mix.customers());
+    return new Venue(plan, new Seating(plan), new Dates(plan), accounts, accounts.followedByOthers(plan));
   }
 
   /** One more than the highest number among the objects that a traffic speaks to. */
@@ -20,7 +17,7 @@ public record Venue(Plan plan, Seating seating, Dates dates, Accounts accounts) 
     return switch (traffic) {
       case HOT, OFFICE -> dates.count();
       case OTHERS -> plan.others().shows() + 1;
-      case ACCOUNTS -> accounts.count() + 1;
+      case ACCOUNTS -> accounts.last() + 1;
     };
   }
 }

@@ -54,7 +54,8 @@ public final class Findings {
   public int longestStallMillis(Traffic traffic, int from, int to) {
     var answers = answerMillis.get(traffic.ordinal());
     int longest = 0;
-    for (int last = Math.max(0, answers.previousSetBit(from * 1000)); last < to * 1000; ) {
+    int before = answers.previousSetBit(from * 1000);
+    for (int last = before < 0 ? from * 1000 : before; last < to * 1000; ) {
       int next = answers.nextSetBit(last + 1);
       if (next < 0) next = to * 1000;
       longest = Math.max(longest, next - last);

@@ -89,6 +89,7 @@ public final class Report {
     for (var count : run.path("counts").properties()) {
       if (count.getValue().asLong() != 0) line(count.getKey(), Text.whole(count.getValue()));
     }
+    if (run.has("opening")) describeOpening(run.path("opening"));
     run.path("events").forEach(this::describeEvent);
     for (var example : run.path("wrongExamples"))
       text.append("WRONG: ").append(example.asString()).append('\n');
@@ -105,6 +106,13 @@ public final class Report {
             Text.whole(retries.path("after429")),
             Text.whole(retries.path("after503")),
             Text.whole(retries.path("afterNoAnswer")));
+  }
+
+  private void describeOpening(JsonNode opening) {
+    var after = opening.path("fullRateAfterSeconds");
+    text.append('\n');
+    line("the sale's full rate", after.isMissingNode() ? "never" : "after " + after + " s");
+    describePeriods(opening);
   }
 
   private void describeEvent(JsonNode event) {
@@ -156,11 +164,16 @@ public final class Report {
                 held.getMax(),
                 held.getAverage()));
     }
+    describePeriods(event);
+  }
+
+  private void describePeriods(JsonNode event) {
     text.append(ROW.formatted("milliseconds", "p99", "max", "stall", "gate p99"));
     for (var label : labels()) {
       for (var name : List.of("before", "during", "after")) {
         var period = event.path(name);
         var traffic = period.path(label);
+        if (traffic.path("duePerSecond").asDouble(1) == 0) continue;
         text.append(
             ROW.formatted(
                 label + ": " + name,
