@@ -33,9 +33,12 @@ def sample(pids: list[int]) -> Counts:
         if int(owner) in pids:
             counts["packets"] += int(segments)
             counts["bare acknowledgments"] += int(segments) - int(with_data or 0)
-    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    counts["machine"] = (sum(ticks[:3]) + sum(ticks[5:7])) / os.sysconf("SC_CLK_TCK")
-    counts["steal"] = ticks[7] / os.sysconf("SC_CLK_TCK")
+    cores = {f"cpu{core}" for pid in pids for core in os.sched_getaffinity(pid)}
+    for core, *fields in map(str.split, Path("/proc/stat").read_text().splitlines()):
+        if core in cores:
+            seconds = [int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in fields]
+            counts["machine"] += sum(seconds[:3]) + sum(seconds[5:7])
+            counts["steal"] += seconds[7]
     counts["time"] = time.monotonic()
     return counts
 
@@ -59,7 +62,7 @@ def report(hosts: list[Counts], writes_per_second: float) -> None:
         print(f"{name[4:]:15} {micros:6.1f} {each['switches' + name[3:]]:9.2f}")
     print(
         f"a write: {sum(cpu.values()) - compiling:.0f} µs in nodes, {compiling:.0f} compiling,"
-        f" {1e6 * each['machine'] - sum(cpu.values()):.0f} in all else on their machines,"
+        f" {1e6 * each['machine'] - sum(cpu.values()):.0f} in all else on their cores,"
         f" {1e6 * each['steal']:.0f} stolen; {each['packets']:.2f} packets, of which"
         f" {each['bare acknowledgments']:.2f} bare acknowledgments; {switches:.2f} switches"
     )

@@ -26,6 +26,7 @@ import dev.holdfast.replication.upkeep.Repair;
 import dev.holdfast.replication.wire.MalformedException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * One node's side of the protocol, for all its shards. It has no thread, socket, file or clock of
@@ -66,6 +68,7 @@ public final class Replicator {
       Ports ports,
       Settings settings,
       OwnershipListener.Factory tenants,
+      Supplier<Map<Integer, Long>> enteredWrites,
       LongSupplier nanoClock) {
     self = registration.self();
     previousRun = registration.previousRun();
@@ -75,7 +78,7 @@ public final class Replicator {
     coordinator = ports.coordinator();
     heartbeats = new Heartbeats(host, replicas.values());
     repair = new Repair(host, replicas.values());
-    balancer = new Balancer(host, replicas.values());
+    balancer = new Balancer(host, replicas.values(), enteredWrites);
     var recovery = new Recovery(registration, disk, ports.mark().read());
     host.keeper().startWith(Remembered.on(disk).records(), registration.roster());
     for (ShardMetadata record : registration.records()) {
@@ -149,6 +152,7 @@ public final class Replicator {
       case Message.Heartbeat heartbeat -> onHeartbeat(from, heartbeat);
       case Message.OnProbation word -> host.probation().onWord(from.node(), word.nanosLeft());
       case Message.Load load -> balancer.onLoad(from.node(), load);
+      case Message.Demand demand -> balancer.onDemand(from.node(), demand);
       case Message.AboutShard about -> onMessage(from, about);
     }
   }

@@ -29,6 +29,7 @@ import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.runtime.request.Ingress;
 import dev.holdfast.runtime.shard.Shards;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -59,7 +60,7 @@ public final class Node {
     this.application = application;
     replicator =
         new Replicator(
-            registration, disk, ports, settings, this::open, runtimePorts.clock()::nanos);
+            registration, disk, ports, settings, this::open, this::takeDemand, runtimePorts.clock()::nanos);
     detours =
         new Detours(
             replicator.self().node(), ports.network(), runtimePorts.clock(), this::onDetouredFrame);
@@ -204,6 +205,10 @@ public final class Node {
       case ReplyNotifier.PROTOCOL -> shards.replyWaiters().onFrame(frame);
       default -> throw new MalformedException("unknown protocol");
     }
+  }
+
+  private Map<Integer, Long> takeDemand() {
+    return shards.forwarder().takeDemand();
   }
 
   private OwnershipListener open(Ownership tenure) {

@@ -46,8 +46,14 @@ public sealed interface Message {
   /** The sender should be given no more work for this long. */
   record OnProbation(long nanosLeft) implements Message {}
 
-  /** The sender's busy shards, for the balancer. */
+  /** How busy the sender expects some shards to be in all, for the balancer. */
   record Load(List<ShardLoad> shards) implements Message {}
+
+  /** The writes that enter at the sender for its busiest shards, for the balancer to add up. */
+  record Demand(List<ShardLoad> shards) implements Message {
+    /** The first that has this message. */
+    public static final int LINK_VERSION = 9;
+  }
 
   /** One line of a report of load. */
   record ShardLoad(int shard, long writesPerSecond) {}

@@ -9,6 +9,7 @@ import dev.holdfast.replication.message.Message.Ack;
 import dev.holdfast.replication.message.Message.Addressee;
 import dev.holdfast.replication.message.Message.Append;
 import dev.holdfast.replication.message.Message.AppendRejected;
+import dev.holdfast.replication.message.Message.Demand;
 import dev.holdfast.replication.message.Message.Fence;
 import dev.holdfast.replication.message.Message.Fetch;
 import dev.holdfast.replication.message.Message.FetchSnapshot;
@@ -57,6 +58,7 @@ public final class MessageCodec {
   private static final int FETCH_SNAPSHOT = 16;
   private static final int ON_PROBATION = 17;
   private static final int LAGGING = 18;
+  private static final int DEMAND = 19;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -71,8 +73,8 @@ public final class MessageCodec {
               .list(m.serving(), (s, o) -> o.number(s.shard()).number(s.epoch()))
               .number(m.outOfMemoryRun());
       case OnProbation m -> out.tag(ON_PROBATION).number(m.nanosLeft());
-      case Load m ->
-          out.tag(LOAD).list(m.shards(), (s, o) -> o.number(s.shard()).number(s.writesPerSecond()));
+      case Load m -> out.tag(LOAD).list(m.shards(), MessageCodec::writeLoad);
+      case Demand m -> out.tag(DEMAND).list(m.shards(), MessageCodec::writeLoad);
       case Move m -> {
         m.record().write(out.tag(MOVE));
         out.list(m.voters(), ReplicaId::write);
@@ -151,7 +153,8 @@ public final class MessageCodec {
       case HEARTBEAT ->
           new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())), in.number());
       case ON_PROBATION -> new OnProbation(in.number());
-      case LOAD -> new Load(in.list(_ -> new ShardLoad(in.count(), in.number())));
+      case LOAD -> new Load(in.list(MessageCodec::readLoad));
+      case DEMAND -> new Demand(in.list(MessageCodec::readLoad));
       case MOVE -> new Move(ShardMetadata.read(in), in.list(ReplicaId::read));
       case HAND_OVER -> new HandOver(ShardMetadata.read(in), NodeId.read(in));
       case NEWS -> new MetadataUpdate(ShardMetadata.read(in));
@@ -208,6 +211,14 @@ public final class MessageCodec {
           new SnapshotReceipt(in.count(), in.number(), in.number(), in.number());
       default -> throw new MalformedException("unknown kind of replication message");
     };
+  }
+
+  private static void writeLoad(ShardLoad load, Encoder out) {
+    out.number(load.shard()).number(load.writesPerSecond());
+  }
+
+  private static ShardLoad readLoad(Decoder in) {
+    return new ShardLoad(in.count(), in.number());
   }
 
   private static List<LogPoint> readHistory(Decoder in) {

@@ -2,58 +2,80 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Runs on every node. Each reports its busy shards to the first available node of the roster, and
- * that one proposes moves to owners. Nothing waits for it, and two at once would do no harm, so the
- * roster is all the election that it needs.
+ * Runs on every node. Each reports its {@link Demand} to the first available node of the roster,
+ * and that one proposes moves to owners. Nothing waits for it, and two at once would do no harm, so
+ * the roster is all the election that it needs.
+ *
+ * <p>It works in rounds, but a crowd cannot wait for those. A surge is reported at the next
+ * <em>glance</em>, and each step of a hot shard's move is proposed at the glance after the last.
  */
 public final class Balancer {
   private static final int ROUNDS_PER_GRACE = 30;
+  private static final int GLANCES_PER_ROUND = 20;
 
   /** Rounds for which the roster must have stood still: a restart in turn is not a new layout. */
   private static final int CALM_ROUNDS = 10;
 
-  /** Rounds that a report of load is believed for. */
-  private static final int REPORT_ROUNDS = 5;
+  // Rounds that a report is believed for.
+  private static final int ANNOUNCEMENT_ROUNDS = 5;
+  private static final int DEMAND_ROUNDS = 2;
+
+  private static final int HOT_WEIGHT_MIN = Weights.of(Weights.HOT_WRITES_PER_CORE);
 
   private final Host host;
   private final Collection<Replica> replicas;
+  private final Supplier<Map<Integer, Long>> enteredWrites;
   private final long roundNanos;
+  private final Demand demand = new Demand();
   private final Heat heat = new Heat();
+  private final Weights weights = new Weights();
 
-  private Map<Integer, Long> lastEnds = new HashMap<>();
   private List<Member> available = List.of();
   private long calmSince;
   private long ranAt;
-  private boolean mapChanged = true;
-  private Map<Integer, Integer> lastWeights = Map.of();
+  private long glancedAt;
+  private boolean hasNews = true;
+  private boolean hasHotNews;
+  private boolean hasReports;
+  private Map<Integer, Integer> lastHeats = Map.of();
   private Set<NodeId> lastOnProbation = Set.of();
 
-  /** {@code replicas} is a live view of the node's replicas. */
-  public Balancer(Host host, Collection<Replica> replicas) {
+  /**
+   * @param replicas a live view of the node's replicas
+   * @param enteredWrites how many have entered at this node since it was last asked, by shard
+   */
+  public Balancer(
+      Host host, Collection<Replica> replicas, Supplier<Map<Integer, Long>> enteredWrites) {
     this.host = host;
     this.replicas = replicas;
+    this.enteredWrites = enteredWrites;
     roundNanos = host.settings().repairGraceNanos() / ROUNDS_PER_GRACE;
-    host.map().onChange(_ -> mapChanged = true);
+    host.map().onChange(this::onRecord);
   }
 
   public void onLoad(NodeId from, Message.Load load) {
-    List<ShardLoad> known =
-        load.shards().stream().filter(it -> it.shard() < host.map().shardCount()).toList();
-    heat.onReport(from, known, host.now() + REPORT_ROUNDS * roundNanos);
+    heat.onAnnounced(from, known(load.shards()), host.now() + ANNOUNCEMENT_ROUNDS * roundNanos);
+    hasReports = true;
+  }
+
+  public void onDemand(NodeId from, Message.Demand report) {
+    heat.onDemand(from, known(report.shards()), host.now() + DEMAND_ROUNDS * roundNanos);
+    hasReports = true;
   }
 
   /** Reports a shard as at least this busy for a time, wherever it is. */
@@ -62,72 +84,126 @@ public final class Balancer {
   }
 
   public void tick() {
-    long elapsed = host.now() - ranAt;
-    if (elapsed < roundNanos || elapsed == 0) {
+    if (!host.hasPassed(Math.max(1, roundNanos / GLANCES_PER_ROUND), glancedAt)) {
       return;
     }
-    ranAt = host.now();
+    glancedAt = host.now();
+    demand.add(enteredWrites.get());
+    if (host.hasPassed(roundNanos, ranAt)) {
+      ranAt = host.now();
+      runRound();
+    } else if (!available.isEmpty()) {
+      glance();
+    }
+  }
+
+  private void runRound() {
     List<Member> nowAvailable = host.roster().available();
     if (!nowAvailable.equals(available)) {
       available = nowAvailable;
       calmSince = host.now();
-      mapChanged = true;
+      hasNews = true;
     }
-    var load = new Message.Load(measure(elapsed));
     if (available.isEmpty()) {
       return;
     }
-    NodeId elected = available.getFirst().node();
-    if (host.isSelf(elected)) {
-      onLoad(elected, load);
-      balance();
-    } else {
-      host.tellOfProbation(elected);
-      if (!load.shards().isEmpty()) {
-        host.send(elected, load);
+    if (!host.isSelf(elected())) {
+      host.tellOfProbation(elected());
+    }
+    announce();
+    reportDemand();
+    if (host.isSelf(elected())) {
+      Map<Integer, Integer> heats = heat.weights(host.now());
+      Map<Integer, Integer> before = weights.steady();
+      weights.onRound(heats);
+      hasNews |= !weights.steady().equals(before) || !onProbation().equals(lastOnProbation);
+      if (hasNews || hasHotNews || hasFlared(heats)) {
+        balance(heats, host.hasPassed(CALM_ROUNDS * roundNanos, calmSince));
       }
     }
   }
 
-  private List<ShardLoad> measure(long elapsedNanos) {
-    var busy = new ArrayList<>(heat.expected(host.now()));
-    var ends = new HashMap<Integer, Long>();
-    for (Replica replica : replicas) {
-      if (replica.isServing()) {
-        int shard = replica.record().shard();
-        long end = replica.status().end().position();
-        ends.put(shard, end);
-        long rate = (long) ((end - lastEnds.getOrDefault(shard, end)) * 1e9 / elapsedNanos);
-        if (OwnerMoves.weightOf(rate) > 1) {
-          busy.add(new ShardLoad(shard, rate));
-        }
+  private void glance() {
+    if (demand.hasSurged(host.now(), shareOf(Weights.HOT_WRITES_PER_CORE))) {
+      reportDemand();
+    }
+    if (host.isSelf(elected()) && (hasReports || hasHotNews)) {
+      hasReports = false;
+      Map<Integer, Integer> heats = heat.weights(host.now());
+      if (hasHotNews || hasFlared(heats)) {
+        balance(heats, false);
       }
     }
-    lastEnds = ends;
-    return busy;
   }
 
-  private void balance() {
-    Map<Integer, Integer> weights = heat.weights(host.now());
-    Set<NodeId> onProbation =
-        available.stream()
-            .map(Member::node)
-            .filter(host.probation()::includes)
-            .collect(Collectors.toSet());
-    boolean news =
-        mapChanged || !weights.equals(lastWeights) || !onProbation.equals(lastOnProbation);
-    if (!news || !host.hasPassed(CALM_ROUNDS * roundNanos, calmSince)) {
-      return;
+  private void announce() {
+    var load = new Message.Load(heat.expected(host.now()));
+    if (host.isSelf(elected())) {
+      onLoad(elected(), load);
+    } else if (!load.shards().isEmpty()) {
+      host.send(elected(), load);
     }
-    var draft = new Draft(host.map(), available, weights, onProbation);
+  }
+
+  private void reportDemand() {
+    var report = new Message.Demand(demand.takeReport(host.now(), shareOf(Weights.WRITES_PER_WEIGHT)));
+    if (host.isSelf(elected())) {
+      onDemand(elected(), report);
+    } else if (!report.shards().isEmpty()) {
+      // As a load it is not added up, but it opens a closed link, and the last release can read it.
+      boolean isRead = host.speaks(elected(), Message.Demand.LINK_VERSION);
+      host.send(elected(), isRead ? report : new Message.Load(report.shards()));
+    }
+  }
+
+  /** What enters at one node, of a rate that is spread over all. */
+  private long shareOf(long writesPerSecond) {
+    return Math.ceilDiv(writesPerSecond, available.size());
+  }
+
+  /** Whether some shard may have become too hot for its nodes since the last proposals. */
+  private boolean hasFlared(Map<Integer, Integer> heats) {
+    return heats.entrySet().stream()
+        .anyMatch(it ->
+            it.getValue() >= HOT_WEIGHT_MIN
+                && it.getValue() > 1.25 * lastHeats.getOrDefault(it.getKey(), 1));
+  }
+
+  private void onRecord(ShardMetadata record) {
+    hasNews = true;
+    hasHotNews |= lastHeats.getOrDefault(record.shard(), 1) >= HOT_WEIGHT_MIN;
+  }
+
+  /** Hot shards move at any time, and the others only if {@code isCalm}. */
+  private void balance(Map<Integer, Integer> heats, boolean isCalm) {
+    Set<NodeId> onProbation = onProbation();
+    var draft = new Draft(host.map(), available, weights.steady(), heats, onProbation);
     var proposals = new ArrayList<>(new HotMoves(draft).propose());
-    proposals.addAll(new ReplicaMoves(draft).propose());
-    proposals.addAll(new OwnerMoves(draft).propose());
+    if (isCalm) {
+      proposals.addAll(new ReplicaMoves(draft).propose());
+      proposals.addAll(new OwnerMoves(draft).propose());
+      lastOnProbation = onProbation;
+    }
+    lastHeats = heats;
+    hasHotNews = false;
+    // A proposal may be lost or declined, so only a calm round with none lets the balancer rest.
+    hasNews = !isCalm || !proposals.isEmpty();
     proposals.forEach(this::deliver);
-    lastWeights = weights;
-    lastOnProbation = onProbation;
-    // A proposal may be lost or declined, so only a round with none lets the balancer rest.
-    mapChanged = !proposals.isEmpty();
+  }
+
+  private NodeId elected() {
+    return available.getFirst().node();
+  }
+
+  private Set<NodeId> onProbation() {
+    return available.stream()
+        .map(Member::node)
+        .filter(host.probation()::includes)
+        .collect(Collectors.toSet());
+  }
+
+  private List<ShardLoad> known(List<ShardLoad> loads) {
+    return loads.stream().filter(it -> it.shard() < host.map().shardCount()).toList();
   }
 
   private void deliver(Message.WithRecord proposal) {

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 final class Draft {
   private final Map<NodeId, Station> stations = new LinkedHashMap<>();
   private final Map<Integer, Integer> weights;
+  private final Map<Integer, Integer> heats;
   private final Set<NodeId> onProbation;
   private final Set<Integer> moving = new HashSet<>();
 
@@ -46,7 +47,10 @@ final class Draft {
     /** The weight of the shards that it owns. */
     int load;
 
-    /** The weight of the busy shards that it has a copy of, and so may come to own. */
+    /** The heat of the shards that it owns. */
+    int ownedHeat;
+
+    /** The heat of the shards that it has a copy of, and so may come to own. */
     int heat;
 
     /** Its capacity, where that of a typical node is one. */
@@ -58,11 +62,17 @@ final class Draft {
     }
   }
 
+  /**
+   * @param weights of the busy shards, steadied by {@link Weights}
+   * @param heats the same by their latest rates
+   */
   Draft(
       ShardMap map,
       List<Member> available,
       Map<Integer, Integer> weights,
+      Map<Integer, Integer> heats,
       Set<NodeId> onProbation) {
+    this.heats = heats;
     this.weights = weights;
     this.onProbation = onProbation;
     int typical = Member.typicalCapacity(available);
@@ -89,10 +99,19 @@ final class Draft {
     return weights.getOrDefault(record.shard(), 1);
   }
 
+  /** What a shard weighs beyond an idle one, as soon as its rate has risen. */
+  int heat(ShardMetadata record) {
+    return Math.max(weight(record), heats.getOrDefault(record.shard(), 1)) - 1;
+  }
+
+  boolean isMoving(ShardMetadata record) {
+    return moving.contains(record.shard());
+  }
+
   /** A shard that is short of a voter is left to repair, and one that is moving is left alone. */
   boolean isMovable(ShardMetadata record) {
     return record.owner() != null
-        && !moving.contains(record.shard())
+        && !isMoving(record)
         && record.voters().stream().allMatch(voter -> stations.containsKey(voter.node()));
   }
 
@@ -108,8 +127,9 @@ final class Draft {
         && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
   }
 
+  /** The other voters that are available. */
   Stream<Station> staying(ShardMetadata record, Station leaving) {
-    return record.voters().stream().map(this::stationOf).filter(s -> !s.equals(leaving));
+    return record.voters().stream().map(voter -> stations.get(voter.node())).filter(s -> s != null && !s.equals(leaving));
   }
 
   /** Notes a move, and returns its proposal. */
@@ -119,8 +139,8 @@ final class Draft {
     from.seats--;
     to.seats++;
     to.arriving++;
-    from.heat -= weight(record) - 1;
-    to.heat += weight(record) - 1;
+    from.heat -= heat(record);
+    to.heat += heat(record);
     return new Message.Move(record, record.votersWith(to.member.replica(), from.member.replica()));
   }
 
@@ -129,6 +149,8 @@ final class Draft {
     markMoving(record);
     from.load -= weight(record);
     to.load += weight(record);
+    from.ownedHeat -= heat(record);
+    to.ownedHeat += heat(record);
     return new Message.HandOver(record, to.member.node());
   }
 
@@ -153,7 +175,7 @@ final class Draft {
       if (station != null) {
         station.held.add(record);
         station.seats++;
-        station.heat += weight(record) - 1;
+        station.heat += heat(record);
         station.arriving += record.voters().contains(seat) ? 0 : 1;
         eventual.forEach(other -> station.neighbours.add(other.node()));
       }
@@ -163,6 +185,7 @@ final class Draft {
     if (station != null) {
       station.owned.add(record);
       station.load += weight(record);
+      station.ownedHeat += heat(record);
     }
   }
 }

@@ -32,10 +32,10 @@ final class HotMoves {
     var busy = new ArrayList<Owned>();
     for (Station owner : draft.stations()) {
       owner.owned.stream()
-          .filter(record -> draft.weight(record) > 1 && draft.isMovable(record))
+          .filter(record -> draft.heat(record) > 0 && !draft.isMoving(record))
           .forEach(record -> busy.add(new Owned(record, owner)));
     }
-    busy.sort(Comparator.comparingInt(shard -> -draft.weight(shard.record())));
+    busy.sort(Comparator.comparingInt(shard -> -draft.heat(shard.record())));
     var moves = new ArrayList<Message.WithRecord>();
     for (Owned shard : busy) {
       handOverToLarger(shard).or(() -> replaceFollower(shard)).ifPresent(moves::add);
@@ -49,7 +49,7 @@ final class HotMoves {
         .staying(shard.record(), owner)
         .filter(draft::takesMore)
         .filter(follower -> isHotFor(owner, shard) && follower.size > owner.size)
-        .min(Comparator.comparingDouble(follower -> follower.load / follower.size))
+        .min(Comparator.<Station>comparingDouble(to -> (to.ownedHeat + draft.heat(shard.record())) / to.size).thenComparingDouble(to -> to.load / to.size))
         .map(follower -> draft.handOver(shard.record(), owner, follower));
   }
 
@@ -57,22 +57,21 @@ final class HotMoves {
     ShardMetadata record = shard.record();
     return draft
         .staying(record, shard.owner())
-        .filter(from -> isHotFor(from, shard))
+        .filter(from -> draft.isMovable(record) && isHotFor(from, shard))
         .flatMap(from -> roomier(record, from).map(to -> List.of(from, to)).stream())
         .findFirst()
         .map(pair -> draft.swap(record, pair.getFirst(), pair.getLast()));
   }
 
   private Optional<Station> roomier(ShardMetadata record, Station from) {
-    int heat = draft.weight(record) - 1;
+    int heat = draft.heat(record);
     return draft.stations().stream()
         .filter(to -> to.size > from.size && draft.maySwap(record, from, to))
         .filter(to -> GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size)
         .min(Comparator.comparingDouble(to -> (to.heat + heat) / to.size));
   }
 
-  /** A shard is hot for a node if it weighs more than one for each core. */
   private boolean isHotFor(Station station, Owned shard) {
-    return draft.weight(shard.record()) > station.member.capacity();
+    return draft.heat(shard.record()) * Weights.WRITES_PER_WEIGHT >= station.member.capacity() * Weights.HOT_WRITES_PER_CORE;
   }
 }

@@ -56,7 +56,7 @@ class BalancingTest {
       map.learn(ownedBy(map.record(shard).planning(seats).joint().settled(), first.node()));
     }
 
-    Draft draft = settle(members(nodes), Map.of(7, OwnerMoves.weightOf(40_000)));
+    Draft draft = settle(members(nodes), Map.of(7, Weights.of(40_000)));
 
     for (int shard = 0; shard < SHARDS; shard++) {
       assertThat(map.record(shard).voters().stream().map(v -> draft.stationOf(v).member.zone()))
@@ -76,7 +76,7 @@ class BalancingTest {
     }
 
     List<Message.Move> moves =
-        new ReplicaMoves(new Draft(map, members, Map.of(), Set.of())).propose();
+        new ReplicaMoves(new Draft(map, members, Map.of(), Map.of(), Set.of())).propose();
 
     assertThat(moves)
         .isNotEmpty()
@@ -88,10 +88,67 @@ class BalancingTest {
     found(members(12));
     Peer owner = map.record(7).owner();
 
-    settle(members(12), Map.of(7, OwnerMoves.weightOf(40_000)));
+    settle(members(12), Map.of(7, Weights.of(40_000)));
 
     assertThat(IntStream.range(0, SHARDS).filter(s -> map.record(s).owner().equals(owner)))
         .containsExactly(7);
+  }
+
+  @Test
+  void aHotShardStaysEvenBesideVotersThatOwnNothing() {
+    found(members(3));
+    for (int shard = 0; shard < SHARDS; shard++) {
+      map.learn(ownedBy(map.record(shard), new NodeId(shard == 7 || shard == 8 ? "n0" : "n1")));
+    }
+    Map<Integer, Integer> weights = Map.of(7, Weights.of(10_000), 8, Weights.of(9_000));
+
+    settle(members(3), weights);
+
+    assertThat(map.record(7).owner().node()).isEqualTo(new NodeId("n0"));
+  }
+
+  @Test
+  void aSurgeMovesItsShardToALargeNodeBeforeAnyNeighbourLeaves() {
+    found(members(30).subList(3, 30));
+    var draft = new Draft(map, withLarge(members(30), 3), Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
+
+    assertThat(new HotMoves(draft).propose()).extracting(Message.WithRecord::shard).containsExactly(7);
+    assertThat(new OwnerMoves(draft).propose()).isEmpty();
+  }
+
+  @Test
+  void aHotShardIsHandedToALargeVoterWhileAnotherVoterIsAway() {
+    found(members(3));
+    map.learn(ownedBy(map.record(7), new NodeId("n1")));
+    List<Member> available = withLarge(members(2), 1);
+    var draft = new Draft(map, available, Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
+
+    assertThat(new HotMoves(draft).propose()).containsExactly(new Message.HandOver(map.record(7), new NodeId("n0")));
+  }
+
+  @Test
+  void noShardGoesBackAndForthWhileADeadNodeIsStillOnTheRoster() {
+    List<Member> members = members(5).stream().map(BalancingTest::inOneZone).toList();
+    found(members);
+    NodeId dead = new NodeId("n0");
+    for (int shard = 0; shard < SHARDS; shard++) {
+      ShardMetadata record = map.record(shard);
+      if (record.owner().node().equals(dead)) {
+        map.learn(ownedBy(record, record.members().get(1)));
+      }
+    }
+
+    var moved = new ArrayList<Integer>();
+    for (int round = 0; round < 10; round++) {
+      for (Message.HandOver move : new OwnerMoves(new Draft(map, members, Map.of(), Map.of(), Set.of())).propose()) {
+        if (!move.successor().equals(dead)) {
+          moved.add(move.shard());
+          map.learn(ownedBy(move.record(), move.successor()));
+        }
+      }
+    }
+
+    assertThat(moved).doesNotHaveDuplicates();
   }
 
   @Test
@@ -110,7 +167,7 @@ class BalancingTest {
   void hotShardsEndOnLargeNodesOfTheirOwnAndStayAcrossZones() {
     List<Member> members = withLarge(members(30), 6);
     found(members(30));
-    int weight = OwnerMoves.weightOf(40_000);
+    int weight = Weights.of(40_000);
 
     Draft draft = settle(members, Map.of(100, weight, 200, weight));
 
@@ -144,7 +201,7 @@ class BalancingTest {
     onProbation = Set.of(large);
     map.learn(ownedBy(map.record(7), new NodeId("n1")));
 
-    settle(withLarge(members(3), 1), Map.of(7, OwnerMoves.weightOf(40_000)));
+    settle(withLarge(members(3), 1), Map.of(7, Weights.of(40_000)));
 
     assertThat(map.record(7).owner().node()).isNotEqualTo(large);
   }
@@ -152,7 +209,7 @@ class BalancingTest {
   @Test
   void aNewClusterIsLeftAlone() {
     found(members(12));
-    var draft = new Draft(map, members(12), Map.of(), Set.of());
+    var draft = new Draft(map, members(12), Map.of(), Map.of(), Set.of());
 
     assertThat(new ReplicaMoves(draft).propose()).isEmpty();
     assertThat(new OwnerMoves(draft).propose()).isEmpty();
@@ -178,7 +235,7 @@ class BalancingTest {
     map.learn(shut);
     List<Member> grown = withLarge(members(6).reversed(), 1);
 
-    Draft waiting = settle(grown, Map.of(7, OwnerMoves.weightOf(40_000)));
+    Draft waiting = settle(grown, Map.of(7, Weights.of(40_000)));
     assertThat(waiting.stations()).filteredOn(station -> station.seats > 0).hasSize(3);
 
     map.learn(ownedBy(shut, shut.members().getFirst()).recovered());
@@ -192,7 +249,7 @@ class BalancingTest {
 
   private Draft settle(List<Member> members, Map<Integer, Integer> weights) {
     for (int round = 0; round < 100; round++) {
-      var draft = new Draft(map, members, weights, onProbation);
+      var draft = new Draft(map, members, weights, weights, onProbation);
       List<Message.WithRecord> hot = new HotMoves(draft).propose();
       var moves = new ArrayList<>(new ReplicaMoves(draft).propose());
       var handovers = new ArrayList<>(new OwnerMoves(draft).propose());

@@ -41,7 +41,7 @@ class WireVersionTest {
           "dc5c485b",
           "dcb6fad7",
           "14184814",
-          "14184814");
+          "95947884");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
