@@ -131,7 +131,8 @@ final class Workloads {
         order = FIRST,
         names = "--writes-per-node",
         paramLabel = "N",
-        description = "Writes a second for each node. A hold, its payment and its ticket are one each.")
+        description =
+            "Writes a second for each node. A hold, its payment and its ticket are one each.")
     int writesPerNode = 1333;
 
     @Option(

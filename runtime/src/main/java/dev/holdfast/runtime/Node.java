@@ -60,7 +60,13 @@ public final class Node {
     this.application = application;
     replicator =
         new Replicator(
-            registration, disk, ports, settings, this::open, this::takeDemand, runtimePorts.clock()::nanos);
+            registration,
+            disk,
+            ports,
+            settings,
+            this::open,
+            this::takeDemand,
+            runtimePorts.clock()::nanos);
     detours =
         new Detours(
             replicator.self().node(), ports.network(), runtimePorts.clock(), this::onDetouredFrame);

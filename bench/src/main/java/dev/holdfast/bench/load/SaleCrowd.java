@@ -75,7 +75,11 @@ final class SaleCrowd implements Crowd {
 
   private Request hold(long buyer, long seats) {
     return new Request.Hold(
-        show, buyer, seats, venue.accounts().of(show, buyer), random.nextDouble() < mix.doubleClicks());
+        show,
+        buyer,
+        seats,
+        venue.accounts().of(show, buyer),
+        random.nextDouble() < mix.doubleClicks());
   }
 
   /** Seats, holds and counts are read equally often. Half of the seats read are in demand now. */

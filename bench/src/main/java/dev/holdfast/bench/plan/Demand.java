@@ -26,8 +26,8 @@ public final class Demand {
   }
 
   /**
-   * The rate climbs from nothing over the first half of the warm-up, but a sale opens at its full rate when that is over. Of two surges, the larger
-   * counts.
+   * The rate climbs from nothing over the first half of the warm-up, but a sale opens at its full
+   * rate when that is over. Of two surges, the larger counts.
    */
   public double at(long micros) {
     if (micros < opensMicros) return 0;

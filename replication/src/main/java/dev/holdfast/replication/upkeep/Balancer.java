@@ -146,7 +146,8 @@ public final class Balancer {
   }
 
   private void reportDemand() {
-    var report = new Message.Demand(demand.takeReport(host.now(), shareOf(Weights.WRITES_PER_WEIGHT)));
+    var report =
+        new Message.Demand(demand.takeReport(host.now(), shareOf(Weights.WRITES_PER_WEIGHT)));
     if (host.isSelf(elected())) {
       onDemand(elected(), report);
     } else if (!report.shards().isEmpty()) {

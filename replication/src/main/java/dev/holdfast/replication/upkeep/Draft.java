@@ -129,7 +129,9 @@ final class Draft {
 
   /** The other voters that are available. */
   Stream<Station> staying(ShardMetadata record, Station leaving) {
-    return record.voters().stream().map(voter -> stations.get(voter.node())).filter(s -> s != null && !s.equals(leaving));
+    return record.voters().stream()
+        .map(voter -> stations.get(voter.node()))
+        .filter(s -> s != null && !s.equals(leaving));
   }
 
   /** Notes a move, and returns its proposal. */

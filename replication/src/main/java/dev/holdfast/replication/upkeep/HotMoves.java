@@ -49,7 +49,10 @@ final class HotMoves {
         .staying(shard.record(), owner)
         .filter(draft::takesMore)
         .filter(follower -> isHotFor(owner, shard) && follower.size > owner.size)
-        .min(Comparator.<Station>comparingDouble(to -> (to.ownedHeat + draft.heat(shard.record())) / to.size).thenComparingDouble(to -> to.load / to.size))
+        .min(
+            Comparator.<Station>comparingDouble(
+                    to -> (to.ownedHeat + draft.heat(shard.record())) / to.size)
+                .thenComparingDouble(to -> to.load / to.size))
         .map(follower -> draft.handOver(shard.record(), owner, follower));
   }
 
@@ -72,6 +75,7 @@ final class HotMoves {
   }
 
   private boolean isHotFor(Station station, Owned shard) {
-    return draft.heat(shard.record()) * Weights.WRITES_PER_WEIGHT >= station.member.capacity() * Weights.HOT_WRITES_PER_CORE;
+    return draft.heat(shard.record()) * Weights.WRITES_PER_WEIGHT
+        >= station.member.capacity() * Weights.HOT_WRITES_PER_CORE;
   }
 }

@@ -59,6 +59,9 @@ final class Weights {
   }
 
   private IntSummaryStatistics lately(int shard, int count) {
-    return rounds.stream().limit(count).mapToInt(it -> it.getOrDefault(shard, 1)).summaryStatistics();
+    return rounds.stream()
+        .limit(count)
+        .mapToInt(it -> it.getOrDefault(shard, 1))
+        .summaryStatistics();
   }
 }

@@ -110,9 +110,13 @@ class BalancingTest {
   @Test
   void aSurgeMovesItsShardToALargeNodeBeforeAnyNeighbourLeaves() {
     found(members(30).subList(3, 30));
-    var draft = new Draft(map, withLarge(members(30), 3), Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
+    var draft =
+        new Draft(
+            map, withLarge(members(30), 3), Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
 
-    assertThat(new HotMoves(draft).propose()).extracting(Message.WithRecord::shard).containsExactly(7);
+    assertThat(new HotMoves(draft).propose())
+        .extracting(Message.WithRecord::shard)
+        .containsExactly(7);
     assertThat(new OwnerMoves(draft).propose()).isEmpty();
   }
 
@@ -123,7 +127,8 @@ class BalancingTest {
     List<Member> available = withLarge(members(2), 1);
     var draft = new Draft(map, available, Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
 
-    assertThat(new HotMoves(draft).propose()).containsExactly(new Message.HandOver(map.record(7), new NodeId("n0")));
+    assertThat(new HotMoves(draft).propose())
+        .containsExactly(new Message.HandOver(map.record(7), new NodeId("n0")));
   }
 
   @Test
@@ -140,7 +145,8 @@ class BalancingTest {
 
     var moved = new ArrayList<Integer>();
     for (int round = 0; round < 10; round++) {
-      for (Message.HandOver move : new OwnerMoves(new Draft(map, members, Map.of(), Map.of(), Set.of())).propose()) {
+      for (Message.HandOver move :
+          new OwnerMoves(new Draft(map, members, Map.of(), Map.of(), Set.of())).propose()) {
         if (!move.successor().equals(dead)) {
           moved.add(move.shard());
           map.learn(ownedBy(move.record(), move.successor()));
