@@ -17,6 +17,7 @@ were only weighed, or tried and thrown away.
 - [Shards](shards.md): why objects share an epoch, and shards share a log.
 - [One loop](one-loop.md): one thread for the protocol, the gates and the links, with turns beside it.
 - [The build](build.md): one command on a machine with the wrong JDK.
+- [Modules and names](modules-and-names.md): what left `server`, and today's names for the types that older files here mention.
 - [Tests side by side](parallel-tests.md): one build, and jobs on cores of their own.
 
 ## Replication
@@ -34,6 +35,7 @@ were only weighed, or tried and thrown away.
 ## Objects
 
 - [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
+- [Garbage in the hot turn](garbage-in-the-hot-turn.md): why trimming it gained nothing.
 - [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md).
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).

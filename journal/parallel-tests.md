@@ -59,3 +59,13 @@ That failed the unfinished write, whose listener recorded silence first. So the 
 
 `FullHeapIT` once, in six runs, saw a node take garbage for a shortage of heap. We did not reproduce it. By reading: the collector clears a soft reference that has not been used since its last cycle, if that left the heap full,
 and the reserve was used only once a second. It is now used at every tick that finds room.
+
+## Whole runs that failed
+
+| commit | cause |
+|---|---|
+| 46842ac | `AuthorsIT` read a block that had moved to another page. The set-up of `LingeringFlushStoriesTest` depended on an entry's size. |
+| 8fe8d5f | `BadInputIT`, as above. |
+| 6003ec6 | Error Prone's warnings, a stale plant, and a stale `WireVersionTest`. Some 30 tests failed after `StackOverflowTest` had left a class that could not be initialized, so classes now load at the start. One plant was not caught, and was again after a rebase; we did not bisect that. |
+| 796b977 | `DataFolderTest`. Compaction had been raised from four tables to eight, and we undid that. |
+| c72f73e | Dead links, and `FullHeapIT` as above. |
