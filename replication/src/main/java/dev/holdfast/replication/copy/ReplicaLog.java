@@ -146,6 +146,17 @@ public final class ReplicaLog {
     hasReaders = any;
   }
 
+  public boolean hasReaders() {
+    return hasReaders;
+  }
+
+  public void checkInvariants() {
+    Invariant.check(log.base().position() <= folded, "an entry was dropped before it was folded");
+    Invariant.check(folded <= folding, "folded more than was handed to the store");
+    Invariant.check(folding <= Math.min(durable, synced), "folding what may yet be cut off");
+    Invariant.check(synced <= written && written <= log.end(), "synced or written out of order");
+  }
+
   /** Has an owner's writes wait once they have added {@code bytes} to the log as it is now. */
   public void limitWrites(long bytes) {
     writableBytes = bytes;
@@ -248,10 +259,6 @@ public final class ReplicaLog {
     ledger.append(new LogRecord.Durable(shard, log.pointAt(folding)));
     return new Store.Fold(
         shard, entries.stream().map(Entry::changes).toList(), log.pointAt(folding));
-  }
-
-  boolean hasReaders() {
-    return hasReaders;
   }
 
   long foldBeganAt() {

@@ -1,6 +1,7 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -111,6 +112,14 @@ final class Candidate implements Role {
       fence();
       choose(); // The operator may have declared a silent voter lost.
     }
+  }
+
+  @Override
+  public void checkInvariants() {
+    Invariant.check(
+        replica.copy.log().endPoint().epoch() < replica.epoch(),
+        "an epoch has entries before it has an owner");
+    Invariant.check(!answers.containsKey(host.self.node()), "a candidate counts itself twice");
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.copy.ReplicaLog;
@@ -244,6 +245,13 @@ final class Follower implements Role {
   @Override
   public void tick() {
     watch.tick();
+  }
+
+  @Override
+  public void checkInvariants() {
+    Invariant.check(matched <= copy.log().end(), "a follower has cut off its owner's entries");
+    Invariant.check(awaited <= matched, "a follower owes word of entries that it lacks");
+    Invariant.check(!copy.hasReaders(), "a follower's store is being read");
   }
 
   @Override

@@ -1,29 +1,28 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Invariant;
-import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.copy.RetainedLog;
-import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ships an owner's log to one other member. It first asks where that member's log stands, sends a
- * snapshot if the entries that it lacks are gone, and then streams, with many batches in flight.
- * Entries that have left memory come from the archive.
+ * What an owner knows of one other member, and how it brings that member up to date.
+ *
+ * <pre>
+ * Probe ──► Replicate    the member's log reaches the entries that the owner has kept
+ * Probe ──► Snapshot     it does not
+ * any   ──► Probe        an append was rejected, the entries are gone, the snapshot has ended,
+ *                        or the member has restarted
+ * </pre>
  */
 final class FollowerProgress {
-  /** Without these, a member could never gain on a shard that keeps the others' windows full. */
-  private static final int CATCH_UP_BATCHES = 32;
-
   /** Several times what a lingering append, its sync and its acknowledgment may take. */
   private static final long EXCUSED_NANOS = 10 * Piggyback.WAIT_NANOS_MAX;
 
@@ -37,48 +36,28 @@ final class FollowerProgress {
   /** The version of the record from which on the node has been a member without a break. */
   private final long memberSince;
 
+  private State state;
   private @Nullable Contact contact;
-  private boolean streaming;
-  private @Nullable SnapshotSender snapshot;
-  private @Nullable ArchiveReader archive;
+
+  /** Lasts from the start of a snapshot until the member has caught up with the log after it. */
   private @Nullable Seeding seeding;
 
   private long needsAfter;
-  private long sent;
-  private long sentRound;
-  private long sentDurable;
-  private long sentMark;
-  private boolean ackWanted;
-
-  /** Whether the last append told the member to take its time. */
-  private boolean isUnhurried;
 
   /** Whether it is waiting for other traffic to the member (see {@link Piggyback}). */
   private boolean isLingering;
 
   private long excusedUntil;
-
-  private long activeAt;
   private long recordSentAt;
 
-  /** What is known of one copy in one run of the member. None of it carries over to the next. */
-  private static final class Contact {
-    final ReplicaId disk;
-    final Message.Addressee addressee;
-    final long trustAt;
+  private sealed interface State {}
 
-    long acknowledged;
-    long echoedRound;
-    long echoedMark;
-    long savedVersion;
-    boolean trusted;
+  /** The owner has asked where the member's log stands, and sends nothing else until it knows. */
+  private record Probe(long askedAt) implements State {}
 
-    Contact(Peer peer, long incarnation, long trustAt) {
-      this.disk = peer.replica();
-      this.addressee = new Message.Addressee(peer.run(), incarnation);
-      this.trustAt = trustAt;
-    }
-  }
+  private record Replicate(AppendStream stream) implements State {}
+
+  private record Snapshot(SnapshotSender sender) implements State {}
 
   FollowerProgress(Replica replica, NodeId node) {
     this.replica = replica;
@@ -89,7 +68,8 @@ final class FollowerProgress {
     retained = replica.copy.retained();
     repairPace = new RepairPace(replica, this::isShardWaiting);
     needsAfter = retained.retainAfter();
-    ask();
+    state = new Probe(host.now());
+    probe();
   }
 
   long run() {
@@ -126,7 +106,7 @@ final class FollowerProgress {
 
   /** The member can do without a snapshot as long as the entries after this are kept. */
   long needsAfter() {
-    return snapshot == null ? needsAfter : snapshot.position();
+    return state instanceof Snapshot(var sender) ? sender.position() : needsAfter;
   }
 
   /** Whether the entries that the member needs must stay, even beyond the node's bound. */
@@ -140,22 +120,17 @@ final class FollowerProgress {
     return seeding == null ? ReplicaLog.NO_LIMIT : seeding.writableBytes();
   }
 
-  /** What may be on its way to a member that is catching up. */
-  static long catchUpWindowBytes(Settings settings) {
-    return settings.windowBytes() + (long) CATCH_UP_BATCHES * settings.batchBytes();
-  }
-
   boolean isCloseBehind() {
-    return streaming
+    return state instanceof Replicate
         && host.liveness.isUp(node)
-        && retained.weight(acknowledged(), durable()) <= host.settings.windowBytes();
+        && retained.weight(acknowledged(), replica.copy.durable()) <= host.settings.windowBytes();
   }
 
   /** The member has restarted, and may have come back with less than it acknowledged. */
   void forget() {
     contact = null;
     seeding = null;
-    ask();
+    probe();
   }
 
   void onMessage(Peer from, Message.AboutShard message) {
@@ -163,7 +138,7 @@ final class FollowerProgress {
       case Message.Ack ack -> onAck(ack);
       case Message.Promise promise -> onPromise(from, promise);
       case Message.SnapshotReceipt receipt -> onReceipt(receipt);
-      case Message.AppendRejected _ when streaming -> ask();
+      case Message.AppendRejected _ when state instanceof Replicate -> probe();
       default -> {}
     }
   }
@@ -172,37 +147,24 @@ final class FollowerProgress {
     if (seeding != null) {
       review(seeding);
     }
-    if (snapshot != null) {
-      snapshot.repeatOverdue();
-      return;
-    }
-    if (!host.liveness.isUp(node)) {
-      closeArchive();
-      return;
-    }
-
-    boolean overdue = host.hasPassed(host.settings.retryNanos(), activeAt);
-    if (!streaming) {
-      if (overdue) {
-        ask();
+    switch (state) {
+      case Probe(long askedAt) -> {
+        if (host.liveness.isUp(node) && host.hasPassed(host.settings.retryNanos(), askedAt)) {
+          probe();
+        }
       }
-      return;
-    }
-    if (awaitsSavedRecord() && host.hasPassed(host.settings.retryNanos(), recordSentAt)) {
-      askToSaveRecord();
-    }
-    // An owner that falls idle still says how far the log is durable, so that followers can fold.
-    // Not at once, or a shard with a write every few ticks would send twice as much as it need.
-    boolean idle = sent == log.end() && host.hasPassed(host.settings.heartbeatNanos(), activeAt);
-    ackWanted |= (overdue && awaitsAck()) || (idle && sentDurable < durable());
-    if (ackWanted || hasUnsent()) {
-      replica.flushSoon();
+      case Replicate(var stream) -> tick(stream);
+      case Snapshot(var sender) -> sender.repeatOverdue();
     }
   }
 
   /** Whether the member is well and streaming, and is owed nothing but new entries and rounds. */
   boolean isSteady() {
-    return !ackWanted && seeding == null && !isNewcomer() && isCloseBehind();
+    return state instanceof Replicate(var stream)
+        && !stream.wantsAck()
+        && seeding == null
+        && !isNewcomer()
+        && isCloseBehind();
   }
 
   /** Runs {@code ship} once something else is sent to the member, or soon. */
@@ -222,44 +184,64 @@ final class FollowerProgress {
 
   /** Sends the durable entries that the member lacks. Nobody waits for their acknowledgment. */
   void shipUnawaited() {
-    if (streaming && contact != null && sent >= log.evicted() && sent < durable() && hasWindow()) {
-      send(contact, log.slice(sent, durable(), host.settings.batchBytes()), sentRound, false);
+    if (state instanceof Replicate(var stream)) {
+      stream.shipUnawaited();
     }
   }
 
   void ship(long round) {
-    if (snapshot != null) {
-      snapshot.advance();
-    }
-    if (!streaming || contact == null) {
-      return;
-    }
-    if (sent < log.base().position()) {
-      ask();
-      return;
-    }
-    ackWanted |= isUnhurried && acknowledged() < sent && sent == log.end();
-    while (sent < log.end() && hasWindow()) {
-      List<Entry> batch = nextBatch();
-      if (batch.isEmpty()) {
-        break;
-      }
-      send(contact, batch, round, true);
-    }
-    if (ackWanted || sentRound < round) {
-      send(contact, List.of(), round, true);
+    switch (state) {
+      case Probe _ -> {}
+      case Replicate(var stream) when stream.hasLostItsPlace() -> probe();
+      case Replicate(var stream) -> stream.ship(round);
+      case Snapshot(var sender) -> sender.advance();
     }
   }
 
-  /** Returns no entries while they are being read from the archive, or wait for their turn. */
-  private List<Entry> nextBatch() {
-    if (sent >= log.evicted()) {
-      return log.slice(sent, log.end(), host.settings.batchBytes());
+  /** Ends whatever is under way, and frees what that holds. */
+  void stop() {
+    become(new Probe(host.now()));
+  }
+
+  void checkInvariants() {
+    Invariant.check(acknowledged() <= log.end(), "a follower has more than its owner");
+    Invariant.check(contact != null || state instanceof Probe, "shipping to an unknown copy");
+    Invariant.check(seeding != null || !(state instanceof Snapshot), "a snapshot pins no entries");
+    if (state instanceof Replicate(var stream)) {
+      stream.checkInvariants();
     }
-    if (archive == null && host.liveness.isUp(node)) {
-      archive = new ArchiveReader(replica, node, repairPace);
+  }
+
+  private void become(State next) {
+    Invariant.check(state instanceof Probe || next instanceof Probe, "shipping without a probe");
+    needsAfter = needsAfter();
+    State previous = state;
+    state = next;
+    switch (previous) {
+      case Probe _ -> {}
+      case Replicate(var stream) -> stream.closeArchive();
+      case Snapshot(var sender) -> sender.stop();
     }
-    return archive == null ? List.of() : archive.poll(sent);
+  }
+
+  /** Stops whatever is under way, and asks the member where its log stands. */
+  private void probe() {
+    stop();
+    host.send(node, new Message.Fence(replica.record()));
+  }
+
+  private void tick(AppendStream stream) {
+    if (!host.liveness.isUp(node)) {
+      stream.closeArchive();
+      return;
+    }
+    if (awaitsSavedRecord() && host.hasPassed(host.settings.retryNanos(), recordSentAt)) {
+      askToSaveRecord();
+    }
+    stream.tick();
+    if (stream.wantsAck() || hasUnsent()) {
+      replica.flushSoon();
+    }
   }
 
   private void onPromise(Peer from, Message.Promise promise) {
@@ -269,23 +251,20 @@ final class FollowerProgress {
     if (contact == null || promise.incarnation() > contact.addressee.incarnation()) {
       contact = new Contact(from, promise.incarnation(), log.end());
       seeding = null;
-      streaming = false;
-      stopRepair();
+      stop();
     } else if (promise.incarnation() < contact.addressee.incarnation()) {
       return;
     }
     contact.savedVersion = Math.max(contact.savedVersion, promise.version());
-    if (streaming || snapshot != null) {
+    if (!(state instanceof Probe)) {
       return;
     }
     contact.trusted |= promise.trust() == Trust.TRUSTED;
     long agreed = Math.max(log.agreesThrough(promise.history()), contact.acknowledged);
-    streaming = agreed >= log.base().position();
-    if (streaming) {
+    if (agreed >= log.base().position()) {
       contact.acknowledged = agreed;
       needsAfter = agreed;
-      sent = agreed;
-      ackWanted = true;
+      become(new Replicate(new AppendStream(replica, node, contact, repairPace)));
       replica.flushSoon();
     } else {
       beginSnapshot(contact);
@@ -294,20 +273,21 @@ final class FollowerProgress {
 
   private void beginSnapshot(Contact to) {
     seeding = new Seeding(replica, node);
-    snapshot = new SnapshotSender(replica, node, to.addressee, repairPace, this::onInstalled);
-    retained.keepAlsoAfter(snapshot.position());
-    snapshot.start();
+    var sender = new SnapshotSender(replica, node, to.addressee, repairPace, this::onInstalled);
+    become(new Snapshot(sender));
+    retained.keepAlsoAfter(sender.position());
+    sender.start();
   }
 
   private void onInstalled() {
     if (seeding != null) {
       seeding.onInstalled();
     }
-    ask();
+    probe();
   }
 
   private void onReceipt(Message.SnapshotReceipt receipt) {
-    int rowBytes = snapshot == null ? 0 : snapshot.onReceipt(receipt);
+    int rowBytes = state instanceof Snapshot(var sender) ? sender.onReceipt(receipt) : 0;
     if (rowBytes > 0 && seeding != null) {
       seeding.onProgress(rowBytes);
     }
@@ -318,26 +298,25 @@ final class FollowerProgress {
     long backlog = retained.weight(needsAfter(), log.end());
     underWay.tick(seedingPhase(), backlog, isNewcomer() && !isCloseBehind());
 
-    boolean hasSucceeded = streaming && needsAfter >= replica.copy.folded();
+    boolean hasSucceeded = state instanceof Replicate && needsAfter >= replica.copy.folded();
     boolean isHopeless =
         underWay.isStuck()
             || needsAfter() < log.base().position()
-            || (snapshot == null && !isNewcomer() && underWay.isLeftBehind());
+            || (!(state instanceof Snapshot) && !isNewcomer() && underWay.isLeftBehind());
     if (hasSucceeded || isHopeless) {
       seeding = null;
-      if (snapshot != null) {
-        ask();
+      if (state instanceof Snapshot) {
+        probe();
       }
     }
   }
 
   private Seeding.Phase seedingPhase() {
-    if (snapshot != null && snapshot.isFullySent()) {
-      return Seeding.Phase.INSTALLING;
-    }
-    return snapshot == null || snapshot.awaitsReceipt()
-        ? Seeding.Phase.TAKING
-        : Seeding.Phase.WAITING;
+    return switch (state) {
+      case Snapshot(var sender) when sender.isFullySent() -> Seeding.Phase.INSTALLING;
+      case Snapshot(var sender) when !sender.awaitsReceipt() -> Seeding.Phase.WAITING;
+      default -> Seeding.Phase.TAKING;
+    };
   }
 
   /** Whether the member is a learner, or a copy that is not trusted yet. */
@@ -363,7 +342,9 @@ final class FollowerProgress {
     if (ack.position() > contact.acknowledged) {
       contact.acknowledged = ack.position();
       needsAfter = ack.position();
-      activeAt = host.now();
+      if (state instanceof Replicate(var stream)) {
+        stream.onAcknowledged();
+      }
       if (seeding != null) {
         seeding.onProgress(0);
       }
@@ -373,85 +354,11 @@ final class FollowerProgress {
     }
   }
 
-  /** Stops whatever is under way, and asks the member where its log stands. */
-  private void ask() {
-    if (snapshot != null) {
-      needsAfter = snapshot.position();
-    }
-    stopRepair();
-    streaming = false;
-    activeAt = host.now();
-    host.send(node, new Message.Fence(replica.record()));
-  }
-
-  /** Ends the snapshot, or the reading of the archive, and frees what that holds. */
-  void stopRepair() {
-    closeArchive();
-    if (snapshot != null) {
-      snapshot.stop();
-      snapshot = null;
-    }
-  }
-
-  private void closeArchive() {
-    if (archive != null) {
-      archive.close();
-      archive = null;
-    }
-  }
-
   private boolean hasUnsent() {
-    return !isLingering && sent < replica.copy.written();
+    return !isLingering && state instanceof Replicate(var stream) && stream.hasUnsent();
   }
 
   private boolean awaitsSavedRecord() {
     return !replica.record().next().isEmpty() && savedVersion() < replica.record().version();
-  }
-
-  private boolean awaitsAck() {
-    // A follower that missed the last durable mark would keep its tail unfolded for ever, and that
-    // can leave its node no room for the shards that it owns.
-    boolean markMissing = contact != null && contact.echoedMark < sentMark;
-    return acknowledged() < sent
-        || echoedRound() < sentRound
-        || markMissing
-        || trustedDisk() == null;
-  }
-
-  /** A member that is catching up yields to whatever else fills the link; a live one does not. */
-  private boolean hasWindow() {
-    long inFlight = retained.weight(acknowledged(), sent);
-    Settings settings = host.settings;
-    return inFlight < (sent < durable() ? catchUpWindowBytes(settings) : settings.windowBytes())
-        && (inFlight < settings.batchBytes() || host.ports.network().hasRoom(node));
-  }
-
-  private long durable() {
-    return replica.copy.durable();
-  }
-
-  private void send(Contact to, List<Entry> entries, long round, boolean isAwaited) {
-    if (ackWanted || !awaitsAck()) {
-      activeAt = host.now();
-    }
-    host.send(
-        node,
-        new Message.Append(
-            replica.shard(),
-            replica.epoch(),
-            to.addressee,
-            log.pointAt(sent),
-            entries,
-            durable(),
-            retained.retainAfter(),
-            round,
-            to.trustAt,
-            isAwaited));
-    isUnhurried = !isAwaited;
-    sent += entries.size();
-    sentRound = round;
-    sentDurable = durable();
-    sentMark = entries.isEmpty() ? sentDurable : sentMark;
-    ackWanted &= !isAwaited;
   }
 }

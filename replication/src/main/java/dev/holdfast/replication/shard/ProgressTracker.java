@@ -40,7 +40,7 @@ final class ProgressTracker {
     List<NodeId> members = record.members();
     for (NodeId node : List.copyOf(byNode.keySet())) {
       if (!members.contains(node)) {
-        Objects.requireNonNull(byNode.remove(node)).stopRepair();
+        Objects.requireNonNull(byNode.remove(node)).stop();
       }
     }
     for (NodeId member : members) {
@@ -51,18 +51,18 @@ final class ProgressTracker {
   }
 
   void onMessage(Peer from, Message.AboutShard message) {
-    FollowerProgress shipper = byNode.get(from.node());
-    if (shipper != null) {
-      shipper.onMessage(from, message);
+    FollowerProgress follower = byNode.get(from.node());
+    if (follower != null) {
+      follower.onMessage(from, message);
     } else {
       host.send(from.node(), new Message.MetadataUpdate(replica.record()));
     }
   }
 
   void onNewRun(Peer peer) {
-    FollowerProgress shipper = byNode.get(peer.node());
-    if (shipper != null) {
-      shipper.forget();
+    FollowerProgress follower = byNode.get(peer.node());
+    if (follower != null) {
+      follower.forget();
     }
   }
 
@@ -71,14 +71,18 @@ final class ProgressTracker {
   }
 
   void stop() {
-    byNode.values().forEach(FollowerProgress::stopRepair);
+    byNode.values().forEach(FollowerProgress::stop);
     replica.copy.retained().pinAfter(RetainedLog.NO_PIN);
     replica.copy.limitWrites(ReplicaLog.NO_LIMIT);
   }
 
+  void checkInvariants() {
+    byNode.values().forEach(FollowerProgress::checkInvariants);
+  }
+
   void ship(long round) {
-    for (FollowerProgress shipper : byNode.values()) {
-      shipper.ship(round);
+    for (FollowerProgress follower : byNode.values()) {
+      follower.ship(round);
     }
   }
 
@@ -91,20 +95,20 @@ final class ProgressTracker {
         byNode.values().stream().allMatch(FollowerProgress::isSteady)
             ? (byNode.size() + 1) / 2
             : byNode.size();
-    for (FollowerProgress shipper : byNode.values()) {
+    for (FollowerProgress follower : byNode.values()) {
       if (needed-- > 0) {
-        shipper.ship(round);
+        follower.ship(round);
       } else {
-        shipper.linger(later);
+        follower.linger(later);
       }
     }
   }
 
   /** The member's acknowledgment has completed a majority. */
   void prefer(NodeId member) {
-    FollowerProgress shipper = byNode.get(member);
-    if (shipper != null) {
-      byNode.putFirst(member, shipper);
+    FollowerProgress follower = byNode.get(member);
+    if (follower != null) {
+      byNode.putFirst(member, follower);
     }
   }
 
@@ -113,14 +117,14 @@ final class ProgressTracker {
     long retainAfter = copy.durable();
     long pinAfter = RetainedLog.NO_PIN;
     long writableBytes = ReplicaLog.NO_LIMIT;
-    for (FollowerProgress shipper : byNode.values()) {
-      shipper.tick();
-      writableBytes = Math.min(writableBytes, shipper.writableBytes());
+    for (FollowerProgress follower : byNode.values()) {
+      follower.tick();
+      writableBytes = Math.min(writableBytes, follower.writableBytes());
       // Once part of what a follower needs is gone, the rest is of no use to it.
-      if (shipper.needsAfter() >= copy.log().base().position()) {
-        retainAfter = Math.min(retainAfter, shipper.needsAfter());
-        if (shipper.pinsEntries()) {
-          pinAfter = Math.min(pinAfter, shipper.needsAfter());
+      if (follower.needsAfter() >= copy.log().base().position()) {
+        retainAfter = Math.min(retainAfter, follower.needsAfter());
+        if (follower.pinsEntries()) {
+          pinAfter = Math.min(pinAfter, follower.needsAfter());
         }
       }
     }
@@ -138,8 +142,8 @@ final class ProgressTracker {
       for (int i = 0; i < values.length; i++) {
         ReplicaId voter = voters.get(i);
         if (voter.equals(trustedDisk(voter.node()))) {
-          FollowerProgress shipper = byNode.get(voter.node());
-          values[i] = shipper == null ? own : theirs.applyAsLong(shipper);
+          FollowerProgress follower = byNode.get(voter.node());
+          values[i] = follower == null ? own : theirs.applyAsLong(follower);
         }
       }
       Arrays.sort(values);
@@ -163,25 +167,25 @@ final class ProgressTracker {
     if (host.isSelf(member)) {
       return replica.copy.trust() == Trust.TRUSTED ? host.self.replica() : null;
     }
-    FollowerProgress shipper = byNode.get(member);
-    return shipper == null ? null : shipper.trustedDisk();
+    FollowerProgress follower = byNode.get(member);
+    return follower == null ? null : follower.trustedDisk();
   }
 
   /** The run of a member that is being counted, or 0. */
   long runOf(NodeId member) {
-    FollowerProgress shipper = byNode.get(member);
-    return shipper == null ? host.self.run() : shipper.run();
+    FollowerProgress follower = byNode.get(member);
+    return follower == null ? host.self.run() : follower.run();
   }
 
   /** Whether that very disk is up, trusted and close behind. */
   boolean isInSync(ReplicaId seat) {
-    FollowerProgress shipper = byNode.get(seat.node());
-    return seat.equals(trustedDisk(seat.node())) && (shipper == null || shipper.isCloseBehind());
+    FollowerProgress follower = byNode.get(seat.node());
+    return seat.equals(trustedDisk(seat.node())) && (follower == null || follower.isCloseBehind());
   }
 
   /** A disk that an earlier owner made trusted may lack what its predecessor took from this one. */
   boolean hasCaughtUp(NodeId member) {
-    FollowerProgress shipper = byNode.get(member);
-    return shipper == null || shipper.hasCaughtUp();
+    FollowerProgress follower = byNode.get(member);
+    return follower == null || follower.hasCaughtUp();
   }
 }

@@ -15,6 +15,13 @@ import java.util.List;
 /**
  * This node's part in one shard. The newest record that it has seen is also its promise: it takes
  * messages from that record's epoch and rejects all from before (T2).
+ *
+ * <pre>
+ * any       ──► Candidate   a newer epoch names this run (T1)
+ * any       ──► Follower    a newer epoch names another
+ * Candidate ──► Owner       its log has passed T3
+ * Candidate ──► Follower    it has given the epoch up, for good
+ * </pre>
  */
 public final class Replica {
   final Host host;
@@ -23,6 +30,7 @@ public final class Replica {
 
   private ShardMetadata record;
   private Role role;
+  private long roleEpoch;
   private boolean flushWanted;
   private boolean retired;
   private boolean awake;
@@ -37,6 +45,7 @@ public final class Replica {
     incarnation = host.nextSerial();
     copy = host.copies.open(record.shard(), recovered, this::onProgress);
     role = new Follower(this);
+    roleEpoch = record.epoch();
     stir();
   }
 
@@ -151,6 +160,8 @@ public final class Replica {
   boolean tick() {
     if (!retired) {
       role.tick();
+      role.checkInvariants();
+      copy.checkInvariants();
     }
     awake =
         !retired && !(role.isAtRest() && host.hasPassed(host.settings.silenceNanos(), stirredAt));
@@ -179,6 +190,14 @@ public final class Replica {
   }
 
   void become(Role next) {
+    boolean isLegal =
+        epoch() > roleEpoch
+            ? !(next instanceof Owner)
+            : role instanceof Candidate && !(next instanceof Candidate);
+    Invariant.check(isLegal && !retired, "a change of role that the protocol rules out");
+    Invariant.check(
+        next instanceof Follower || host.self.equals(record.owner()), "the epoch is another's");
+    roleEpoch = epoch();
     Role previous = role;
     role = next;
     previous.end();

@@ -11,6 +11,9 @@ sealed interface Role permits Follower, Candidate, Owner {
 
   void tick();
 
+  /** Throws if the role's state is one that the protocol rules out. It runs after each tick. */
+  void checkInvariants();
+
   /** Whether a {@link #tick} with each heartbeat is enough, until something happens. */
   default boolean isAtRest() {
     return false;

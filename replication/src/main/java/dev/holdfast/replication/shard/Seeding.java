@@ -136,6 +136,6 @@ final class Seeding {
   }
 
   private boolean isLosingGround() {
-    return leadBytes > settings.retainedBytesMax() + FollowerProgress.catchUpWindowBytes(settings);
+    return leadBytes > settings.retainedBytesMax() + AppendStream.catchUpWindowBytes(settings);
   }
 }

@@ -1,0 +1,31 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.message.Message;
+
+/**
+ * What an owner knows of one copy in one run of a member. None of it carries over to the next run,
+ * which may have come back with less than it acknowledged (D1).
+ */
+final class Contact {
+  final ReplicaId disk;
+  final Message.Addressee addressee;
+
+  /** Where the owner's log ended when it first heard from this run (D3). */
+  final long trustAt;
+
+  /** The member has synced the owner's log up to here. It never goes back. */
+  long acknowledged;
+
+  long echoedRound;
+  long echoedMark;
+  long savedVersion;
+  boolean trusted;
+
+  Contact(Peer peer, long incarnation, long trustAt) {
+    this.disk = peer.replica();
+    this.addressee = new Message.Addressee(peer.run(), incarnation);
+    this.trustAt = trustAt;
+  }
+}
