@@ -2,7 +2,7 @@
 
 **The decision.** `holdfast check` runs a second application, Notebooks, after Larkfield. It is built as two jars, is upgraded
 from one to the other between faults, and is driven only through the real Java and TypeScript clients. Each saved turn of a notebook
-reports itself to an archive object, and the judge uses that archive as the order of changes. [checking.md](../docs/checking.md#notebooks-the-checks-own-application) describes the verdicts.
+reports itself to an archive object, and the judge uses that archive as the order of changes. [faults/README.md](../faults/README.md#notebooks-the-checks-own-application) describes the verdicts.
 
 **The problem.** Checks from outside found wrong answers at 7a7a7a1 in retries, stored values and feeds, after the long check had
 passed 20 million operations. Larkfield uses no deletion, listing or question, it was never upgraded under faults, and the check

@@ -51,7 +51,7 @@ and the suspension ends after ten seconds. A turn that sticks again then leaves 
 
 ## What we left
 
-[promises.md](../docs/promises.md#the-api-for-authors) lists what is not contained. A fold and an authenticator run outside any log, so there is nothing
+[faults/promises.md](../faults/promises.md#the-api-for-authors) lists what is not contained. A fold and an authenticator run outside any log, so there is nothing
 to hold an accusation. A share of the backlog of messages for each sender would need a stored count, written with every message.
 
 ## A wait for the log looked like overload

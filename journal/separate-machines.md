@@ -1,7 +1,7 @@
 # What separate machines showed
 
 Everything before this ran on one machine, with one clock, warm memory and a page cache that survives every kill. The
-results are in [checking.md](../docs/checking.md) and [performance.md](the-first-engines-figures.md). These were the surprises.
+results are in [faults/README.md](../faults/README.md) and [performance.md](the-first-engines-figures.md). These were the surprises.
 
 **A large heap was slow.** With `-Xmx8g` the hot show fell from 30,000 operations a second to 8,000, for ten seconds at a
 time, with requests waiting 25 to 100 ms in its mailbox. The profile showed no hot method, no lock and no collection. We
@@ -80,7 +80,7 @@ confinement of bulk threads to three of eight cores. So two clusters each ran bo
 Both builds reach the offered rate when the machines' host leaves them alone, and both fall to 33,000 when it does not. Eight runs
 so noisy cannot rule out a small difference.
 
-A lone power loss can still cost the hot show seconds. The 22 s are explained in [checking.md](../docs/checking.md#on-five-machines). Two waits of 8 s, with
+A lone power loss can still cost the hot show seconds. The 22 s are explained in [faults/README.md](../faults/README.md#on-five-machines). Two waits of 8 s, with
 the run folders kept, were not traced: the log that would tell was on the machine that was then destroyed.
 
 ## Two changes to the check, looked at again

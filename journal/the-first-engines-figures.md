@@ -2,12 +2,12 @@
 
 All that was measured up to 2a26d29, before [the object engine](the-object-engine.md) was replaced, as it was written then. [performance.md](../docs/performance.md) has the present figures.
 
-Every figure is from [`./holdfast bench`](../docs/benchmarks.md), which is open loop and checks every answer. Times are in
+Every figure is from [`./holdfast bench`](../bench/README.md), which is open loop and checks every answer. Times are in
 milliseconds. Where there are several runs, all are listed, and the worst is in bold. Many goals are not met, and this page says which.
 
 ## The sale
 
-**Holdfast does not yet carry the main job.** Under [`bench sale`](../docs/benchmarks.md#the-sale), which sends all of the contract's traffic from an idle start, it collapses within seconds.
+**Holdfast does not yet carry the main job.** Under [`bench sale`](../bench/README.md#the-sale), which sends all of the contract's traffic from an idle start, it collapses within seconds.
 It then grants about half of the 20,000 holds a second, and buyers wait until they give up. No saved write was lost in any run.
 
     ./holdfast bench sale --checkout DIR

@@ -2,7 +2,7 @@
 
 **`bench sale` sends everything that Larkfield's contract describes, from an idle start, and is now the figure that counts.** `bench onsale` asked for one seat,
 named no account, read nothing, ramped up gently and used HTTP/2, and the runtime had been tuned to it. [performance.md](the-first-engines-figures.md) has what the sale shows, and
-[benchmarks.md](../docs/benchmarks.md#the-sale) what it is. This file has the choices, and the mistakes that we made in keeping its clock fair.
+[bench/README.md](../bench/README.md#the-sale) what it is. This file has the choices, and the mistakes that we made in keeping its clock fair.
 
 ## Choices
 

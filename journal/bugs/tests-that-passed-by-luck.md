@@ -1,7 +1,7 @@
 # Tests that passed by luck
 
 Nine simulated tests held only for the draws of their one seed. One cause was a fault of the system, and the rest were mistakes in the tests.
-The property `holdfast.salt` now gives every seed other draws ([how to use it](../../docs/simulator.md#stories-and-plants)).
+The property `holdfast.salt` now gives every seed other draws ([how to use it](../../simulator/README.md#stories-and-plants)).
 
 | test | cause | mend |
 |---|---|---|

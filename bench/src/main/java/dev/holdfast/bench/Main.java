@@ -9,7 +9,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code ./holdfast bench}. The flags and what they mean are fixed by docs/benchmarks.md. */
+/** {@code ./holdfast bench}. The flags and what they mean are fixed by bench/README.md. */
 @Command(
     name = "holdfast bench",
     description = "Puts a cluster under load from outside, times it, and checks every answer.",

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /**
  * Turns {@code --vary SEED} into flags, so that a drawn mix can be read, repeated and changed like
- * any other. docs/benchmarks.md lists the ranges.
+ * any other. bench/README.md lists the ranges.
  */
 final class Variation {
   private static final Pattern FLAG = Pattern.compile("(?:^| )--vary[ =](-?\\d{1,18})(?: |$)");

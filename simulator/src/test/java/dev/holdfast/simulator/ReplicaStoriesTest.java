@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Disks that fail, and replicas that move. The numbers are those of docs/known-bugs.md. */
+/** Disks that fail, and replicas that move. The numbers are those of simulator/known-bugs.md. */
 class ReplicaStoriesTest extends Stories {
   /** 4. */
   @Test

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Races between owners. The numbers are those of docs/known-bugs.md. */
+/** Races between owners. The numbers are those of simulator/known-bugs.md. */
 class TakeoverStoriesTest extends Stories {
   /** Figure 8 of the Raft paper. */
   @Test

@@ -1,6 +1,6 @@
 package dev.holdfast.faults.check;
 
-/** What a record can show to be broken. {@code docs/promises.md} gives the source of each. */
+/** What a record can show to be broken. {@code faults/promises.md} gives the source of each. */
 public enum Promise {
   SAVED("a write whose result was released is never lost"),
   NO_LOST_EFFECT("nobody sees the effect of a write that is later lost"),
