@@ -18,6 +18,7 @@ were only weighed, or tried and thrown away.
 - [One loop](one-loop.md): one thread for the protocol, the gates and the links, with turns beside it.
 - [The build](build.md): one command on a machine with the wrong JDK.
 - [Modules and names](modules-and-names.md): what left `server`, and today's names for the types that older files here mention.
+- [Checks of the first engine](checks-of-the-first-engine.md): the long check, power cuts and seeds, at each commit that had them.
 - [Tests side by side](parallel-tests.md): one build, and jobs on cores of their own.
 
 ## Replication

@@ -80,7 +80,7 @@ confinement of bulk threads to three of eight cores. So two clusters each ran bo
 Both builds reach the offered rate when the machines' host leaves them alone, and both fall to 33,000 when it does not. Eight runs
 so noisy cannot rule out a small difference.
 
-A lone power loss can still cost the hot show seconds. The 22 s are explained in [faults/README.md](../faults/README.md#on-five-machines). Two waits of 8 s, with
+A lone power loss can still cost the hot show seconds. The 22 s are explained in [faults/README.md](checks-of-the-first-engine.md#on-five-machines). Two waits of 8 s, with
 the run folders kept, were not traced: the log that would tell was on the machine that was then destroyed.
 
 ## Two changes to the check, looked at again
