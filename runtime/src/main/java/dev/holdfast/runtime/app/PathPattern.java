@@ -25,6 +25,10 @@ public final class PathPattern {
         Arrays.stream(text.substring(1).split("/", -1)).map(Segment::parse).toArray(Segment[]::new);
   }
 
+  int segmentCount() {
+    return segments.length;
+  }
+
   boolean matches(Target target) {
     if (target.segmentCount() != segments.length) {
       return false;
@@ -76,11 +80,12 @@ public final class PathPattern {
   }
 
   String parameter(String name, Target target) {
-    int index = Arrays.asList(segments).indexOf(new Segment(name, true));
-    if (index < 0) {
-      throw new IllegalArgumentException("the path " + text + " has no parameter " + name);
+    for (int i = 0; i < segments.length; i++) {
+      if (segments[i].parameter && segments[i].text.equals(name)) {
+        return target.segment(i);
+      }
     }
-    return target.segment(index);
+    throw new IllegalArgumentException("the path " + text + " has no parameter " + name);
   }
 
   @Override

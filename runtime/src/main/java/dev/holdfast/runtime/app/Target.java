@@ -4,18 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 
 /** The path and query of a request. Parts are percent-decoded only when they are asked for. */
 public final class Target {
   private static final char ASCII_MAX = 0x7f;
+  private static final int USUAL_SEGMENTS_MAX = 5;
 
   private final String target;
   private final int pathEnd;
 
   /** Where each segment's slash is, and then where the path ends. */
   private final int[] slashes;
+
+  private final int segmentCount;
 
   /** Splits {@code /path?query}. */
   public Target(String target) {
@@ -25,18 +29,18 @@ public final class Target {
     this.target = target;
     int mark = target.indexOf('?');
     pathEnd = mark < 0 ? target.length() : mark;
-    int segments = 0;
-    for (int at = 0; at < pathEnd; at = endOfSegment(at)) {
-      segments++;
+    int[] found = new int[USUAL_SEGMENTS_MAX + 1];
+    int count = 0;
+    for (int at = 0; at < pathEnd; found[++count] = at) {
+      at = endOfSegment(at);
+      found = count + 1 < found.length ? found : Arrays.copyOf(found, 2 * found.length);
     }
-    slashes = new int[segments + 1];
-    for (int i = 1; i <= segments; i++) {
-      slashes[i] = endOfSegment(slashes[i - 1]);
-    }
+    slashes = found;
+    segmentCount = count;
   }
 
   int segmentCount() {
-    return slashes.length - 1;
+    return segmentCount;
   }
 
   /** Returns whether a segment is {@code text}, as the client sent it. */

@@ -49,8 +49,11 @@ public final class RecentChanges {
   private long keepUntil = UNKNOWN;
   private long storedKeepUntil;
 
-  /** The changes that are in no run yet. All are of one round. */
-  private final List<byte[]> unstored = new ArrayList<>();
+  /** The last changes, which are all of one round. With them a chunk seldom has to read slots. */
+  private final List<byte[]> latest = new ArrayList<>();
+
+  /** How many of the first of those are in slots. */
+  private int stored;
 
   private long addedThrough;
 
@@ -71,29 +74,30 @@ public final class RecentChanges {
       return;
     }
     if (addedThrough != version - 1) {
-      unstored.clear(); // What lies before a hole brings no relay up to date.
+      forgetLatest(); // What lies before a hole brings no relay up to date.
     }
-    unstored.add(change);
+    latest.add(change);
     addedThrough = version;
     if (version % SLOTS == 0) {
       var chunk = new Encoder();
       if (readSlots(version - SLOTS, version, chunk)) {
         put(chunkOf(version), chunk);
       }
-      unstored.clear();
+      forgetLatest();
     }
   }
 
   boolean hasUnstored() {
-    return !unstored.isEmpty();
+    return stored < latest.size();
   }
 
   /** Stores all that has been added, as one run. */
   void store() {
     if (hasUnstored()) {
       var changes = new Encoder();
-      unstored.forEach(changes::bytes);
-      unstored.clear();
+      for (; stored < latest.size(); stored++) {
+        changes.bytes(latest.get(stored));
+      }
       put(slotOf(addedThrough), changes);
     }
   }
@@ -123,6 +127,11 @@ public final class RecentChanges {
     return version < keepUntil;
   }
 
+  private void forgetLatest() {
+    latest.clear();
+    stored = 0;
+  }
+
   private void put(int key, Encoder changes) {
     runs.put(key, new Run(addedThrough, keepUntil, schema.get(), changes.toBytes()));
     if (storedKeepUntil != keepUntil) {
@@ -133,7 +142,7 @@ public final class RecentChanges {
 
   /** A slot is found by its last change, so this goes backwards. */
   private boolean readSlots(long from, long to, Encoder out) {
-    var changes = new ArrayList<byte[]>(addedThrough == to ? unstored : List.of());
+    var changes = new ArrayList<byte[]>(addedThrough == to ? latest : List.of());
     int wanted = (int) (to - from);
     while (changes.size() < wanted) {
       long last = to - changes.size();

@@ -30,6 +30,7 @@ final class Activation implements Postbox, Supervised {
   private final RuntimePorts ports;
   private final Admission admission;
   private final Mailbox mailbox = new Mailbox();
+  private final Intake intake = mailbox.intake;
   private final Batcher batcher;
   private final TurnRunner runner;
   private final Supervisor supervisor;
@@ -71,7 +72,7 @@ final class Activation implements Postbox, Supervised {
 
   @Override
   public void postAll(List<? extends Event> events) {
-    Receipt receipt = mailbox.addAll(events, Source.POSTBOX, ports.clock().nanos());
+    Receipt receipt = intake.addAll(events, Source.POSTBOX, ports.clock().nanos());
     if (receipt == Receipt.SEND_WORKER) {
       sendWorker();
     } else if (receipt == Receipt.ABANDON && !events.isEmpty()) {
@@ -117,7 +118,7 @@ final class Activation implements Postbox, Supervised {
     if (letter.queues) {
       admission.queue().onQueued();
     }
-    if (mailbox.add(letter) == Receipt.SEND_WORKER) {
+    if (intake.add(letter) == Receipt.SEND_WORKER) {
       usedAtNanos = nowNanos;
       admission.setBusyBytes(objectBytes);
       sendWorker();
@@ -252,7 +253,7 @@ final class Activation implements Postbox, Supervised {
 
   @Override
   public boolean isAttended() {
-    return mailbox.isAttended();
+    return intake.isAttended();
   }
 
   @Override
@@ -340,7 +341,7 @@ final class Activation implements Postbox, Supervised {
   }
 
   private boolean isIdle() {
-    return isSaved() && mailbox.isIdle() && batcher.isEmpty();
+    return isSaved() && !intake.isAttended() && mailbox.isIdle() && batcher.isEmpty();
   }
 
   private void releaseMemoryIfIdle() {

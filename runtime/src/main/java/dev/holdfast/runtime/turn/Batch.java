@@ -34,7 +34,8 @@ final class Batch {
   long arrivalBytes;
   long resultBytes;
 
-  // What the loop must know of the activation, as it was after the last turn.
+  // What the loop must know of the activation, as it was after the last turn. If the loop had to
+  // seal the batch, it is as of the first, and the worker will seal another before it leaves.
   long objectBytes;
   boolean pinned;
 

@@ -47,7 +47,7 @@ public interface Companion {
   /** The turn's writes so far are undone. The turn may go on, and commit others. */
   default void undone() {}
 
-  /** Returns whether the activation must stay in memory. It is asked after each turn. */
+  /** Returns whether the activation must stay in memory. It is asked for each batch. */
   default boolean isPinned() {
     return false;
   }

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.containment.Supervised;
+import org.jspecify.annotations.Nullable;
 
 /** An event on its way through an activation, from the mailbox to the gate. */
 final class Letter implements Supervised.Work {
@@ -17,6 +18,10 @@ final class Letter implements Supervised.Work {
   }
 
   final Event event;
+
+  /** The same event, if it is from outside. */
+  final @Nullable ExternalEvent arrival;
+
   final Source source;
   final long postedAtNanos;
 
@@ -38,8 +43,9 @@ final class Letter implements Supervised.Work {
     this.source = source;
     this.postedAtNanos = postedAtNanos;
     beganAtNanos = postedAtNanos;
-    weightBytes = event instanceof ExternalEvent arrival ? arrival.weightBytes() : 0;
-    queues = event instanceof ExternalEvent arrival && !arrival.isUrgent();
+    arrival = event instanceof ExternalEvent external ? external : null;
+    weightBytes = arrival == null ? 0 : arrival.weightBytes();
+    queues = arrival != null && !arrival.isUrgent();
   }
 
   @Override

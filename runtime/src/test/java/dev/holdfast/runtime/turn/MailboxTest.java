@@ -24,10 +24,10 @@ class MailboxTest {
     assertThat(mailbox.take(0)).isNotNull();
     assertThat(mailbox.take(0)).isNull();
     assertThat(add(new Knock(), 0)).isEqualTo(Receipt.NOTHING);
-    assertThat(mailbox.leave()).isFalse();
+    assertThat(mailbox.intake.leave()).isFalse();
     assertThat(mailbox.take(0)).isNotNull();
     assertThat(mailbox.take(0)).isNull();
-    assertThat(mailbox.leave()).isTrue();
+    assertThat(mailbox.intake.leave()).isTrue();
     assertThat(add(new Knock(), 0)).isEqualTo(Receipt.SEND_WORKER);
   }
 
@@ -164,7 +164,7 @@ class MailboxTest {
   }
 
   private Receipt add(Event event, long nowNanos) {
-    return mailbox.add(new Letter(event, Letter.Source.LOOP, nowNanos));
+    return mailbox.intake.add(new Letter(event, Letter.Source.LOOP, nowNanos));
   }
 
   private Event takeAt(long nowNanos) {
