@@ -26,7 +26,7 @@ Four classes about calls were also run as they were at 2a26d295.
 
 | tests | bug |
 |---|---|
-| `BacklogTest` to `CoDelTest`, and `CrowdsTest` to `ThrottleTest`: three limits each | [overload](bugs/overload-is-judged-more-slowly.md) |
+| `BacklogTest` to `CoDelTest`, and `CrowdsTest` to `ThrottleTest`: three limits each | met again: [overload](ending-an-overload.md) |
 | `FailingNeighboursTest` with a plain timer behind its own object's refunds; `UntriedCallsTest`'s backlog that nobody has sent | [inherited calls](bugs/inherited-calls-wait-behind-their-own-backlog.md) |
 | `ManyTimersTest` (two), `MailboxTest`, `RequestKeysTest` | [small limits](bugs/limits-that-the-new-engine-misses.md) |
 

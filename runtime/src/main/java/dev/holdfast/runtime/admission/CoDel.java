@@ -7,24 +7,28 @@ import dev.holdfast.runtime.port.Limits;
  * only.
  *
  * <p>A burst may queue for as long as it takes. A queue is <em>standing</em> once it has stayed
- * above its target for a whole interval, or for up to five if its waits are short, and is not
+ * above its target for a whole interval, or for longer if its waits are short, and is not
  * getting shorter. It is then held to the target, until an interval passes with no refusal. So an
  * arrival is refused only while the worker has plenty to do.
  *
  * <p>An arrival is in the queue until the loop has taken back its turn, since with quick turns it
  * is the loop that falls behind. A crowd then goes round in waves, between which the queue is
- * empty, so this goes by its mean length in each quarter of an interval and not by its least. The
- * wait at the gate does not count: turning requests away would not make a disk any faster.
+ * empty, so this goes by the mean length that departures see in each quarter of an interval, and
+ * not by the least. The wait at the gate does not count: turning requests away would not make a
+ * disk any faster.
  *
  * <p>A new owner is given a request's deadline to catch up. It may be cold, and most of what it
  * inherits may be waiting for a connection, where it cannot see that queue drain.
  */
 public final class CoDel {
-  /** A few arrivals that wait a little are a slow host's doing, and so many are a crowd. */
+  /** A crowd is never held to fewer. Twice as many that wait a little are a slow host's doing. */
   static final int CROWD = 256;
 
   /** A crowd keeps other objects from the loop, so it may wait only this part of the usual time. */
   private static final int CROWD_DELAY_PART = 5;
+
+  /** A worker that is this busy is what its queue waits for, and that queue harms nobody else. */
+  private static final double WORKER_FULL = 0.75;
 
   private static final int SPANS_PER_INTERVAL = 4;
 
@@ -41,7 +45,7 @@ public final class CoDel {
   private double served;
 
   private long spanBeganNanos;
-  private long spanSamples;
+  private long spanBusyNanos;
   private long spanLengths;
   private long spanServed;
   private double lastMean;
@@ -73,8 +77,10 @@ public final class CoDel {
    * The object has spent so long on turns, or waiting to begin one, and served so many arrivals.
    */
   public void onWork(long nanos, int arrivals) {
+    spanLengths += (long) length * arrivals;
     length -= arrivals;
     spanServed += arrivals;
+    spanBusyNanos += nanos;
     if (busyNanos > limits.burstNanos()) {
       busyNanos /= 2;
       served /= 2;
@@ -88,8 +94,6 @@ public final class CoDel {
     if (nowNanos - spanBeganNanos >= limits.burstNanos() / SPANS_PER_INTERVAL) {
       endSpan(nowNanos);
     }
-    spanSamples++;
-    spanLengths += length;
     dropping &= nowNanos - droppedAtNanos < limits.burstNanos();
     // Past the deadline, the choice is only between a 429 now and a 503 then.
     boolean refuses =
@@ -103,16 +107,23 @@ public final class CoDel {
   private void endSpan(long nowNanos) {
     long spanNanos = nowNanos - spanBeganNanos;
     // After a lull, the samples are of a queue that may be long gone.
-    boolean lull = spanSamples == 0 || spanNanos > limits.burstNanos() / 2;
-    double mean = lull ? length : (double) spanLengths / spanSamples;
+    boolean lull = spanServed == 0 || spanNanos > limits.burstNanos() / 2;
+    double mean = lull ? length + 1 : (double) spanLengths / spanServed;
     // By Little's law, a queue of this length has the longest wait that is allowed.
     double fullLength = Math.max(1, (double) spanServed * limits.queueDelayNanos() / spanNanos);
+    double crowdLength = fullLength / CROWD_DELAY_PART;
+    double longest = servedIn(limits.queueDelayNanos());
     target =
         Math.min(
-            servedIn(limits.queueDelayNanos()), Math.max(CROWD, fullLength / CROWD_DELAY_PART));
+            longest,
+            spanBusyNanos >= WORKER_FULL * spanNanos
+                ? Math.max(CROWD, 2 * crowdLength)
+                : Math.clamp(crowdLength, CROWD, 2 * CROWD));
     spanBeganNanos = nowNanos;
-    // An arrival waits for those that it found, and for its own turn.
-    lateSpans = mean < target ? 0 : lateSpans + Math.min(1, (mean + 1) / fullLength);
+
+    boolean late = mean > Math.max(crowdLength, Math.clamp(2 * CROWD, target, longest));
+    double lateness = (mean - crowdLength) / (fullLength - crowdLength);
+    lateSpans = late ? lateSpans + Math.min(1, lateness) : 0;
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
     if (isLate() && !draining && nowNanos - ownedSinceNanos >= limits.deadlineNanos()) {
       dropping = true;
@@ -120,7 +131,7 @@ public final class CoDel {
     }
     meanBeforeLast = lastMean;
     lastMean = mean;
-    spanSamples = 0;
+    spanBusyNanos = 0;
     spanLengths = 0;
     spanServed = 0;
   }

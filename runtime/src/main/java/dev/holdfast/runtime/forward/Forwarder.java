@@ -43,6 +43,7 @@ public final class Forwarder {
   private final ArrayDeque<Route> throttled = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
+  private final Returners returners = new Returners();
   private long[] demand = {};
   private long attempts;
   private long pendingBytes;
@@ -202,6 +203,10 @@ public final class Forwarder {
 
   void drainSoon(Route route) {
     throttled.add(route);
+  }
+
+  Returners returners() {
+    return returners;
   }
 
   long nanos() {

@@ -46,6 +46,13 @@ final class PendingInvocation {
     this.startedAtNanos = startedAtNanos;
   }
 
+  /** Returns the key by which its client would repeat it, if the client gave one. */
+  @Nullable String clientsKey() {
+    return errand instanceof Invocation.Request(var request) && request.mayHaveDuplicates()
+        ? request.idempotencyKey()
+        : null;
+  }
+
   /** A caller takes "not run" to be true of every attempt, so it is said only if it is. */
   Outcome refusal(Refusal reason) {
     return outstanding || repeated ? Miss.UNKNOWN : new Outcome.Refused(reason);

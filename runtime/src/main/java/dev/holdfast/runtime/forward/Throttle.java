@@ -18,21 +18,30 @@ import org.jspecify.annotations.Nullable;
  * to the requests that it accepts. Each {@link Route} has one.
  *
  * <p>An object gets a <em>window</em> once its owner refuses a request, or leaves many unanswered.
- * Only so many of its invocations are then with the owner, and the rest wait here. Answers widen
- * the window and refusals narrow it, so the owner is offered a little more than it takes, and one
- * that answers nothing is offered next to nothing.
+ * An invocation then needs a place in it, and otherwise waits here. An answer gives its place back
+ * with a little more, and a refusal gives nothing back. So the owner is offered a little more than
+ * it takes, however many nodes share the crowd, and next to nothing if it answers nothing.
  *
  * <p>Only the owner decides that an object is overloaded, so those that wait are refused only while
- * it refuses too. Answers earn those refusals as well. Clients that ignore {@code Retry-After}
- * would otherwise spin, and take the cores that the owner needs.
+ * it refuses too. That is done at once, since a refusal that waits holds a connection, and behind a
+ * proxy's pool it only moves the queue outside. But clients that ignore {@code Retry-After} would
+ * spin, and take the cores that the owner needs. So while refused requests keep returning, answers
+ * must earn the refusals.
  */
 final class Throttle {
-  private static final double WIDENING_PER_ANSWER = 0.25;
+  private static final double WIDENING_PER_ANSWER = 0.125;
 
-  /** Below three times the owner's capacity, nobody waits for a refusal. */
+  /** A window doubles in each round trip once this many answers, and its width, met no refusal. */
+  private static final int ANSWERS_UNTIL_DOUBLING = 16;
+
+  /** One arrival in so many may pass without a place, to find out whether the owner has room. */
+  private static final int ARRIVALS_PER_TRIAL = 32;
+
   private static final double REFUSALS_PER_ANSWER = 2;
-
   private static final int SAVED_REFUSALS_MAX = 256;
+
+  /** A refused client that tries a node at random is seldom recognised, so it stands for many. */
+  private static final int RATIONED_PER_RETURN = 20;
 
   /** So that one stray refusal holds nobody else back. */
   private static final int FIRST_WIDTH = 16;
@@ -50,6 +59,7 @@ final class Throttle {
 
   private final Map<ObjectAddress, Window> windows = new LinkedHashMap<>();
   private final long deadlineNanos;
+  private final Returners returners;
   private final Consumer<PendingInvocation> onward;
   private final BiConsumer<PendingInvocation, Outcome> finish;
 
@@ -59,9 +69,11 @@ final class Throttle {
    */
   Throttle(
       long deadlineNanos,
+      Returners returners,
       Consumer<PendingInvocation> onward,
       BiConsumer<PendingInvocation, Outcome> finish) {
     this.deadlineNanos = deadlineNanos;
+    this.returners = returners;
     this.onward = onward;
     this.finish = finish;
   }
@@ -76,7 +88,7 @@ final class Throttle {
     if (window == null) {
       onward.accept(invocation);
     } else {
-      window.waiting.add(invocation);
+      window.add(invocation);
     }
   }
 
@@ -85,17 +97,19 @@ final class Throttle {
     boolean refused = outcome instanceof Refused(Refusal reason) && showsOverload(reason);
     if (refused) {
       open(invocation.object, nowNanos);
+      remember(invocation);
     }
     Window window = windowOf(invocation);
     if (window == null) {
       return;
     }
-    boolean hadPlace = window.equals(invocation.window);
-    window.inFlight -= hadPlace ? 1 : 0;
+    window.inFlight -= window.equals(invocation.window) ? 1 : 0;
     if (refused) {
-      window.onRefused(hadPlace, nowNanos);
-    } else if (outcome != Miss.UNKNOWN) {
-      window.onAnswered(hadPlace);
+      window.onRefused(nowNanos);
+    } else if (outcome == Miss.UNKNOWN || invocation.cancelled) {
+      window.places++;
+    } else {
+      window.onAnswered();
     }
   }
 
@@ -129,12 +143,26 @@ final class Throttle {
     return reason != Refusal.BACKLOGGED && reason != Refusal.CANCELLED;
   }
 
+  private void remember(PendingInvocation refused) {
+    String key = refused.clientsKey();
+    if (key != null) {
+      returners.onRefused(key);
+    }
+  }
+
   /** One object's limit, and the invocations that wait for a place within it. */
   final class Window {
     private final ArrayDeque<PendingInvocation> waiting = new ArrayDeque<>();
-    private double width = FIRST_WIDTH;
+    private double places = FIRST_WIDTH;
     private int inFlight;
-    private double refusals;
+    private double trials;
+    private double answersUntilDoubling = ANSWERS_UNTIL_DOUBLING;
+
+    /** How many refusals have been earned, and how many of the next ones must be. */
+    private double earned = SAVED_REFUSALS_MAX;
+
+    private int rationed;
+
     private long refusesUntilNanos;
     private long passedAtNanos;
     private long neededAtNanos;
@@ -144,36 +172,40 @@ final class Throttle {
       passedAtNanos = nowNanos;
     }
 
-    private void onRefused(boolean hadPlace, long nowNanos) {
-      width = Math.max(1, width - (hadPlace ? 1 : 0));
+    private void add(PendingInvocation invocation) {
+      waiting.add(invocation);
+      trials = Math.min(trials + 1.0 / ARRIVALS_PER_TRIAL, FIRST_WIDTH);
+      String key = invocation.clientsKey();
+      if (key != null && returners.wasRefused(key)) {
+        rationed = Math.min(rationed + RATIONED_PER_RETURN, waiting.size() + SAVED_REFUSALS_MAX);
+      }
+    }
+
+    private void onRefused(long nowNanos) {
+      answersUntilDoubling = Math.max(ANSWERS_UNTIL_DOUBLING, width());
       refusesUntilNanos = nowNanos + MEMORY_NANOS;
       neededAtNanos = nowNanos;
     }
 
-    /** One that was sent before the window opened shows that the owner has a place for it. */
-    private void onAnswered(boolean hadPlace) {
-      boolean isInUse = width < 2 * (inFlight + waiting.size()) + UNUSED_WIDTH_MAX;
-      width += (hadPlace ? 0 : 1) + (isInUse ? WIDENING_PER_ANSWER : 0);
-      refusals = Math.min(refusals + REFUSALS_PER_ANSWER, SAVED_REFUSALS_MAX);
+    private void onAnswered() {
+      boolean isInUse = width() < 2 * (inFlight + waiting.size()) + UNUSED_WIDTH_MAX;
+      double widening = --answersUntilDoubling < 0 ? 1 : WIDENING_PER_ANSWER;
+      places += 1 + (isInUse ? widening : 0);
+      earned = Math.min(earned + REFUSALS_PER_ANSWER, SAVED_REFUSALS_MAX);
     }
 
     private void drain(long nowNanos) {
       // Whoever is told an outcome may offer another invocation at once.
       for (int left = waiting.size(); left > 0; left--) {
         PendingInvocation oldest = waiting.element();
-        long waitedNanos = nowNanos - oldest.startedAtNanos;
         if (oldest.cancelled) {
           finish.accept(waiting.remove(), new Refused(Refusal.CANCELLED));
-        } else if (waitedNanos >= deadlineNanos) {
+        } else if (nowNanos - oldest.startedAtNanos >= deadlineNanos) {
           finish.accept(waiting.remove(), Miss.UNKNOWN);
-        } else if (inFlight + 1 <= width || nowNanos - passedAtNanos >= PROBE_NANOS) {
-          inFlight++;
-          passedAtNanos = nowNanos;
-          oldest.window = this;
-          onward.accept(waiting.remove());
-        } else if (mayRefuse(waitedNanos, nowNanos)) {
-          refusals = Math.max(0, refusals - 1);
-          finish.accept(waiting.remove(), new Refused(Refusal.THROTTLED));
+        } else if (mayPass(nowNanos)) {
+          pass(waiting.remove(), nowNanos);
+        } else if (mayRefuse(oldest, nowNanos)) {
+          refuse(waiting.remove());
         } else {
           neededAtNanos = nowNanos;
           return;
@@ -181,11 +213,48 @@ final class Throttle {
       }
     }
 
+    /** Ten probes a second from each node of a fleet would be an overload by themselves. */
+    private boolean mayPass(long nowNanos) {
+      long probeNanos = isRefusing(nowNanos) ? WAIT_FOR_REFUSAL_NANOS_MAX : PROBE_NANOS;
+      return places >= 1
+          || (trials >= 1 && inFlight < FIRST_WIDTH)
+          || nowNanos - passedAtNanos >= probeNanos;
+    }
+
+    private void pass(PendingInvocation invocation, long nowNanos) {
+      places -= places >= 1 ? 1 : 0;
+      trials = Math.max(0, trials - 1);
+      inFlight++;
+      passedAtNanos = nowNanos;
+      invocation.window = this;
+      onward.accept(invocation);
+    }
+
     /** A window's worth is kept, to fill the places that the next answers will free. */
-    private boolean mayRefuse(long waitedNanos, long nowNanos) {
-      return nowNanos - refusesUntilNanos < 0
-          && (waitedNanos >= WAIT_FOR_REFUSAL_NANOS_MAX
-              || (refusals >= 1 && waiting.size() > width));
+    private boolean mayRefuse(PendingInvocation oldest, long nowNanos) {
+      return isRefusing(nowNanos)
+          && (nowNanos - oldest.startedAtNanos >= WAIT_FOR_REFUSAL_NANOS_MAX
+              || (waiting.size() > width() && (earned >= 1 || !isRationed(oldest))));
+    }
+
+    private void refuse(PendingInvocation invocation) {
+      earned = Math.max(0, earned - (isRationed(invocation) ? 1 : 0));
+      rationed = Math.max(0, rationed - 1);
+      remember(invocation);
+      finish.accept(invocation, new Refused(Refusal.THROTTLED));
+    }
+
+    /** Without a key of its client's, nobody can tell whether it is a return. */
+    private boolean isRationed(PendingInvocation invocation) {
+      return rationed > 0 || invocation.clientsKey() == null;
+    }
+
+    private double width() {
+      return places + inFlight;
+    }
+
+    private boolean isRefusing(long nowNanos) {
+      return nowNanos - refusesUntilNanos < 0;
     }
 
     private boolean isOver(long nowNanos) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
 import java.util.function.IntUnaryOperator;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class CoDelTest {
@@ -117,23 +116,18 @@ class CoDelTest {
     assertThat(waves(1, WAVE, 5)).isEqualTo(WAVE);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void wavesOfQuickTurnsAreCutBackWithinThreeSeconds() {
     assertThat(waves(80, WAVE, 25)).isEqualTo(WAVE);
-    assertThat(waves(40, WAVE, 25)).as("the known bug is gone").isGreaterThan(512);
-    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+    assertThat(waves(40, WAVE, 25)).isLessThanOrEqualTo(512);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aCrowdIsStillHeldBackWhenThatHasMadeItsWavesQuick() {
     waves(15, WAVE, 100);
-    assertThat(waves(1000, WAVE, 8)).as("the known bug is gone").isGreaterThan(512);
-    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+    assertThat(waves(1000, WAVE, 8)).isLessThanOrEqualTo(512);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aCrowdThatWaitsOnlyForItsWorkerIsAllowedTwentyMillisecondsOfWork() {
     long turnNanos = 10_000;
@@ -146,9 +140,7 @@ class CoDelTest {
       queue.onWork(turnNanos, 1);
     }
 
-    assertThat(queued).isBetween(950, 2_000);
-    assertThat(queued).as("the known bug is gone").isLessThan(1_900);
-    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+    assertThat(queued).isBetween(1_900, 2_000);
   }
 
   /**

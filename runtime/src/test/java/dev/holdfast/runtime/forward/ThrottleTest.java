@@ -2,6 +2,8 @@ package dev.holdfast.runtime.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
+import java.util.stream.Stream;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.forward.Outcome.Refused;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -11,7 +13,6 @@ import dev.holdfast.runtime.port.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
@@ -23,9 +24,12 @@ class ThrottleTest {
   private final List<Outcome> endedHere = new ArrayList<>();
   private int waiting;
   private long now;
+  private int buyers;
+  private boolean buyersReturn;
   private final Throttle throttle =
       new Throttle(
           1000 * TICK_NANOS,
+          new Returners(),
           invocation -> {
             waiting--;
             sent.add(invocation);
@@ -44,32 +48,26 @@ class ThrottleTest {
     assertThat(endedHere).containsOnly(new Refused(Refusal.THROTTLED));
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void anOwnerIsOfferedAtMostAFifthMoreThanItTakesOfATenfoldCrowd() {
     play(50, 3000, 300);
 
-    assertThat(play(1, 3000, 300)).as("the known bug is gone").isGreaterThan(360);
-    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+    assertThat(play(1, 3000, 300)).isBetween(301, 360);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void anObjectThatRefusedEverythingIsGivenAllWithinTenTicks() {
     play(50, 3000, 0);
 
-    assertThat(play(10, 300, 300)).as("the known bug is gone").isNotEqualTo(300);
-    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+    assertThat(play(10, 300, 300)).isEqualTo(300);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void anObjectThatRefusedEverythingIsGivenJustWhatComesASecondLater() {
     play(50, 3000, 0);
     play(10, 300, 300);
 
-    assertThat(play(100, 3000, 3000)).as("the known bug is gone").isNotEqualTo(3000);
-    Assumptions.abort("known bug: journal/bugs/overload-is-judged-more-slowly.md");
+    assertThat(play(100, 3000, 3000)).isEqualTo(3000);
   }
 
   @Test
@@ -92,7 +90,38 @@ class ThrottleTest {
   }
 
   @Test
+  void aTenfoldCrowdThatGoesAwayIsRefusedAtOnce() {
+    play(50, 3000, 300);
+
+    assertThat(waiting).isLessThanOrEqualTo(360);
+  }
+
+  /** Each of them has less than one request with the owner, so a window of one would not do. */
+  @Test
+  void threeHundredNodesTogetherOfferASmallOwnerLittleMoreThanItTakes() {
+    List<ThrottleTest> nodes = Stream.generate(ThrottleTest::new).limit(300).toList();
+    var random = new Random(1);
+    int reached = 0;
+    int unused = 0;
+    for (int tick = -500; tick < 100; tick++) {
+      int room = 40;
+      int first = random.nextInt(nodes.size());
+      for (int i = 0; i < nodes.size(); i++) {
+        int offered = random.nextInt(3) == 0 ? 0 : 1;
+        int passed = nodes.get((first + i) % nodes.size()).play(1, offered, room);
+        room = Math.max(0, room - passed);
+        reached += tick < 0 ? 0 : passed;
+      }
+      unused += tick < 0 ? 0 : room;
+    }
+
+    assertThat(reached).as("of 20,000, for an owner that takes 4,000").isLessThan(6000);
+    assertThat(unused).isLessThan(200);
+  }
+
+  @Test
   void clientsThatComeStraightBackGetFewRefusalsForEachAnswer() {
+    buyersReturn = true;
     for (int tick = 0; tick < 100; tick++) {
       endedHere.clear();
       play(1, 1000 - waiting, 100);
@@ -103,6 +132,7 @@ class ThrottleTest {
 
   @Test
   void nobodyWaitsLongForAnOwnerThatRefusesEverything() {
+    buyersReturn = true;
     play(2, 2000, 0);
     play(25, 0, 0);
 
@@ -153,7 +183,8 @@ class ThrottleTest {
   }
 
   private void offer(ObjectAddress object) {
-    var request = new ObjectRequest(object, "POST", "/", new byte[0], "key", false);
+    String key = "buyer-" + (buyersReturn ? buyers++ % 1000 : buyers++);
+    var request = new ObjectRequest(object, "POST", "/", new byte[0], key, true);
     waiting++;
     throttle.offer(new PendingInvocation(new Invocation.Request(request), _ -> {}, now));
   }

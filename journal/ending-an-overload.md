@@ -1,0 +1,1 @@
+# An overload ends when its cause does
