@@ -31,11 +31,15 @@ public final class Forwarder {
   /** The first byte of its frames. */
   public static final int PROTOCOL = 1;
 
+  /** The first byte of those frames while they pass through a gatherer. */
+  public static final int GATHERED_PROTOCOL = 12;
+
   private final Peer self;
   private final ShardMap map;
   private final Detours network;
   private final RuntimePorts ports;
   private final Limits limits;
+  private final Gathering gathering;
   private final Channels channels;
   private final Responder responder;
 
@@ -44,6 +48,7 @@ public final class Forwarder {
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
   private final Returners returners = new Returners();
+  private Consumer<NodeId> heardIndirectly = _ -> {};
   private long[] demand = {};
   private long attempts;
   private long pendingBytes;
@@ -62,7 +67,8 @@ public final class Forwarder {
     this.network = network;
     this.ports = ports;
     this.limits = limits;
-    channels = new Channels(self.run(), network);
+    gathering = new Gathering(self.node(), network, ports.clock(), limits.feedFanOut());
+    channels = new Channels(self.run(), gathering);
     responder = new Responder(self, map, reception, this, channels);
     map.onChange(this::onRecord);
   }
@@ -88,8 +94,17 @@ public final class Forwarder {
     return () -> route.cancel(invocation);
   }
 
-  /** Takes a frame whose first byte is {@link #PROTOCOL}. A malformed one has no effect. */
+  /** Takes a frame of either of its protocols. A malformed one has no effect. */
   public void onFrame(Peer from, byte[] frame) {
+    if (frame[0] == GATHERED_PROTOCOL) {
+      gathering.onFrame(from, frame);
+    } else {
+      gathering.onDirectFrame(from.node());
+      receive(from, frame);
+    }
+  }
+
+  private void receive(Peer from, byte[] frame) {
     var in = new Decoder(frame);
     in.tag();
     var header = Channel.Header.read(in);
@@ -103,7 +118,10 @@ public final class Forwarder {
       return;
     }
     if (reading != Reading.IN_ORDER) {
-      onLoss(from.node());
+      onGap(from.node());
+    }
+    if (!notes.isEmpty() && notes.getLast() instanceof Note.Run) {
+      gathering.onRequests(from.node(), frame.length);
     }
     for (Note note : notes) {
       if (reading != Reading.FOR_EARLIER_RUN || !(note instanceof Note.Done)) {
@@ -114,7 +132,8 @@ public final class Forwarder {
 
   /** Frames to or from a node may have been lost. */
   public void onLoss(NodeId node) {
-    routes.values().forEach(route -> route.onLoss(node));
+    onGap(node);
+    gathering.onLinkClosed(node).forEach(this::onGap);
   }
 
   /** This node has begun to serve a shard. Those who asked need not wait for their next inquiry. */
@@ -129,10 +148,14 @@ public final class Forwarder {
     }
     routes.values().removeIf(Route::isEmpty);
     responder.tick(nowNanos, limits.deadlineNanos());
+    gathering.tick(nowNanos);
   }
 
   /** Sends one frame to each node for which there is news. */
   public void flush() {
+    for (Gathered.Passed next = gathering.poll(); next != null; next = gathering.poll()) {
+      receiveGathered(next);
+    }
     for (int left = throttled.size(); left > 0; left--) {
       throttled.remove().drain(nanos());
     }
@@ -140,6 +163,12 @@ public final class Forwarder {
       newlyInDoubt.remove().inquireIfInDoubt();
     }
     channels.flush();
+    gathering.flush();
+  }
+
+  /** Returns whether an errand or a frame is waiting for time to pass. */
+  public boolean isWaiting() {
+    return pendingCount > 0 || gathering.isBundling();
   }
 
   /**
@@ -165,6 +194,11 @@ public final class Forwarder {
   /** Returns the same, and those of other nodes that this one has yet to answer. */
   public int inHandCount() {
     return pendingCount + responder.unansweredCount();
+  }
+
+  /** Has {@code listener} told of each node whose frame has come through a gatherer. */
+  void onHeardIndirectly(Consumer<NodeId> listener) {
+    heardIndirectly = listener;
   }
 
   void inquireSoon(Route route) {
@@ -198,7 +232,7 @@ public final class Forwarder {
   }
 
   boolean hasRoom(NodeId node) {
-    return node.equals(self.node()) || network.hasRoom(node);
+    return node.equals(self.node()) || gathering.hasRoom(node);
   }
 
   void drainSoon(Route route) {
@@ -236,6 +270,19 @@ public final class Forwarder {
     return errand.weightBytes() > Route.LARGE_BYTES
         ? route.bytes() < leftBytes - limits.nodeWaitingBytes() / 4
         : route.smallBytes() < leftBytes;
+  }
+
+  private void onGap(NodeId node) {
+    routes.values().forEach(route -> route.onLoss(node));
+  }
+
+  private void receiveGathered(Gathered.Passed passed) {
+    heardIndirectly.accept(passed.origin().node());
+    try {
+      receive(passed.origin(), passed.content());
+    } catch (MalformedException _) {
+      // It counts as lost. Closing the gatherer's link would punish the wrong node.
+    }
   }
 
   private void countDemand(int shard, Invocation errand) {

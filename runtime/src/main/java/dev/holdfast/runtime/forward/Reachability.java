@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  */
 public final class Reachability {
   private static final long CHECK_NANOS = 250_000_000;
+  private static final long PEERS_NANOS = 8 * CHECK_NANOS;
 
   /** Heartbeats come more often than this, so only a node that sends none is ever pinged. */
   private static final int SILENT_CHECKS_UNTIL_PING = 2;
@@ -44,6 +45,8 @@ public final class Reachability {
   private final Silence byAnyWay;
   private final Silence onOwnLink;
   private final Set<NodeId> askedAboutSinceCheck = new LinkedHashSet<>();
+  private Set<NodeId> peers = Set.of();
+  private long peersAtNanos;
   private long checkAtNanos;
   private volatile boolean cutOff;
 
@@ -55,6 +58,8 @@ public final class Reachability {
     byAnyWay = new Silence(replicator.self().node());
     onOwnLink = new Silence(replicator.self().node());
     checkAtNanos = clock.nanos();
+    peersAtNanos = checkAtNanos;
+    forwarder.onHeardIndirectly(byAnyWay::onHeard);
   }
 
   /** A frame of any kind has come on the link from a node. */
@@ -90,7 +95,11 @@ public final class Reachability {
     long now = clock.nanos();
     if (now - checkAtNanos >= 0) {
       checkAtNanos = now + CHECK_NANOS;
-      Set<NodeId> peers = peers();
+      // Finding them walks the map. While all are heard, a list that is a little old does no harm.
+      if (now - peersAtNanos >= 0 || byAnyWay.countHeard(peers) < peers.size()) {
+        peersAtNanos = now + PEERS_NANOS;
+        peers = findPeers();
+      }
       askedAboutSinceCheck.addAll(peers);
       countSilence(askedAboutSinceCheck);
       askedAboutSinceCheck.clear();
@@ -99,7 +108,7 @@ public final class Reachability {
     }
   }
 
-  private Set<NodeId> peers() {
+  private Set<NodeId> findPeers() {
     var peers = new LinkedHashSet<NodeId>();
     replicator.records().forEach(shard -> peers.addAll(votersOf(shard)));
     int wanted = peers.size() + OTHER_PEERS;

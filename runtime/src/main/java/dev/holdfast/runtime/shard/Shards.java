@@ -124,7 +124,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
    * Returns whether a request, a call, a due timer or a running turn is waiting for time to pass.
    */
   public boolean isWaiting() {
-    return forwarder.pendingCount() > 0
+    return forwarder.isWaiting()
         || replyWaiters.isWaiting()
         || dispatchers.areBusy()
         || activations.supervision().hasWork()

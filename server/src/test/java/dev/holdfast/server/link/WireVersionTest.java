@@ -41,7 +41,7 @@ class WireVersionTest {
           "dc5c485b",
           "dcb6fad7",
           "14184814",
-          "95947884");
+          "a6f7f4ce");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
@@ -50,6 +50,7 @@ class WireVersionTest {
           "runtime.feed.Probe$Answer",
           "runtime.forward.Channel$Header",
           "runtime.forward.Envelope",
+          "runtime.forward.Gathered",
           "runtime.forward.Note",
           "runtime.forward.Parcel",
           "server.admin.Census$Report",
