@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class Throttle {
   private static final double WIDENING_PER_ANSWER = 0.125;
 
-  /** A window doubles in each round trip once this many answers, and its width, met no refusal. */
+  /** A window doubles in each round trip once so many answers and round trips met no refusal. */
   private static final int ANSWERS_UNTIL_DOUBLING = 16;
+
+  private static final int ROUND_TRIPS_UNTIL_DOUBLING = 4;
 
   /** One arrival in so many may pass without a place, to find out whether the owner has room. */
   private static final int ARRIVALS_PER_TRIAL = 32;
@@ -182,7 +184,7 @@ final class Throttle {
     }
 
     private void onRefused(long nowNanos) {
-      answersUntilDoubling = Math.max(ANSWERS_UNTIL_DOUBLING, width());
+      answersUntilDoubling = Math.max(ANSWERS_UNTIL_DOUBLING, ROUND_TRIPS_UNTIL_DOUBLING * width());
       refusesUntilNanos = nowNanos + MEMORY_NANOS;
       neededAtNanos = nowNanos;
     }
