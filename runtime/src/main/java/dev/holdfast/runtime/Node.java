@@ -206,7 +206,8 @@ public final class Node {
   /** These alone may come by a detour. */
   private void onRuntimeFrame(Peer from, byte[] frame) {
     switch (frame[0]) {
-      case Forwarder.PROTOCOL, Forwarder.GATHERED_PROTOCOL -> shards.forwarder().onFrame(from, frame);
+      case Forwarder.PROTOCOL, Forwarder.GATHERED_PROTOCOL ->
+          shards.forwarder().onFrame(from, frame);
       case Feeds.PROTOCOL -> feeds.onFrame(frame);
       case ReplyNotifier.PROTOCOL -> shards.replyWaiters().onFrame(frame);
       default -> throw new MalformedException("unknown protocol");

@@ -148,6 +148,7 @@ class GatheringStoriesTest extends Stories {
   }
 
   private static boolean isForwarded(Frame frame) {
-    return frame.bytes()[0] == Forwarder.PROTOCOL || frame.bytes()[0] == Forwarder.GATHERED_PROTOCOL;
+    return frame.bytes()[0] == Forwarder.PROTOCOL
+        || frame.bytes()[0] == Forwarder.GATHERED_PROTOCOL;
   }
 }

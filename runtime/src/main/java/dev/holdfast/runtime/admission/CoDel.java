@@ -7,9 +7,9 @@ import dev.holdfast.runtime.port.Limits;
  * only.
  *
  * <p>A burst may queue for as long as it takes. A queue is <em>standing</em> once it has stayed
- * above its target for a whole interval, or for longer if its waits are short, and is not
- * getting shorter. It is then held to the target, until an interval passes with no refusal. So an
- * arrival is refused only while the worker has plenty to do.
+ * above its target for a whole interval, or for longer if its waits are short, and is not getting
+ * shorter. It is then held to the target, until an interval passes with no refusal. So an arrival
+ * is refused only while the worker has plenty to do.
  *
  * <p>An arrival is in the queue until the loop has taken back its turn, since with quick turns it
  * is the loop that falls behind. A crowd then goes round in waves, between which the queue is

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.forward;
 
-import org.jspecify.annotations.Nullable;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The forwarder's way to other nodes. Hundreds of nodes that each have a few requests for one owner

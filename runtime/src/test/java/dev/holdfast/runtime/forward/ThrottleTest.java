@@ -2,8 +2,6 @@ package dev.holdfast.runtime.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Random;
-import java.util.stream.Stream;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.forward.Outcome.Refused;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -12,7 +10,9 @@ import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
