@@ -8,12 +8,17 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Plain blocking reads, for all that is not load. */
 public final class Web {
-  /** Made at the first read, by when the cluster and its credentials are known. */
-  private static final HttpClient CLIENT = newClient();
+  /**
+   * Made at the first read, by when the cluster and its credentials are known. Each does all its
+   * work on one thread, which is too little for an audit.
+   */
+  private static final List<HttpClient> CLIENTS = Stream.generate(Web::newClient).limit(4).toList();
 
   private Web() {}
 
@@ -30,7 +35,8 @@ public final class Web {
     var request = HttpRequest.newBuilder(base.resolve(path)).timeout(timeout);
     Trust.current().ifPresent(trust -> request.header("Authorization", "Bearer " + trust.token()));
     try {
-      var response = CLIENT.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+      var client = CLIENTS.get((int) (Thread.currentThread().threadId() % CLIENTS.size()));
+      var response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
       return Optional.of(new Page(response.statusCode(), response.body()));
     } catch (IOException e) {
       return Optional.empty();
@@ -45,7 +51,7 @@ public final class Web {
   }
 
   private static HttpClient newClient() {
-    var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
     Trust.current().map(Trust::forReads).ifPresent(client::sslContext);
     return client.connectTimeout(Duration.ofSeconds(2)).build();
   }
