@@ -4,6 +4,7 @@ import dev.holdfast.api.Rehearsal;
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.host.log.Halt;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.server.process.HugePages;
 import dev.holdfast.server.process.NativeHeap;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
@@ -92,6 +93,8 @@ final class WarmUpRunner {
     long length = config.rehearsal().toNanos();
     long acts = Math.ceilDiv(length, ACT_MAX.toNanos());
     log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
+    // The heap moves meanwhile, and the compiled code and buffers afterwards.
+    Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::request);
     // The throw-away nodes take a third, and their clients' ends are in this process too.
     var sockets = new SocketBudget(SocketBudget.ofThisProcess().max() / 6);
     try (var understudy = new StubService(script, password, sockets)) {
@@ -107,6 +110,7 @@ final class WarmUpRunner {
     // An idle node would otherwise keep the scratch clusters' remains for minutes.
     System.gc();
     NativeHeap.trim();
+    HugePages.request();
     log.info("Rehearsed {} requests", answered);
   }
 

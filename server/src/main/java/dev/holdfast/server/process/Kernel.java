@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What Linux can be asked about threads and descriptors, and Java cannot say. Only speed depends on
+ * What Linux can be asked about threads, memory and descriptors, and Java cannot say. Only speed depends on
  * any of it: where the system is another, or declines, nothing changes.
  */
 public final class Kernel {
@@ -28,6 +28,7 @@ public final class Kernel {
   private static final @Nullable MethodHandle SYSCALL = linkSyscall();
   private static final long FAILED = -1;
   private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int MADV_COLLAPSE = 25;
   private static final int PRIO_PROCESS = 0;
   private static final int MASK_WORDS = 16;
   private static final int ATTRIBUTES_BYTES = 48;
@@ -36,6 +37,7 @@ public final class Kernel {
   /** By number, since most C libraries have no function for the last two. */
   private enum Call {
     FCNTL(72, 25),
+    MADVISE(28, 233),
     SETPRIORITY(141, 140),
     SCHED_SETAFFINITY(203, 122),
     SCHED_GETAFFINITY(204, 123),
@@ -54,6 +56,11 @@ public final class Kernel {
   /** Returns a second descriptor, the lowest that is free from {@code least} on, or -1. */
   public static int duplicate(int descriptor, int least) {
     return (int) call(Call.FCNTL, descriptor, F_DUPFD_CLOEXEC, least);
+  }
+
+  /** Returns whether that memory is now in huge pages. */
+  static boolean collapse(long address, long bytes) {
+    return call(Call.MADVISE, address, bytes, MADV_COLLAPSE) != FAILED;
   }
 
   static void setNice(int threadId, int nice) {
