@@ -51,7 +51,8 @@ public final class Web {
   }
 
   private static HttpClient newClient() {
-    var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
+    var client =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run);
     Trust.current().map(Trust::forReads).ifPresent(client::sslContext);
     return client.connectTimeout(Duration.ofSeconds(2)).build();
   }

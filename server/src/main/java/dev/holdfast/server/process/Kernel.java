@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What Linux can be asked about threads, memory and descriptors, and Java cannot say. Only speed depends on
- * any of it: where the system is another, or declines, nothing changes.
+ * What Linux can be asked about threads, memory and descriptors, and Java cannot say. Only speed
+ * depends on any of it: where the system is another, or declines, nothing changes.
  */
 public final class Kernel {
   static final int THIS_THREAD = 0;
