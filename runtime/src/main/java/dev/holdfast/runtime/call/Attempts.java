@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.call;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport;
@@ -34,6 +36,9 @@ final class Attempts {
   /** An answer may have been refused long before its end. */
   private static final int EXPECTED_PER_REFUSED_BYTE = 16;
 
+  /** A response that has begun may take this long to end before its call is in doubt. */
+  private static final long RESPONSE_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final String NO_ROOM = "no room for the answer";
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -59,7 +64,23 @@ final class Attempts {
   private volatile int inFlight;
   private volatile boolean isBusy;
 
-  private record Question(Caller caller, Event reply, long askedAtNanos) {}
+  /** A caller's wish for its {@link Watermark}. */
+  private static final class Question {
+    final Caller caller;
+    final Event reply;
+    final long askedAtNanos;
+
+    /** Null until the sockets have been read. Then, the responses that had begun and not ended. */
+    @Nullable List<UnderWay> unfinished;
+
+    long readAtNanos;
+
+    Question(Caller caller, Event reply, long askedAtNanos) {
+      this.caller = caller;
+      this.reply = reply;
+      this.askedAtNanos = askedAtNanos;
+    }
+  }
 
   private final class UnderWay {
     final Slots.Slot slot;
@@ -312,25 +333,42 @@ final class Attempts {
     retryLater(attempt.call, trouble.afterAttempt(mayHaveActed, notBeforeMillis));
   }
 
-  /** A response that has begun may be an approval that never ends, so a timer must not pass it. */
+  /**
+   * A response that has begun may be an approval that never ends, so a timer must not pass it. Most
+   * end within a moment. To doubt those would let requests pass a late timer for no good cause.
+   */
   private void answerQuestions() {
     long heardThroughNanos = ranAtNanos - transport.unreadNanos(destination);
-    var replies = new LinkedHashMap<Caller, Event>();
+    var heard = new HashMap<Caller, List<UnderWay>>();
     for (Question it : questions) {
-      if (!it.caller.hasAttemptsUnderWay() || heardThroughNanos - it.askedAtNanos >= 0) {
-        replies.put(it.caller, it.reply);
+      if (it.unfinished == null
+          && (!it.caller.hasAttemptsUnderWay() || heardThroughNanos - it.askedAtNanos >= 0)) {
+        it.unfinished = heard.computeIfAbsent(it.caller, _ -> new ArrayList<>());
+        it.readAtNanos = ranAtNanos;
       }
     }
-    if (replies.isEmpty()) {
-      return;
-    }
-    questions.removeIf(it -> replies.containsKey(it.caller));
-    for (UnderWay attempt : underWay) {
-      if (attempt.room.isAnswering() && replies.containsKey(attempt.call.caller())) {
-        attempt.doubt(Doubt.UNFINISHED);
+    if (!heard.isEmpty()) {
+      for (UnderWay attempt : underWay) {
+        if (attempt.room.isAnswering() && !attempt.isDoubted) {
+          heard.getOrDefault(attempt.call.caller(), new ArrayList<>()).add(attempt);
+        }
       }
     }
-    replies.forEach(this::tell);
+    questions.removeIf(this::tryAnswer);
+  }
+
+  private boolean tryAnswer(Question question) {
+    List<UnderWay> unfinished = question.unfinished;
+    if (unfinished == null) {
+      return false;
+    }
+    unfinished.removeIf(it -> !underWay.contains(it) || !it.room.isAnswering());
+    if (!unfinished.isEmpty() && ranAtNanos - question.readAtNanos < RESPONSE_NANOS_MAX) {
+      return false;
+    }
+    unfinished.forEach(attempt -> attempt.doubt(Doubt.UNFINISHED));
+    tell(question.caller, question.reply);
+    return true;
   }
 
   private void noticeStall() {

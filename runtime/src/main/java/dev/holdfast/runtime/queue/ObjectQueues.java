@@ -146,6 +146,11 @@ public final class ObjectQueues implements Companion {
         : CallId.of(handle, turn.address()).map(CallId::number).orElse(null);
   }
 
+  /** Returns the number of the activation's latest call, or {@link ItemNumber#NONE}. */
+  public ItemNumber lastCallNumber() {
+    return lastCallNumber;
+  }
+
   /** Returns the runner of one of the object's lanes. */
   public Runner runnerOf(Lane lane) {
     for (Open it : open) {

@@ -49,8 +49,10 @@ final class BlockedTimers {
   boolean addIfInDoubt(Schedule.Entry timer) {
     Optional<Schedule.Entry> filed =
         switch (Guards.of(timer)) {
-          case Guards.MadeBy(long millis) when awaitsCallsMadeBy(millis) ->
-              Optional.of(timer.in(Lane.Table.BLOCKED_BY_TIME, Index.START.number(millis)));
+          case Guards.MadeBy(long millis, ItemNumber likeliest) when awaitsCallsMadeBy(millis) -> {
+            var _ = awaits(likeliest);
+            yield Optional.of(timer.in(Lane.Table.BLOCKED_BY_TIME, Index.START.number(millis)));
+          }
           case Guards.MadeBy _ -> Optional.empty();
           case Guards.Named(List<ItemNumber> calls) ->
               calls.stream()

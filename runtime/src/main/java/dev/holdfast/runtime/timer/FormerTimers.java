@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.timer;
 
+import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.migration.Conversion;
 import dev.holdfast.runtime.parking.FormerNotices;
@@ -20,7 +21,7 @@ public final class FormerTimers {
     var id = new TimerId(key.text(), Key.readText(key));
     var in = new Decoder(value);
     long dueMillis = in.number();
-    byte[] guards = new Guards.MadeBy(dueMillis).encode();
+    byte[] guards = new Guards.MadeBy(dueMillis, ItemNumber.NONE).encode();
     var timer = new Schedule.Entry(id.entryName(), dueMillis, in.count(), guards);
     boolean isParked = timer.failures() >= Notice.Kind.TIMER.throwsUntilParked();
     ConvertedBooks.change(

@@ -11,8 +11,13 @@ import java.util.List;
 
 /** The calls of which a timer is the time-out, and for which it waits while they are in doubt. */
 sealed interface Guards {
-  /** All the calls that the timer's object has made at or before a time. */
-  record MadeBy(long millis) implements Guards {}
+  /**
+   * All the calls that the timer's object has made at or before a time.
+   *
+   * @param likeliest the last call before the timer was set, whose answer probably cancels it. It
+   *     only decides what is repeated first, and is stored last, where earlier releases ignore it.
+   */
+  record MadeBy(long millis, ItemNumber likeliest) implements Guards {}
 
   /** The calls that the author has named. */
   record Named(List<ItemNumber> calls) implements Guards {
@@ -38,7 +43,7 @@ sealed interface Guards {
     var in = new Decoder(timer.detail());
     int count = in.count();
     if (count == 0) {
-      return new MadeBy(in.number());
+      return new MadeBy(in.number(), in.hasMore() ? ItemNumber.decode(in) : ItemNumber.NONE);
     }
     var calls = new ArrayList<ItemNumber>();
     for (int i = 1; i < count; i++) {
@@ -50,7 +55,12 @@ sealed interface Guards {
   default byte[] encode() {
     var out = new Encoder(24);
     switch (this) {
-      case MadeBy(long millis) -> out.number(0).number(millis);
+      case MadeBy(long millis, ItemNumber likeliest) -> {
+        out.number(0).number(millis);
+        if (!likeliest.equals(ItemNumber.NONE)) {
+          likeliest.encode(out);
+        }
+      }
       case Named(List<ItemNumber> calls) -> {
         out.number(calls.size() + 1L);
         calls.forEach(call -> out.number(call.tenure()).number(call.count()));

@@ -38,6 +38,7 @@ final class TimerLane implements Runner, Guarded.Listener {
   private final ShardTimers shard;
   private boolean awaitsWatermark;
   private boolean isDeleted;
+  private @Nullable FiringWindow window;
 
   /** How many to read next. It follows the number that were due, so that few are read in vain. */
   private int pageRows = 2;
@@ -66,7 +67,7 @@ final class TimerLane implements Runner, Guarded.Listener {
     awaitsWatermark = false;
     long nowMillis = turn.wallMillis();
     long byMillis = Math.min(dueByMillis, nowMillis);
-    if (firstDueMillis() > byMillis || isHeld() || restsUntil(nowMillis) > nowMillis) {
+    if (firstDueMillis() > byMillis || dueMillis(nowMillis) > nowMillis) {
       return null;
     } else if (blocked.hasFreed()) {
       // Before any timer fires, since those that come back may be earlier.
@@ -77,14 +78,16 @@ final class TimerLane implements Runner, Guarded.Listener {
     for (Guarded calls : queues.runners(Guarded.class)) {
       awaitsWatermark |= !calls.hasHeardThrough(schedule.firstTakenMillis());
     }
-    return awaitsWatermark
-        ? null
-        : new Firing(Objects.requireNonNull(schedule.firstTaken()), shard);
+    if (awaitsWatermark) {
+      return null;
+    }
+    window = window == null ? new FiringWindow(queues.postbox()) : window;
+    return window.next(new Firing(Objects.requireNonNull(schedule.firstTaken()), shard));
   }
 
   @Override
   public long dueMillis(long nowMillis) {
-    return awaitsWatermark || isHeld()
+    return awaitsWatermark || isHeld() || (window != null && window.isFull())
         ? Lane.NEVER
         : Math.max(firstDueMillis(), restsUntil(nowMillis));
   }
@@ -218,7 +221,7 @@ final class TimerLane implements Runner, Guarded.Listener {
     for (Guarded calls : queues.runners(Guarded.class)) {
       millis = Math.max(millis, calls.lastMadeMillis());
     }
-    return new Guards.MadeBy(millis);
+    return new Guards.MadeBy(millis, queues.lastCallNumber());
   }
 
   private void remove(Schedule.Entry timer) {

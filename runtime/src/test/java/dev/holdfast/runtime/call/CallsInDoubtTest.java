@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Call;
@@ -76,6 +77,25 @@ class CallsInDoubtTest {
     rig.passMillis(1020);
 
     assertThat(rig.diary("x")).containsExactly("named", "plain");
+  }
+
+  @Test
+  void anAnswerThatIsJustArrivingLetsNoRequestPassItsLateTimer() {
+    var lines = new ArrayList<String>();
+    rig.onLine = lines::add;
+    hold("charge", "named");
+    rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
+    rig.passMillis(2500);
+    Rig.Answer read = rig.a.send(rig.get("x", thing -> lines.size()));
+    rig.calls.getFirst().attempt().room().setAnswering(true);
+
+    rig.unreadSinceNanos = OptionalLong.empty();
+    rig.passMillis(30);
+    rig.calls.getFirst().answer(200, "approved");
+    rig.passMillis(30);
+
+    assertThat(lines).containsExactly("charge=approved", "named");
+    assertThat(read.body).isEqualTo("2");
   }
 
   @Test

@@ -251,15 +251,12 @@ class FailingNeighboursTest {
     assertThat(lines).startsWith("charge=approved");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aPlainTimersChargeIsRepeatedAheadOfItsOwnObjectsRefunds(boolean onDisk, boolean refused) {
     inheritAPlainTimersChargeBehindRefunds("x", onDisk, refused);
 
-    assertThat(lines).doesNotContain("expiry");
-    assertThat(lines).as("the known bug is gone").isEmpty();
-    Assumptions.abort("known bug: journal/bugs/inherited-calls-wait-behind-their-own-backlog.md");
+    assertThat(lines).startsWith("charge=approved").doesNotContain("expiry");
   }
 
   private void inheritAPlainTimersChargeBehindRefunds(

@@ -96,7 +96,10 @@ class InheritedCallsTest {
     takeOverAfterAnOutage();
     rig.passMillis(6000);
 
-    assertThat(rig.diary("x")).endsWith("charge=approved", "expiry");
+    assertThat(rig.diary("x"))
+        .containsExactlyInAnyOrder(
+            "0=approved", "1=approved", "2=approved", "charge=approved", "expiry")
+        .endsWith("expiry");
   }
 
   @Test

@@ -126,7 +126,6 @@ class ManyTimersTest {
     assertThat(fired).hasSize(40_000).doesNotHaveDuplicates();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void atMostEightThousandOfOneObjectsTimersFireInOneWaitAtTheGate() {
     start(Limits.DEFAULTS);
@@ -142,8 +141,7 @@ class ManyTimersTest {
     rig.passMillis(100);
 
     assertThat(fired).hasSize(12_000).doesNotHaveDuplicates();
-    assertThat(firedInOneWait).as("the known bug is gone").isGreaterThan(8000);
-    Assumptions.abort("known bug: journal/bugs/limits-that-the-new-engine-misses.md");
+    assertThat(firedInOneWait).isBetween(5000, 8000);
   }
 
   @Test
