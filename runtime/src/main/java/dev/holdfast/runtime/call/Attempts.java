@@ -150,9 +150,11 @@ final class Attempts {
 
   void tick() {
     lagAtTickNanos = transport.unreadNanos(destination);
+    slots.review(
+        (caller, calls) -> tell(caller, (Chore) _ -> caller.runner().putBack(calls)), clock.nanos());
     if (clock.nanos() - reviewedAtNanos >= REVIEW_NANOS) {
       reviewedAtNanos = clock.nanos();
-      slots.review();
+      slots.purge();
       for (UnderWay attempt : underWay) {
         // Attempts that hang bring no answers, and must not keep the window from retries.
         if (reviewedAtNanos - attempt.startedAtNanos >= REVIEW_NANOS / 2) {

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import java.util.List;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Cancellation;
 import dev.holdfast.replication.Ownership;
@@ -262,6 +263,19 @@ final class CallLane implements Runner, Guarded {
           attempt.number(),
           outbox.backoff(),
           Math.max(turn.wallMillis(), trouble.notBeforeMillis()));
+    }
+  }
+
+  /**
+   * Adds new calls that have long waited for their first attempts to the backlog. They would
+   * otherwise keep the room that newer calls need as soon as the service recovers.
+   */
+  void putBack(List<PendingCall> calls) {
+    for (PendingCall call : calls) {
+      if (awaits(call)) {
+        outbox.putBack(call);
+        urgent.onFailed(call.number(), outbox.backoff(), turn.wallMillis());
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.holdfast.runtime.call;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -61,17 +64,20 @@ final class CallQueue {
     return false;
   }
 
-  /** Moves the calls that were here at the last review too to the end of another queue. */
-  void moveStaleTo(CallQueue other) {
-    for (ArrayDeque<PendingCall> calls : callers.values()) {
-      int stale = 0;
+  /** Takes out the calls that were here at the last review too. */
+  void takeStale(BiConsumer<Caller, List<PendingCall>> taker) {
+    callers.forEach((caller, calls) -> {
+      var stale = new ArrayList<PendingCall>();
       for (PendingCall call : calls) {
-        stale += call.review() ? 1 : 0;
+        if (call.review() && call.isWanted()) {
+          call.take();
+          stale.add(call);
+        }
       }
-      for (; stale > 0; stale--) {
-        other.add(calls.removeFirst());
+      if (!stale.isEmpty()) {
+        taker.accept(caller, stale);
       }
-    }
+    });
   }
 
   /** Takes a call of the caller whose turn it is. {@link #hasNext} must just have said yes. */

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -23,14 +24,19 @@ final class KindQueues {
   /** Each call backs off, but a backlog of them would still be a flood. */
   private static final int RATE_WHILE_DOWN = 50;
 
+  private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What waits as the service recovers would be a standing queue ahead of every newer call. */
+  private static final long REVIEW_NANOS_WHILE_DOWN = TimeUnit.MILLISECONDS.toNanos(100);
+
   final CallQueue newCalls = new CallQueue(false);
   final CallQueue repeats = new CallQueue(true);
 
   /** The repeats that block a timer, which go before the others. */
   final CallQueue urgent = new CallQueue(false);
 
-  /** New calls that have waited for over a second. They share the repeats' turns. */
-  private final CallQueue stale = new CallQueue(true);
+  /** Calls that have waited on disk, and have not failed. They share the repeats' turns. */
+  final CallQueue stale = new CallQueue(true);
 
   private final List<CallQueue> turns = List.of(newCalls, repeats, newCalls, stale);
 
@@ -38,10 +44,12 @@ final class KindQueues {
   private int turn;
   private long failuresInARow;
   private long answeredAtNanos;
+  private long reviewedAtNanos;
   private boolean unanswered;
 
   KindQueues(long nowNanos) {
     permitsWhileDown = new Permits(RATE_WHILE_DOWN, nowNanos);
+    reviewedAtNanos = nowNanos;
     answeredAtNanos = nowNanos - SILENCE_UNTIL_DOWN_NANOS;
   }
 
@@ -95,10 +103,17 @@ final class KindQueues {
     return newCalls.isEmpty() && repeats.isEmpty() && urgent.isEmpty() && stale.isEmpty();
   }
 
-  /** Called about once a second. */
-  void review() {
-    newCalls.moveStaleTo(stale);
-    List.of(newCalls, repeats, urgent, stale).forEach(CallQueue::purge);
+  /** Now and then, gives up the new calls that were waiting the last time too. */
+  void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
+    if (nowNanos - reviewedAtNanos >= (isDown() ? REVIEW_NANOS_WHILE_DOWN : REVIEW_NANOS)) {
+      reviewedAtNanos = nowNanos;
+      newCalls.takeStale(giveBack);
+      newCalls.purge();
+    }
+  }
+
+  void purge() {
+    List.of(repeats, urgent, stale).forEach(CallQueue::purge);
   }
 
   private CallQueue inPlaceOf(CallQueue due) {

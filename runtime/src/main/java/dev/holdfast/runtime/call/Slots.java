@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.call;
 
+import java.util.List;
+import java.util.function.BiConsumer;
 import dev.holdfast.runtime.queue.Outlet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -15,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class Slots {
   /** A kind leaves this part of the slots to other kinds, and its repeats as much to new calls. */
   private static final int RESERVED_PART = 8;
+
+  /**
+   * Beyond these, a backlog gets only the slots that no new call wants. With equal turns, the new
+   * calls would miss their time-outs after an outage, and so make the next backlog.
+   */
+  private static final int BACKLOG_SLOTS_ASSURED = 512;
 
   private final int concurrency;
 
@@ -35,7 +43,7 @@ final class Slots {
 
   void add(PendingCall call, long nowNanos) {
     KindQueues kind = kindOf(call, nowNanos);
-    (call.isBacklog() ? kind.repeats : kind.newCalls).add(call);
+    (call.isAside() ? kind.repeats : call.isBacklog() ? kind.stale : kind.newCalls).add(call);
   }
 
   void addAhead(PendingCall call, long nowNanos) {
@@ -79,8 +87,12 @@ final class Slots {
     slot.from.addInFlight(slot.call, -1);
   }
 
-  void review() {
-    kinds.values().forEach(KindQueues::review);
+  void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
+    kinds.values().forEach(kind -> kind.review(giveBack, nowNanos));
+  }
+
+  void purge() {
+    kinds.values().forEach(KindQueues::purge);
   }
 
   private Slot occupy(PendingCall call, KindQueues kind, CallQueue from) {
@@ -99,7 +111,19 @@ final class Slots {
     // Urgent repeats may take half of what the others must leave to new calls.
     int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
     int repeats = kind.inFlight() - kind.newCalls.inFlight();
+    if (queue.isBacklog() && repeats >= BACKLOG_SLOTS_ASSURED && hasNewCalls()) {
+      return false;
+    }
     return kind.inFlight() < slots && (queue == kind.newCalls || repeats < slots - reserve);
+  }
+
+  private boolean hasNewCalls() {
+    for (KindQueues kind : kinds.values()) {
+      if (!kind.isUnanswered() && !kind.newCalls.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -54,6 +54,9 @@ public final class Index {
 
   private int removals;
 
+  /** How many taken rows the last {@link #read} passed. */
+  private int skipped;
+
   /** It has had no row since the object was loaded. */
   private boolean isUnused = true;
 
@@ -135,11 +138,15 @@ public final class Index {
     }
 
     Key floorBefore = floor();
-    List<Row> rows = rowsIn(cursor, END, limit);
+    // Beyond the last untaken row may lie the tombstones of all that has passed a backlog.
+    List<Row> rows = rowsIn(cursor, END, Math.clamp(size - taken.size + 2L * skipped, 1, limit));
     Invariant.check(!rows.isEmpty(), "a table has fewer rows than its wake row says");
     Key next = rows.getLast().key.successor();
+    skipped = 0;
     for (Row row : rows) {
-      if (!taken.contains(row.key) && !reader.test(row)) {
+      if (taken.contains(row.key)) {
+        skipped++;
+      } else if (!reader.test(row)) {
         next = row.key;
         break;
       }
@@ -192,6 +199,11 @@ public final class Index {
   /** Has an outbox say which rows are taken. It must let go of each before it removes it. */
   void takenBy(Taken items) {
     taken = items;
+  }
+
+  /** Has a row read again that its outbox is about to let go of. The floor stays as it is. */
+  void beforeUntaking(Key key) {
+    move(size, hasUntaken() ? cursor.min(key) : key);
   }
 
   void clear() {

@@ -258,6 +258,12 @@ public final class Outbox<T extends Outbox.Item> {
     }
   }
 
+  /** Gives back the room of a ready item that is handed over, and has it read again. */
+  public void putBack(T item) {
+    ready.beforeUntaking(item.number().toKey());
+    takeBack(item);
+  }
+
   /** Moves a ready item among those that are set aside, under a group that may be empty. */
   public void setAside(ItemNumber number, Key group, byte[] value) {
     takeBack(number);
