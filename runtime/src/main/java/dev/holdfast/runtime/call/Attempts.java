@@ -295,7 +295,7 @@ final class Attempts {
     attempt.slot.kind().onAnswer(ranAtNanos);
 
     if (attempt.room.tryResize(body.length)) {
-      attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog());
+      attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
       tell(attempt.call.caller(), Answer.to(attempt.call, body, attempt.room, courier));
     } else {
       onDropped(attempt);

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -12,8 +13,11 @@ import java.util.concurrent.atomic.AtomicLong;
 final class BacklogWindow {
   private static final int SIZE_MIN = 512;
 
-  /** An object with more answers than this in its mailbox is falling behind. */
-  private static final int UNHANDLED_MAX = 256;
+  /**
+   * Answers stand back for requests, so an object whose answers wait this long has no time to
+   * spare. Their number would not show that, since they come in bursts.
+   */
+  private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(10);
 
   // For each answer, and so by these parts of its size in a round trip.
   private static final double GROWTH = 0.125;
@@ -24,6 +28,11 @@ final class BacklogWindow {
   private double size = 2 * SIZE_MIN;
   private int underWay;
 
+  // How many answers had come at the last check, and whether the object was behind then.
+  private long answeredAtCheck;
+  private long checkedAtNanos;
+  private boolean isBehind;
+
   boolean isFull() {
     return underWay >= size;
   }
@@ -32,12 +41,17 @@ final class BacklogWindow {
     underWay += change;
   }
 
-  void onAnswer(boolean isToBacklog) {
+  void onAnswer(boolean isToBacklog, long nowNanos) {
+    if (answered == 0 || nowNanos - checkedAtNanos >= WAIT_NANOS_MAX) {
+      isBehind = handled.get() < answeredAtCheck;
+      answeredAtCheck = answered;
+      checkedAtNanos = nowNanos;
+    }
     answered++;
     if (!isToBacklog) {
       return;
     }
-    if (answered - handled.get() > UNHANDLED_MAX) {
+    if (isBehind) {
       size = Math.max(SIZE_MIN, size - SHRINKAGE);
     } else if (underWay >= size / 2) {
       size += GROWTH;
