@@ -1,7 +1,5 @@
 package dev.holdfast.runtime.call;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport;
@@ -12,13 +10,14 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.turn.Event;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -151,7 +150,8 @@ final class Attempts {
   void tick() {
     lagAtTickNanos = transport.unreadNanos(destination);
     slots.review(
-        (caller, calls) -> tell(caller, (Chore) _ -> caller.runner().putBack(calls)), clock.nanos());
+        (caller, calls) -> tell(caller, (Chore) _ -> caller.runner().putBack(calls)),
+        clock.nanos());
     if (clock.nanos() - reviewedAtNanos >= REVIEW_NANOS) {
       reviewedAtNanos = clock.nanos();
       slots.purge();

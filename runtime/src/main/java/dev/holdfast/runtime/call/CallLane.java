@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.call;
 
-import java.util.List;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Cancellation;
 import dev.holdfast.replication.Ownership;
@@ -18,6 +17,7 @@ import dev.holdfast.runtime.queue.Runner;
 import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package dev.holdfast.runtime.call;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 
 /** Calls that wait for an attempt. Their callers take turns. For the calls' thread only. */
 final class CallQueue {

@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.call;
 
-import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

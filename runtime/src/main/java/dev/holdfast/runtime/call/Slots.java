@@ -1,10 +1,10 @@
 package dev.holdfast.runtime.call;
 
-import java.util.List;
-import java.util.function.BiConsumer;
 import dev.holdfast.runtime.queue.Outlet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

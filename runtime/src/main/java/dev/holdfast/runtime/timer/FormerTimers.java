@@ -1,12 +1,12 @@
 package dev.holdfast.runtime.timer;
 
-import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.migration.Conversion;
 import dev.holdfast.runtime.parking.FormerNotices;
 import dev.holdfast.runtime.parking.Notice;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.ConvertedBooks;
+import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.state.Key;
 

@@ -68,7 +68,8 @@ class OutageRecoveryTest {
 
   private void makeCalls(Rig rig) {
     rig.turn(
-        "x", x -> IntStream.range(0, CALLS_PER_STEP).forEach(i -> x.calls.post("/", step + "-" + i)));
+        "x",
+        x -> IntStream.range(0, CALLS_PER_STEP).forEach(i -> x.calls.post("/", step + "-" + i)));
     rig.passMillis(STEP_MILLIS);
     step++;
   }
