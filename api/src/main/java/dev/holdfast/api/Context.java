@@ -71,6 +71,7 @@ public interface Context {
    *   <li>Messages to the object are still handled once and in order, by the empty object.
    *   <li>Idempotency keys and their replies last as long as ever, so a late repeat runs nothing.
    *   <li>Watchers get the whole view again at a higher version, or are sent away if there is none.
+   *   <li>Sockets are closed.
    *   <li>The id stays on disk, with a count for each object that it has exchanged messages with.
    * </ul>
    */
@@ -159,6 +160,14 @@ public interface Context {
    * @param handler is given what was asked and the answer, exactly once, in a later turn
    */
   <Q, A> Sender<Q> asker(String name, Question<Q, A> question, BiConsumer<Q, A> handler);
+
+  /**
+   * Declares that this object has two-way WebSockets. It may do so once.
+   *
+   * @param name is shared with the families of timers, since a close is handled like a timer
+   * @param onClose is given each accepted socket once, after its last message
+   */
+  Sockets sockets(String name, BiConsumer<Socket, SocketMessage> onMessage, Consumer<Socket> onClose);
 
   /**
    * Declares that this object publishes a feed.

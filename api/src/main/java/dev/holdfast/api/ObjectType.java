@@ -34,6 +34,12 @@ public interface ObjectType<T> {
   ObjectType<T> delete(String path, BiFunction<T, Request, Reply> handler);
 
   /**
+   * Declares a {@code GET} route that upgrades to a two-way WebSocket. Its handler may write. It
+   * returns the socket that it {@linkplain Sockets#accept accepts}, or else a refusal.
+   */
+  ObjectType<T> socket(String path, BiFunction<T, Request, Reply> handler);
+
+  /**
    * Lets the handler of the route declared just before {@linkplain Request#header read} these
    * headers. No others travel to the object's owner. Holdfast stores none, and a repeat under an
    * idempotency key gets the first reply even if its headers differ.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * in all. Beyond either, the turn is rolled back and the client gets 500.
  */
 public sealed interface Reply
-    permits Reply.Success, Reply.Problem, Reply.Raw, Reply.WithHeaders, PendingReply {
+    permits Reply.Success, Reply.Problem, Reply.Raw, Reply.WithHeaders, PendingReply, Socket {
   /** Returns the HTTP status. */
   int status();
 

@@ -1,5 +1,8 @@
 package dev.holdfast.runtime;
 
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.socket.SocketSessions;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -121,6 +124,11 @@ public final class Node {
     }
   }
 
+  /** Asks an object to accept a client's socket, wherever it is. A refusal may come inline. */
+  public EntrySocket openSocket(Routed.ToSocket request, SocketClient client) {
+    return shards.socketSessions().open(request.handshake(), client);
+  }
+
   /** Returns whether the node has lost touch with most of its peers. Any thread may ask. */
   public boolean isCutOff() {
     return reachability.isCutOff();
@@ -209,6 +217,7 @@ public final class Node {
       case Forwarder.PROTOCOL, Forwarder.GATHERED_PROTOCOL ->
           shards.forwarder().onFrame(from, frame);
       case Feeds.PROTOCOL -> feeds.onFrame(frame);
+      case SocketSessions.PROTOCOL -> shards.socketSessions().onFrame(frame);
       case ReplyNotifier.PROTOCOL -> shards.replyWaiters().onFrame(frame);
       default -> throw new MalformedException("unknown protocol");
     }

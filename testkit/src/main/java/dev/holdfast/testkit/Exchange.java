@@ -56,7 +56,7 @@ public final class Exchange {
     return await();
   }
 
-  private static byte[] toJson(Object body) {
+  static byte[] toJson(Object body) {
     return body instanceof String json ? json.getBytes(UTF_8) : Json.write(body);
   }
 

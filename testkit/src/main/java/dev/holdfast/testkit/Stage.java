@@ -1,5 +1,6 @@
 package dev.holdfast.testkit;
 
+import java.util.Optional;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.RequestHead;
@@ -101,6 +102,29 @@ final class Stage {
     return dice.pick(up);
   }
 
+  /** A socket on the owner's own node would not outlive the first crash of that owner. */
+  NodeProcess anyNodeButOwnerOf(ObjectAddress object) {
+    await(cluster::isAtFullStrength, "every shard to have an owner");
+    Machine owner = cluster.claimantOf(cluster.shardOf(object)).orElseThrow();
+    return dice.pick(
+        cluster.machines().stream().filter(it -> !it.equals(owner)).flatMap(it -> it.node().stream()).toList());
+  }
+
+  void crash(NodeProcess process) {
+    await(cluster::isAtFullStrength, "every shard to have an owner");
+    for (Machine machine : cluster.machines()) {
+      if (machine.node().equals(Optional.of(process))) {
+        restart(machine);
+      }
+    }
+  }
+
+  private void restart(Machine machine) {
+    machine.cutPower();
+    machine.start();
+    await(() -> machine.node().isPresent() && cluster.isAtFullStrength(), "a node's return");
+  }
+
   Service service(String destination) {
     Service service = services.get(destination);
     if (service == null) {
@@ -125,9 +149,7 @@ final class Stage {
     cluster.install(next);
     for (Machine machine : cluster.machines()) {
       await(cluster::isAtFullStrength, "every shard to have an owner");
-      machine.cutPower();
-      machine.start();
-      await(() -> machine.node().isPresent() && cluster.isAtFullStrength(), "a node's return");
+      restart(machine);
     }
     application = next;
   }

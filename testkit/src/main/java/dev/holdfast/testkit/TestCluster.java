@@ -108,6 +108,13 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return new Watcher(stage(), path);
   }
 
+  /** Opens a two-way WebSocket on a node other than its object's owner, and waits for the object to accept or refuse it. */
+  public TestSocket connect(String path) {
+    var socket = new TestSocket(stage(), path);
+    lastAddressed = socket.object();
+    return socket;
+  }
+
   /** Returns the stand-in for one of the application's destinations. */
   public Service service(String destination) {
     return stage().service(destination);

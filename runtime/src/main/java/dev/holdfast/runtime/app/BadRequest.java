@@ -4,7 +4,8 @@ package dev.holdfast.runtime.app;
 public final class BadRequest extends RuntimeException {
   private final String detail;
 
-  BadRequest(String detail) {
+  /** {@code detail} is what to tell the client. */
+  public BadRequest(String detail) {
     super(detail, null, false, false);
     this.detail = detail;
   }

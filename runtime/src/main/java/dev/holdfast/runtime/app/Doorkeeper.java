@@ -47,9 +47,11 @@ public record Doorkeeper(Authenticator authenticator) {
     if (caller.isEmpty()) {
       return STRANGER;
     }
-    return routed instanceof Routed.ToObject(ObjectRequest request)
-        ? new Routed.ToObject(sign(request, caller.get()))
-        : routed;
+    return switch (routed) {
+      case Routed.ToObject(ObjectRequest it) -> new Routed.ToObject(sign(it, caller.get()));
+      case Routed.ToSocket(ObjectRequest it) -> new Routed.ToSocket(sign(it, caller.get()));
+      default -> routed;
+    };
   }
 
   private static ObjectRequest sign(ObjectRequest request, String caller) {
@@ -73,7 +75,7 @@ public record Doorkeeper(Authenticator authenticator) {
       return switch (routed) {
         case Routed.ToObject(ObjectRequest request) when !request.isListing() ->
             Optional.of(request.object().id());
-        case Routed.ToFeed(ObjectAddress object, _) -> Optional.of(object.id());
+        case Routed.Upgrade upgrade -> Optional.of(upgrade.object().id());
         default -> Optional.empty();
       };
     }

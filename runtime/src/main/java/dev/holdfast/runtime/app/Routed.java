@@ -11,8 +11,22 @@ public sealed interface Routed {
   /** Submit it to the node. */
   record ToObject(ObjectRequest request) implements Routed {}
 
-  /** Upgrade it to a WebSocket, on which the client watches a feed. */
-  record ToFeed(ObjectAddress object, Feed<?, ?> feed) implements Routed {}
+  /** Upgrade it to a WebSocket. */
+  sealed interface Upgrade extends Routed {
+    /** Returns the object at the other end. */
+    ObjectAddress object();
+  }
+
+  /** The client watches a feed. */
+  record ToFeed(ObjectAddress object, Feed<?, ?> feed) implements Upgrade {}
+
+  /** The client talks with the object, if that accepts it. */
+  record ToSocket(ObjectRequest handshake) implements Upgrade {
+    @Override
+    public ObjectAddress object() {
+      return handshake.object();
+    }
+  }
 
   /** Answer 200 with a file. The content is shared: do not change it. */
   record Asset(String contentType, byte[] content) implements Routed {}

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.reply;
 
+import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.wire.Decoder;
@@ -39,13 +40,11 @@ public final class DeferredReplies {
   record Row(boolean isSettled, long dueMillis, Response response) {
     private static Row decode(byte[] stored) {
       var in = new Decoder(stored);
-      return new Row(in.flag(), in.number(), ((Outcome.Answered) Outcome.read(in)).response());
+      return new Row(in.flag(), in.number(), ResponseCodec.read(in));
     }
 
     private byte[] encode() {
-      var out = new Encoder().flag(isSettled).number(dueMillis);
-      new Outcome.Answered(response).write(out);
-      return out.toBytes();
+      return ResponseCodec.write(response, new Encoder().flag(isSettled).number(dueMillis)).toBytes();
     }
   }
 
@@ -113,7 +112,7 @@ public final class DeferredReplies {
     if (reply instanceof PendingReply) {
       throw new IllegalArgumentException("the answer to a pending reply cannot itself be pending");
     }
-    return Router.encode(reply);
+    return Router.encode(reply, false);
   }
 
   /** No HTTP header can hold a line feed, and no key that a node makes up begins with one. */

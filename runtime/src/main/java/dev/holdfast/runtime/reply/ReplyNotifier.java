@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.reply;
 
+import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Encoder;
@@ -76,8 +77,7 @@ public final class ReplyNotifier {
     }
     var out = new Encoder(64 + response.sizeBytes()).tag(PROTOCOL);
     reply.object().write(out);
-    new Outcome.Answered(response).write(out.text(reply.id()));
-    byte[] frame = out.toBytes();
+    byte[] frame = ResponseCodec.write(response, out.text(reply.id())).toBytes();
     for (NodeId node : subscription.nodes) {
       if (node.equals(self)) {
         ownFrames.accept(frame);

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.reply;
 
+import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.wire.Decoder;
@@ -104,7 +105,8 @@ public final class ReplyWaiters {
     var in = new Decoder(frame);
     in.tag();
     Wait wait = waits.get(new ReplyId(ObjectAddress.read(in), in.text()));
-    if (Outcome.read(in) instanceof Outcome.Answered(Response response) && wait != null) {
+    Response response = ResponseCodec.read(in);
+    if (wait != null) {
       finish(wait, response);
     }
   }

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.runtime.socket.ShardSockets;
 import dev.holdfast.api.Cell;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.Blueprint;
@@ -60,6 +61,7 @@ public final class ShardEngine {
   private final ParkedEvents parked;
   private final RequestKeys keys;
   private final DeferredReplies replies;
+  private final ShardSockets sockets;
   private final Clerk clerk;
   private final ShardTimers timers;
   private final ShardQueues queues;
@@ -90,6 +92,7 @@ public final class ShardEngine {
     parked = new ParkedEvents(objects, head, new AllKeepers());
     keys = new RequestKeys(objects, head);
     replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
+    sockets = new ShardSockets(objects, node.socketSessions()::sendFrame, timeline(), () -> shortOfDisk);
     clerk = new Clerk(objects);
     queues = new ShardQueues(objects, origin.ordinalOf(tenure), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
@@ -146,6 +149,10 @@ public final class ShardEngine {
       clerk.ask(request, done);
       return;
     }
+    if (request.method().equals(ShardSockets.METHOD)) {
+      sockets.receive(request, done);
+      return;
+    }
     if (request.method().equals(Await.METHOD)) {
       objects.offer(request.object(), replies.eventOf(request, done));
       return;
@@ -178,6 +185,7 @@ public final class ShardEngine {
     objects.tick(nowNanos);
     parked.tick(nowNanos);
     keys.tick(nowNanos);
+    sockets.tick(nowNanos);
     calls.tick(nowNanos);
     timers.reportTo(objects.ports().metrics());
     queues.tick();
@@ -220,6 +228,10 @@ public final class ShardEngine {
   /** Returns the messages that the shard has yet to deliver. */
   public ShardMessages messages() {
     return messages;
+  }
+
+  ShardSockets sockets() {
+    return sockets;
   }
 
   DeferredReplies replies() {

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.shard;
 
+import dev.holdfast.runtime.socket.SocketSessions;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.cluster.Peer;
@@ -61,6 +62,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final Dispatchers dispatchers;
   private final ReplyWaiters replyWaiters;
   private final ReplyNotifier replyNotifier;
+  private final SocketSessions socketSessions;
   private final Outlet messageOutlet;
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
@@ -86,6 +88,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     activations = new Activations(limits);
     messageOutlet = ShardMessages.newOutlet(limits);
     forwarder = new Forwarder(self, map, network, this, ports, limits);
+    socketSessions = new SocketSessions(self.node(), map, forwarder, network, ports, limits);
     replyWaiters = new ReplyWaiters(self.node(), map, forwarder, ports.clock(), limits);
     replyNotifier = new ReplyNotifier(self.node(), network, ports.clock(), replyWaiters::onFrame);
     dispatchers = new Dispatchers(application, forwarder, ports, limits);
@@ -126,6 +129,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   public boolean isWaiting() {
     return forwarder.isWaiting()
         || replyWaiters.isWaiting()
+        || socketSessions.isInUse()
         || dispatchers.areBusy()
         || activations.supervision().hasWork()
         || served.values().stream()
@@ -153,6 +157,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     forwarder.tick(now);
     replyWaiters.tick(now);
     replyNotifier.tick(now);
+    socketSessions.tick(now);
     dispatchers.tick();
     served.values().forEach(tenant -> tenant.tick(now));
     activations.supervision().inspect(now, ports.workersSpin().getAsBoolean());
@@ -165,6 +170,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   public void flush() {
     served.values().forEach(ShardEngine::flush);
     dispatchers.flush();
+    socketSessions.flush();
     forwarder.flush();
   }
 
@@ -276,6 +282,11 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   /** Returns where this node's clients wait for replies that have been put off. */
   public ReplyWaiters replyWaiters() {
     return replyWaiters;
+  }
+
+  /** Returns this node's end of its clients' sockets. */
+  public SocketSessions socketSessions() {
+    return socketSessions;
   }
 
   /** Returns the objects that are in memory. */

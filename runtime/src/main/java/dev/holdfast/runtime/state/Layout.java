@@ -76,6 +76,9 @@ public final class Layout {
   /** Name, key: the value. */
   public static final Key MAPS = STATE.tag('m');
 
+  /** The object's sockets, their sessions, and what it has yet to see delivered to them. */
+  public static final Key SOCKETS = STATE.tag('s');
+
   /** Outboxes, schedules and parked events. The next byte names the table. */
   public static final Key WORK = space(9);
 

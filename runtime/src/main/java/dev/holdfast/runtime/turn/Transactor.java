@@ -123,7 +123,7 @@ final class Transactor {
 
   /** Does all of a commit that can fail, and returns the most that it will add to the section. */
   private int prepare() {
-    turn.companion().beforeCommit();
+    turn.beforeCommit();
     return turn.state().prepareCommit();
   }
 

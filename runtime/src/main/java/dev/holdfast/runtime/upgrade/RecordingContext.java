@@ -1,5 +1,8 @@
 package dev.holdfast.runtime.upgrade;
 
+import dev.holdfast.api.SocketMessage;
+import dev.holdfast.api.Sockets;
+import dev.holdfast.api.Socket;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Calls;
@@ -142,6 +145,12 @@ final class RecordingContext implements Context {
   }
 
   @Override
+  public Sockets sockets(String name, BiConsumer<Socket, SocketMessage> onMessage, Consumer<Socket> onClose) {
+    declare(Kind.TIMERS, name, List::of);
+    return new NoSockets();
+  }
+
+  @Override
   public PendingReply defer(Duration deadline, Reply otherwise) {
     throw refusal();
   }
@@ -219,6 +228,28 @@ final class RecordingContext implements Context {
 
   private static IllegalStateException refusal() {
     return new IllegalStateException("a constructor may not change or send anything");
+  }
+
+  private static final class NoSockets implements Sockets {
+    @Override
+    public Socket accept() {
+      throw refusal();
+    }
+
+    @Override
+    public void send(Socket socket, Object message) {
+      refuse();
+    }
+
+    @Override
+    public void sendToAll(Object message) {
+      refuse();
+    }
+
+    @Override
+    public void close(Socket socket, int code, String reason) {
+      refuse();
+    }
   }
 
   private static final class EmptyCell<V> implements Cell<V> {

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param offersProtocol whether it offers ours, to tell a node from any other server
  * @param signer the cluster that a refusal is to name, if any
  */
-record Handshake(
+public record Handshake(
     String proof,
     boolean wantsHeartbeats,
     boolean speaksFirst,
@@ -44,7 +44,7 @@ record Handshake(
   private static final String GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
   private static final Pattern HEARTBEAT = Pattern.compile("[?&]heartbeat=true(&|$)");
 
-  static Optional<Handshake> of(Exchange exchange) {
+  public static Optional<Handshake> of(Exchange exchange) {
     HttpRequest request = exchange.head();
     HttpHeaders headers = request.headers();
     boolean upgrades =
@@ -64,16 +64,22 @@ record Handshake(
 
   /** Offers no extension: compressing for each socket would undo encoding once for all. */
   ChannelFuture accept(Channel channel) {
+    return accept(channel, offersProtocol ? "Sec-WebSocket-Protocol: " + PROTOCOL + "\r\n" : "");
+  }
+
+  /** {@code moreHeaders} are whole lines. */
+  public ChannelFuture accept(Channel channel, String moreHeaders) {
     String head =
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            + (offersProtocol ? "Sec-WebSocket-Protocol: " + PROTOCOL + "\r\n" : "")
+            + moreHeaders
             + ("Sec-WebSocket-Accept: " + proof + "\r\n\r\n");
     return channel.writeAndFlush(Unpooled.copiedBuffer(head, US_ASCII));
   }
 
   /** It does not wait for room to write, or a client that never reads would keep its socket. */
-  void refuse(Channel channel, Response problem) {
-    channel.writeAndFlush(Answer.of(problem).signedBy(signer).encodeAsLast(channel.alloc()));
+  public void refuse(Channel channel, Response problem) {
+    var answer = new Answer(problem.status(), problem.contentType(), problem.body(), "", problem.headers());
+    channel.writeAndFlush(answer.signedBy(signer).encodeAsLast(channel.alloc()));
     channel.close();
   }
 

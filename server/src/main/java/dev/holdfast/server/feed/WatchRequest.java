@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headers each as "name:value" between line feeds, which takes far less memory than a map
  */
-record WatchRequest(Routed.ToFeed feed, String target, String headers) {
-  static WatchRequest of(Routed.ToFeed feed, HttpRequest head) {
+record WatchRequest(Routed.Upgrade feed, String target, String headers) {
+  static WatchRequest of(Routed.Upgrade feed, HttpRequest head) {
     var lines = new StringBuilder("\n");
     for (var header : head.headers()) {
       lines.append(header.getKey().toLowerCase(Locale.ROOT));

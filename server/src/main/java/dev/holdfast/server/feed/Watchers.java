@@ -123,15 +123,31 @@ public final class Watchers implements AutoCloseable {
     }
   }
 
-  private void take(Channel channel, Handshake handshake, Routed.ToFeed feed, HttpRequest head) {
+  /**
+   * Gives a WebSocket of either kind a place, and has its credentials checked from time to time. If
+   * there is no place, this refuses it and returns false.
+   */
+  public boolean admit(Channel channel, Handshake handshake, Routed.Upgrade route, HttpRequest head) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
     if (!clients.hasRoomForWatcher(clients.taken() - connected()) || !places.tryAcquire()) {
       pushers.forEach(Pusher::onCrowded);
       handshake.refuse(channel, Problems.OVERLOADED);
-      return;
+      return false;
     }
     if (rechecker != null) {
-      rechecker.add(channel, WatchRequest.of(feed, head));
+      rechecker.add(channel, WatchRequest.of(route, head));
+    }
+    return true;
+  }
+
+  /** Frees the place of a socket that was admitted, and is no watcher's. */
+  public void release() {
+    places.release();
+  }
+
+  private void take(Channel channel, Handshake handshake, Routed.ToFeed feed, HttpRequest head) {
+    if (!admit(channel, handshake, feed, head)) {
+      return;
     }
     Pusher pusher = pushers.get(Math.floorMod(dealt.getAndIncrement(), pushers.size()));
     channel

@@ -39,7 +39,7 @@ public final class Gateway implements Service {
   private final @Nullable Authentication authentication;
   private final Doorstep doorstep;
   private final Atlas atlas;
-  private final BiConsumer<Exchange, Routed.ToFeed> watchers;
+  private final BiConsumer<Exchange, Routed.Upgrade> watchers;
   private final Courier<Trip> outward;
   private final Courier<Trip> homeward;
   private final TripBudget budget;
@@ -48,7 +48,7 @@ public final class Gateway implements Service {
   /**
    * @param node takes a request on {@code nodeLoop}, and answers it there, once. It returns what to
    *     run there if the client gives up.
-   * @param watchers answers or upgrades a request to watch a feed
+   * @param watchers answers or upgrades a request for a WebSocket
    * @param tripBytesMax for the requests that are with the node, and half as much for their answers
    */
   public Gateway(
@@ -58,7 +58,7 @@ public final class Gateway implements Service {
       Doorstep doorstep,
       Atlas atlas,
       BiFunction<ObjectRequest, Consumer<Response>, Runnable> node,
-      BiConsumer<Exchange, Routed.ToFeed> watchers,
+      BiConsumer<Exchange, Routed.Upgrade> watchers,
       long tripBytesMax) {
     this.nodeLoop = nodeLoop;
     budget = new TripBudget(tripBytesMax);
@@ -109,7 +109,7 @@ public final class Gateway implements Service {
   private void dispatch(Exchange exchange, Routed routed) {
     switch (routed) {
       case Routed.ToObject(ObjectRequest request) -> submit(exchange, traced(exchange, request));
-      case Routed.ToFeed feed -> watchers.accept(exchange, feed);
+      case Routed.Upgrade upgrade -> watchers.accept(exchange, upgrade);
       case Routed.Asset(String type, byte[] content) ->
           exchange.respond(Answer.success(200, type, content));
       case Routed.ToAtlas _ -> exchange.respond(atlas.page());

@@ -1,5 +1,6 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.server.socket.SocketServer;
 import com.sun.management.ThreadMXBean;
 import dev.holdfast.coordinator.Applicant;
 import dev.holdfast.coordinator.Membership;
@@ -203,6 +204,7 @@ final class Assembly {
                 clients,
                 blueprint.doorkeeper(),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
+    var twoWay = keep(new SocketServer(loop, node::openSocket, watchers, heap));
     Function<Loop, Service> gateways =
         thread -> {
           var gateway =
@@ -213,7 +215,7 @@ final class Assembly {
                   doorstep,
                   atlas,
                   node::submit,
-                  watchers::accept,
+                  twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {
             thread.linger(new Linger(LINGER_NANOS_MAX, gateway::requestsInHand));

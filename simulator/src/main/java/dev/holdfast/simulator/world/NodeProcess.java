@@ -109,6 +109,12 @@ public final class NodeProcess {
     loop.newSource().post(() -> action.accept(node));
   }
 
+  /** Like {@link #post}, for one connection, whose actions keep their order. */
+  public Consumer<Consumer<Node>> connect() {
+    Loop.Source source = loop.newSource();
+    return action -> source.post(() -> action.accept(node));
+  }
+
   /** Each process counts from somewhere else, so that no one gets away with comparing counts. */
   public long nanos() {
     return origin + cluster.scheduler.now();

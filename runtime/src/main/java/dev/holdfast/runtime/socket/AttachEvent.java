@@ -1,0 +1,69 @@
+package dev.holdfast.runtime.socket;
+
+import dev.holdfast.runtime.guard.ApplicationException;
+import java.util.ArrayList;
+import dev.holdfast.runtime.turn.ExternalEvent;
+import java.util.List;
+import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.turn.Turn;
+/** Begins a new stream to a session, with the stored deliveries that the session has missed. */
+record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
+    implements ExternalEvent {
+  /** A session that is further behind is given up, like a slow reader. */
+  private static final int REPLAY_BYTES_MAX = 32 << 20;
+
+  private static final int PAGE_ROWS = 256;
+
+  @Override
+  public void run(Turn turn) {
+    var rows = new SocketRows(turn.state());
+    SocketRows.Session stored = rows.session(session.id);
+    SocketRows.Summary summary = rows.summary();
+    var missed = new ArrayList<Delivery>();
+    if (stored != null && shard.isLive(batch, stored)) {
+      long passed = Math.max(summary.trimmed(), Math.max(batch.delivered(), stored.birth() - 1));
+      if (!collect(rows, passed, missed)) {
+        rows.put(stored.ended());
+        return;
+      }
+    }
+    shard.emit(turn, new Release.Attach(turn.address(), session, batch.node(), missed, summary.last()));
+  }
+
+  /** The session's next receipt names no stream, so its node asks again. */
+  @Override
+  public void failed(Turn turn, ApplicationException failure) {}
+
+  @Override
+  public void refused(Refusal reason) {}
+
+  @Override
+  public boolean isUrgent() {
+    return true;
+  }
+
+  @Override
+  public boolean isRead() {
+    return true;
+  }
+
+  @Override
+  public int weightBytes() {
+    return 256;
+  }
+
+  /** Returns whether all that follows {@code passed} has fitted. */
+  private boolean collect(SocketRows rows, long passed, List<Delivery> missed) {
+    long bytes = 0;
+    List<Delivery> page = rows.deliveriesAfter(passed, PAGE_ROWS);
+    while (!page.isEmpty() && bytes <= REPLAY_BYTES_MAX) {
+      for (Delivery delivery : page) {
+        Delivery part = delivery.partFor(session.id);
+        bytes += part.weightBytes();
+        missed.add(part);
+      }
+      page = rows.deliveriesAfter(page.getLast().number(), PAGE_ROWS);
+    }
+    return page.isEmpty();
+  }
+}

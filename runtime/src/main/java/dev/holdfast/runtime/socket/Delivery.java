@@ -1,0 +1,35 @@
+package dev.holdfast.runtime.socket;
+
+import java.util.ArrayList;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import java.util.List;
+/**
+ * All that one turn has for entry nodes.
+ *
+ * @param number its place among the object's stored deliveries, or 0 if its turn wrote nothing
+ */
+record Delivery(long number, List<Directive> directives) {
+  static Delivery read(Decoder in) {
+    return new Delivery(in.number(), in.list(Directive::read));
+  }
+
+  Encoder write(Encoder out) {
+    return out.number(number).list(directives, Directive::write);
+  }
+
+  /** Returns the part that concerns one session. */
+  Delivery partFor(long session) {
+    var part = new ArrayList<>(directives);
+    part.removeIf(it -> !it.isFor(session));
+    return new Delivery(number, part);
+  }
+
+  int weightBytes() {
+    int bytes = 64;
+    for (Directive directive : directives) {
+      bytes += directive.weightBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.holdfast.runtime.socket;
+
+/** One socket on its entry node, through which its client reaches the object. For the loop only. */
+public final class EntrySocket {
+  /** No message is larger, in either direction. */
+  public static final int MESSAGE_BYTES_MAX = 1 << 20;
+
+  final SocketClient client;
+  final long beganAtNanos;
+
+  /** What the object calls it, or 0 until it is accepted. */
+  long number;
+
+  boolean hasEnded;
+
+  private final EntrySession session;
+
+  EntrySocket(EntrySession session, SocketClient client, long nowNanos) {
+    this.session = session;
+    this.client = client;
+    beganAtNanos = nowNanos;
+  }
+
+  /**
+   * Passes on a message from a client whose socket has been accepted. The caller must bound those
+   * that it has not seen {@linkplain SocketClient#handled handled}.
+   */
+  public void receive(boolean isText, byte[] payload) {
+    if (!hasEnded && number != 0) {
+      session.receive(this, new Input.Data(number, isText, payload));
+    }
+  }
+
+  /** The client has closed the socket, or has gone. */
+  public void close() {
+    session.onClientClosed(this);
+  }
+}

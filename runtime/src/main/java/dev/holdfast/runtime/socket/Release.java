@@ -1,0 +1,35 @@
+package dev.holdfast.runtime.socket;
+
+import java.util.List;
+import dev.holdfast.replication.cluster.NodeId;
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.forward.Sender;
+/** What waits at an object's gate for its sockets. All share one sink, so they keep their order. */
+sealed interface Release {
+  ObjectAddress object();
+
+  /** A turn's directives, and the number of the input that it handled if it came {@code from} one. */
+  record Turned(ObjectAddress object, Delivery delivery, @Nullable OwnerSession from, long input)
+      implements Release {}
+
+  /** A new stream, which begins with {@code missed} and so accounts for all up to {@code stored}. */
+  record Attach(
+      ObjectAddress object, OwnerSession session, NodeId node, List<Delivery> missed, long stored)
+      implements Release {}
+
+  /** A receipt for a session whose stored row has {@code handled}. */
+  record Answer(ObjectAddress object, OwnerSession session, long handled, Sender done)
+      implements Release {}
+
+  /** The answer for a session that has ended. */
+  record Ended(ObjectAddress object, Sender done) implements Release {}
+
+  default int weightBytes() {
+    return switch (this) {
+      case Turned turned -> turned.delivery.weightBytes();
+      case Attach attach -> 64 + attach.missed.stream().mapToInt(Delivery::weightBytes).sum();
+      case Answer _, Ended _ -> 64;
+    };
+  }
+}

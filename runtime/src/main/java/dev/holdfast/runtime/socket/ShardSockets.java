@@ -1,0 +1,178 @@
+package dev.holdfast.runtime.socket;
+
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import dev.holdfast.runtime.port.Clock;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import dev.holdfast.runtime.turn.Instance;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.timer.ShardTimers;
+import dev.holdfast.runtime.turn.Sink;
+import dev.holdfast.api.SocketMessage;
+import java.util.concurrent.TimeUnit;
+import dev.holdfast.runtime.turn.Turn;
+import dev.holdfast.api.Socket;
+import dev.holdfast.api.Sockets;
+import dev.holdfast.runtime.forward.Sender;
+/** The owner's end of the sockets of one shard's objects, for one tenure. */
+public final class ShardSockets {
+  /** The method of a request that carries a session's inputs. No route has it. */
+  public static final String METHOD = "SOCKET";
+
+  /** A session is forgotten after this silence, well after a {@link Sweep} has ended it. */
+  private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final ObjectHost host;
+  private final FrameSender frames;
+  private final String timeline;
+  private final BooleanSupplier shortOfDisk;
+  private final Clock clock;
+  private final Sink<Release> sink = this::release;
+  private final ConcurrentMap<ObjectAddress, ConcurrentMap<Long, OwnerSession>> sessions =
+      new ConcurrentHashMap<>();
+
+  private long streams;
+  private long forgotAtNanos;
+
+  /** While {@code shortOfDisk}, which workers ask, sockets are refused and messages wait. */
+  public ShardSockets(
+      ObjectHost host, FrameSender frames, String timeline, BooleanSupplier shortOfDisk) {
+    this.host = host;
+    this.frames = frames;
+    this.timeline = timeline;
+    this.shortOfDisk = shortOfDisk;
+    clock = host.ports().clock();
+    forgotAtNanos = clock.nanos();
+  }
+
+  /** For a constructor: declares the object's sockets. */
+  public Sockets declare(
+      Turn turn,
+      Instance instance,
+      String name,
+      BiConsumer<Socket, SocketMessage> onMessage,
+      Consumer<Socket> onClose) {
+    Consumer<String> onTimer =
+        timer -> {
+          if (timer.equals(Sweep.TIMER)) {
+            new Sweep(turn, this, ShardTimers.family(turn, name)).run(clock.nanos());
+          } else {
+            onClose.accept(new Socket(timer));
+          }
+        };
+    var _ = ShardTimers.declare(turn, instance, name, onTimer);
+    var sockets = new ObjectSockets(turn, this, name, onMessage);
+    return instance.register(ObjectSockets.class, ObjectSockets.DECLARATION, sockets);
+  }
+
+  /** Within a turn that deletes its object: has its sockets go too. */
+  public void deleteAll(Turn turn) {
+    SocketRows.Summary summary = new SocketRows(turn.state()).summary();
+    if (summary.sessions() > 0
+        || summary.trimmed() < summary.last()
+        || turn.instance().declares(ObjectSockets.class, ObjectSockets.DECLARATION)) {
+      SocketTurn.of(turn, this).delete();
+    }
+  }
+
+  /** For the loop: takes a request whose method is {@link #METHOD}. */
+  public void receive(ObjectRequest request, Sender done) {
+    InputBatch batch = InputBatch.of(request);
+    ObjectAddress object = request.object();
+    OwnerSession session = sessionOf(object, batch.session());
+    session.heardAtNanos = clock.nanos();
+    session.delivered = Math.max(session.delivered, batch.delivered());
+    if (batch.attachment() > session.attachment) {
+      session.attachment = batch.attachment();
+      host.offer(object, new AttachEvent(this, session, batch));
+    }
+    // Repeats are left out, or they would use up the room that an overloaded object has.
+    long committed = session.committed;
+    long number = batch.first();
+    for (Input input : batch.inputs()) {
+      if (number > committed) {
+        host.offer(object, new InputEvent(this, session, batch, number, input));
+      }
+      number++;
+    }
+    host.offer(object, new ReceiptEvent(this, session, batch, done));
+  }
+
+  /** For the loop: forgets the sessions that have long been silent. */
+  public void tick(long nowNanos) {
+    if (nowNanos - forgotAtNanos >= MEMORY_NANOS / 10) {
+      forgotAtNanos = nowNanos;
+      for (ObjectAddress object : sessions.keySet()) {
+        sessions.computeIfPresent(
+            object,
+            (_, known) -> {
+              known.values().removeIf(it -> nowNanos - it.heardAtNanos >= MEMORY_NANOS);
+              return known.isEmpty() ? null : known;
+            });
+      }
+    }
+  }
+
+  /** For any thread. A session that this tenure has not heard from counts as heard just now. */
+  OwnerSession sessionOf(ObjectAddress object, long id) {
+    return sessions
+        .computeIfAbsent(object, _ -> new ConcurrentSkipListMap<>())
+        .computeIfAbsent(id, _ -> new OwnerSession(id, frames, clock.nanos()));
+  }
+
+  /** Returns whether the object still stands by the session that a batch is of. */
+  boolean isLive(InputBatch batch, SocketRows.@Nullable Session stored) {
+    return stored == null
+        ? batch.birth() == 0
+        : stored.isLiveIn(timeline) && (batch.birth() == 0 || batch.birth() == stored.birth());
+  }
+
+  boolean refusesWrites(Turn turn) {
+    return shortOfDisk.getAsBoolean() || turn.instance().isBacklogged();
+  }
+
+  String timeline() {
+    return timeline;
+  }
+
+  void emit(Turn turn, Release release) {
+    turn.emit(sink, release, release.weightBytes());
+  }
+
+  private void release(List<Release> batch) {
+    Map<Long, OwnerSession> known = sessions.get(batch.getFirst().object());
+    List<OwnerSession> all = known == null ? List.of() : List.copyOf(known.values());
+    for (Release release : batch) {
+      switch (release) {
+        case Release.Turned(_, Delivery delivery, OwnerSession from, long input) -> {
+          for (int i = 0; i < all.size() && !delivery.directives().isEmpty(); i++) {
+            all.get(i).add(delivery);
+          }
+          if (from != null) {
+            from.onReleased(input);
+          }
+        }
+        case Release.Attach attach ->
+            attach.session().attach(new StreamPosition(host.tenure().epoch(), ++streams, 0), attach);
+        case Release.Answer(_, OwnerSession session, long handled, Sender done) -> {
+          session.onReleased(handled);
+          done.accept(new Outcome.Answered(session.receipt().toResponse()));
+        }
+        case Release.Ended(_, Sender done) -> {
+          all.forEach(OwnerSession::flush);
+          done.accept(new Outcome.Answered(Receipt.ENDED));
+        }
+      }
+    }
+    all.forEach(OwnerSession::flush);
+  }
+}

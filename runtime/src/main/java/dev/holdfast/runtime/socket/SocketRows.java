@@ -1,0 +1,128 @@
+package dev.holdfast.runtime.socket;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.runtime.state.ObjectState;
+/** What an object stores of its sockets, within a turn. Stored data depends on these bytes. */
+record SocketRows(ObjectState state) {
+  private static final Key SUMMARY = Layout.SOCKETS.tag(0);
+  private static final Key SESSIONS = Layout.SOCKETS.tag(1);
+  private static final Key SOCKETS = Layout.SOCKETS.tag(2);
+  private static final Key DELIVERIES = Layout.SOCKETS.tag(3);
+  private static final byte[] OPEN = {1};
+
+  /**
+   * One row, which outlives the object's deletion so that no number is used twice.
+   *
+   * @param family the name of the timers that report closes, and sweep
+   * @param trimmed the stored deliveries are those after this number, up to {@code last}
+   */
+  record Summary(String family, int sessions, long trimmed, long last) {
+    static final Summary NONE = new Summary("", 0, 0, 0);
+  }
+
+  /**
+   * A session that has had a turn which wrote.
+   *
+   * @param timeline the object's when it was born. In another, inputs that it took may be lost.
+   * @param handled the last of its inputs whose turn wrote
+   */
+  record Session(long id, long birth, String timeline, long handled, boolean hasEnded) {
+    Session handling(long input) {
+      return new Session(id, birth, timeline, input, hasEnded);
+    }
+
+    Session ended() {
+      return new Session(id, birth, timeline, handled, true);
+    }
+
+    boolean isLiveIn(String presentTimeline) {
+      return !hasEnded && timeline.equals(presentTimeline);
+    }
+
+    private static Session decode(long id, byte[] row) {
+      var in = new Decoder(row);
+      return new Session(id, in.number(), in.text(), in.number(), in.flag());
+    }
+  }
+
+  Summary summary() {
+    byte[] row = state.get(SUMMARY);
+    if (row == null) {
+      return Summary.NONE;
+    }
+    var in = new Decoder(row);
+    return new Summary(in.text(), in.count(), in.number(), in.number());
+  }
+
+  void put(Summary it) {
+    var out = new Encoder().text(it.family).number(it.sessions);
+    state.write(SUMMARY, out.number(it.trimmed).number(it.last).toBytes());
+  }
+
+  @Nullable Session session(long id) {
+    byte[] row = state.get(SESSIONS.number(id));
+    return row == null ? null : Session.decode(id, row);
+  }
+
+  /** There are a few for each node. */
+  List<Session> sessions() {
+    return state.scan(SESSIONS, SESSIONS.end(), Math.max(1, summary().sessions)).list().stream()
+        .map(row -> Session.decode(Key.readNumber(row.getKey().after(SESSIONS)), row.getValue()))
+        .toList();
+  }
+
+  void put(Session it) {
+    var out = new Encoder().number(it.birth).text(it.timeline).number(it.handled);
+    state.write(SESSIONS.number(it.id), out.flag(it.hasEnded).toBytes());
+  }
+
+  void remove(Session session) {
+    state.write(SESSIONS.number(session.id), null);
+  }
+
+  boolean isOpen(SocketId socket) {
+    return state.get(keyOf(socket)) != null;
+  }
+
+  void setOpen(SocketId socket, boolean isOpen) {
+    state.write(keyOf(socket), isOpen ? OPEN : null);
+  }
+
+  List<SocketId> socketsOf(long session, int limit) {
+    Key prefix = SOCKETS.number(session);
+    return state.scan(prefix, prefix.end(), limit).list().stream()
+        .map(row -> new SocketId(session, Key.readNumber(row.getKey().after(prefix))))
+        .toList();
+  }
+
+  void put(Delivery delivery) {
+    byte[] row = delivery.write(new Encoder(delivery.weightBytes())).toBytes();
+    state.write(DELIVERIES.number(delivery.number()), row);
+  }
+
+  /** Returns a page of the stored deliveries, which is empty if none follows that number. */
+  List<Delivery> deliveriesAfter(long number, int limit) {
+    return state.scan(DELIVERIES.number(number + 1), DELIVERIES.end(), limit).list().stream()
+        .map(row -> Delivery.read(new Decoder(row.getValue())))
+        .toList();
+  }
+
+  void removeDelivery(long number) {
+    state.write(DELIVERIES.number(number), null);
+  }
+
+  void erase() {
+    Summary before = summary();
+    List.of(SESSIONS, SOCKETS, DELIVERIES).forEach(state::deleteAll);
+    put(new Summary("", 0, before.last, before.last));
+  }
+
+  private static Key keyOf(SocketId socket) {
+    return SOCKETS.number(socket.session()).number(socket.number());
+  }
+}

@@ -1,0 +1,160 @@
+package dev.holdfast.runtime.socket;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.forward.Forwarder;
+import java.util.HashMap;
+import dev.holdfast.runtime.forward.Invocation;
+import dev.holdfast.runtime.port.Limits;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.replication.cluster.ShardMap;
+import java.util.concurrent.TimeUnit;
+/** The entry node's end of all its clients' sockets. For the loop only. */
+public final class SocketSessions {
+  /** The first byte of a stream's frames, which go only to nodes that have opened a session. */
+  public static final int PROTOCOL = 9;
+
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final NodeId self;
+  private final Forwarder forwarder;
+  private final Network network;
+  private final RuntimePorts ports;
+  private final long handshakeNanosMax;
+  private final Map<ObjectAddress, EntrySession> byObject = new LinkedHashMap<>();
+  private final Map<Long, EntrySession> byId = new HashMap<>();
+  private final ArrayDeque<EntrySession> toFlush = new ArrayDeque<>();
+  private final ArrayDeque<EntrySession> paused = new ArrayDeque<>();
+  private long freeBytes;
+  private long tickedAtNanos;
+
+  /** Makes those of the node {@code self}. */
+  public SocketSessions(
+      NodeId self, ShardMap map, Forwarder forwarder, Network network, RuntimePorts ports, Limits limits) {
+    this.self = self;
+    this.forwarder = forwarder;
+    this.network = network;
+    this.ports = ports;
+    handshakeNanosMax = limits.deadlineNanos();
+    freeBytes = limits.nodeWaitingBytes() / 2;
+    tickedAtNanos = nanos();
+    map.onChange(record -> {
+      for (EntrySession session : byObject.values()) {
+        if (session.object.shard(map) == record.shard()) {
+          session.sendSoon();
+        }
+      }
+    });
+  }
+
+  /** Asks an object to accept a client's socket. A refusal may come inline. */
+  public EntrySocket open(ObjectRequest handshake, SocketClient client) {
+    EntrySession session = byObject.get(handshake.object());
+    if (session == null) {
+      session = new EntrySession(ports.random().nextLong(1, Long.MAX_VALUE), handshake.object(), this);
+      byObject.put(session.object, session);
+      byId.put(session.id, session);
+    }
+    return session.open(handshake, client);
+  }
+
+  /** Takes a frame whose first byte is {@link #PROTOCOL}. A malformed one has no effect. */
+  public void onFrame(byte[] frame) {
+    var in = new Decoder(frame);
+    in.tag();
+    EntrySession session = byId.get(in.number());
+    StreamPosition position = StreamPosition.read(in);
+    var deliveries = new ArrayList<Delivery>();
+    while (in.hasMore()) {
+      deliveries.add(Delivery.read(in));
+    }
+    if (session != null) {
+      session.onFrame(position, deliveries);
+    }
+  }
+
+  /** As {@link FrameSender#send}, for the shards that this node owns. */
+  public boolean sendFrame(NodeId node, byte[] frame) {
+    if (node.equals(self)) {
+      onFrame(frame);
+    } else if (network.hasRoom(node)) {
+      network.send(node, Network.Lane.LIVE, frame);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** Hands the inputs of the last burst to the forwarder, as one batch for each session. */
+  public void flush() {
+    while (!toFlush.isEmpty()) {
+      EntrySession session = toFlush.remove();
+      long now = nanos();
+      session.flush(now);
+      if (session.isPaused(now)) {
+        paused.add(session);
+      } else {
+        session.awaitsFlush = false;
+      }
+    }
+  }
+
+  /** Sends heartbeats and retries, and ends the sessions that are empty or cut off. */
+  public void tick(long nowNanos) {
+    toFlush.addAll(paused);
+    paused.clear();
+    if (nowNanos - tickedAtNanos >= TICK_NANOS) {
+      tickedAtNanos = nowNanos;
+      List.copyOf(byObject.values()).forEach(it -> it.tick(nowNanos, handshakeNanosMax));
+    }
+  }
+
+  /** Returns whether there is any session. */
+  public boolean isInUse() {
+    return !byObject.isEmpty();
+  }
+
+  /** No session's inputs may hold more than they leave free for the others. */
+  boolean hasRoomFor(EntrySession session) {
+    return session.inputs.bytes() < freeBytes;
+  }
+
+  void charge(long bytes) {
+    freeBytes -= bytes;
+  }
+
+  void flushSoon(EntrySession session) {
+    if (!session.awaitsFlush) {
+      session.awaitsFlush = true;
+      toFlush.add(session);
+    }
+  }
+
+  void carry(ObjectRequest request, Consumer<Outcome> done) {
+    var _ = forwarder.carry(new Invocation.Request(request), done);
+  }
+
+  void remove(EntrySession session) {
+    byObject.remove(session.object);
+    byId.remove(session.id);
+    charge(-session.inputs.bytes());
+  }
+
+  NodeId self() {
+    return self;
+  }
+
+  long nanos() {
+    return ports.clock().nanos();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.holdfast.server.socket;
+
+import dev.holdfast.runtime.socket.EntrySocket;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.SocketClient;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import dev.holdfast.api.Headers;
+/** The half of a {@link SocketConnection} that lives on the node's loop. */
+final class NodeEnd implements SocketClient {
+  private final SocketThread thread;
+  private final SocketConnection connection;
+  private @Nullable EntrySocket socket;
+  private boolean hasOverflowed;
+
+  NodeEnd(SocketThread thread, SocketConnection connection) {
+    this.thread = thread;
+    this.connection = connection;
+  }
+
+  void open(Function<SocketClient, EntrySocket> opener) {
+    socket = opener.apply(this);
+  }
+
+  void receive(boolean isText, byte[] payload) {
+    Objects.requireNonNull(socket).receive(isText, payload);
+  }
+
+  void onClientClosed() {
+    Objects.requireNonNull(socket).close();
+  }
+
+  @Override
+  public void accepted(Headers headers) {
+    thread.fromNode(() -> connection.accept(headers));
+  }
+
+  @Override
+  public void refused(Response response) {
+    thread.fromNode(() -> connection.refuse(response));
+  }
+
+  /** Once one message is dropped so are all, since a socket that stays open must have no gap. */
+  @Override
+  public void send(boolean isText, byte[] payload) {
+    if (!hasOverflowed && !thread.queue(connection, isText, payload)) {
+      hasOverflowed = true;
+      close(WebSocketCloseStatus.TRY_AGAIN_LATER.code(), "This node has too much to send.");
+    }
+  }
+
+  @Override
+  public void close(int code, String reason) {
+    thread.fromNode(() -> connection.close(code, reason));
+  }
+
+  @Override
+  public void handled(int payloadBytes) {
+    if (connection.window().onHandled(payloadBytes)) {
+      thread.fromNode(connection::updateReading);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.holdfast.server.socket;
+
+import java.util.concurrent.atomic.AtomicLong;
+/** Bounds one socket's messages that its object has yet to handle. Any thread may use it. */
+final class ReceiveWindow {
+  private static final int BYTES_MAX = 64 << 10;
+  private static final int MESSAGE_BYTES = 128;
+
+  private final AtomicLong bytes = new AtomicLong();
+
+  void onReceived(int payloadBytes) {
+    bytes.addAndGet(MESSAGE_BYTES + payloadBytes);
+  }
+
+  /** Returns whether this has opened a window that was full. */
+  boolean onHandled(int payloadBytes) {
+    long before = bytes.getAndAdd(-MESSAGE_BYTES - payloadBytes);
+    return before >= BYTES_MAX && before - MESSAGE_BYTES - payloadBytes < BYTES_MAX;
+  }
+
+  boolean isFull() {
+    return bytes.get() >= BYTES_MAX;
+  }
+}

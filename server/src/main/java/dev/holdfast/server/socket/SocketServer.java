@@ -1,0 +1,83 @@
+package dev.holdfast.server.socket;
+
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.server.feed.Handshake;
+import dev.holdfast.server.process.HeapBudget;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.server.feed.Watchers;
+import dev.holdfast.server.http.Exchange;
+import dev.holdfast.server.loop.Loop;
+import io.netty.channel.Channel;
+/** Takes over the connections that upgrade to a WebSocket. Any thread may use it. */
+public final class SocketServer implements AutoCloseable {
+  private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final Response REQUIRED =
+      Problems.badRequest("This path takes a WebSocket, version 13.");
+
+  private final Loop nodeLoop;
+  private final BiFunction<Routed.ToSocket, SocketClient, EntrySocket> node;
+  private final Watchers watchers;
+  private final long threadBytesMax;
+
+  /** Each is started by its first socket, so an application with none pays for none. */
+  private final List<SocketThread> threads = new ArrayList<>();
+
+  private int dealt;
+
+  /**
+   * @param node opens a socket, on {@code nodeLoop}
+   * @param watchers serves feeds, and has the places that both kinds of WebSocket share
+   */
+  public SocketServer(
+      Loop nodeLoop,
+      BiFunction<Routed.ToSocket, SocketClient, EntrySocket> node,
+      Watchers watchers,
+      HeapBudget heap) {
+    this.nodeLoop = nodeLoop;
+    this.node = node;
+    this.watchers = watchers;
+    threadBytesMax = heap.bytes(HeapBudget.Share.HTTP) / THREADS;
+  }
+
+  /** Answers a request for either kind of WebSocket. Call it on the exchange's thread. */
+  public void upgrade(Exchange exchange, Routed.Upgrade route) {
+    HttpRequest head = exchange.head();
+    switch (route) {
+      case Routed.ToFeed feed -> watchers.accept(exchange, feed);
+      case Routed.ToSocket socket ->
+          Handshake.of(exchange)
+              .ifPresentOrElse(
+                  handshake -> exchange.upgrade(channel -> take(channel, handshake, socket, head)),
+                  () -> exchange.respond(REQUIRED));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    threads.forEach(SocketThread::close);
+  }
+
+  private void take(Channel channel, Handshake handshake, Routed.ToSocket route, HttpRequest head) {
+    if (watchers.admit(channel, handshake, route, head)) {
+      channel.closeFuture().addListener(_ -> watchers.release());
+      SocketThread thread = nextThread();
+      var connection = new SocketConnection(thread, channel, handshake);
+      channel.deregister().addListener(_ -> thread.adopt(connection, it -> node.apply(route, it)));
+    }
+  }
+
+  private synchronized SocketThread nextThread() {
+    if (threads.size() < THREADS) {
+      threads.add(new SocketThread(nodeLoop, threadBytesMax));
+    }
+    dealt = (dealt + 1) % THREADS;
+    return threads.get(Math.floorMod(dealt - 1, THREADS));
+  }
+}

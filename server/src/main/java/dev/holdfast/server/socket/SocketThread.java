@@ -1,0 +1,136 @@
+package dev.holdfast.server.socket;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.server.feed.Frames;
+import java.util.function.Function;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Courier;
+/** One thread that reads and writes sockets, and what they share. */
+final class SocketThread implements AutoCloseable {
+  private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** What a hand-over weighs besides its payload. */
+  private static final int TASK_BYTES = 64;
+
+  private final Loop loop = new Loop("socket");
+  private final Courier<Runnable> toNode;
+  private final Courier<Runnable> fromNode;
+  private final long bytesMax;
+  private final Set<SocketConnection> connections = new LinkedHashSet<>();
+  private final List<SocketConnection> unflushed = new ArrayList<>();
+
+  /** Of the messages that the node has handed over, and this thread has yet to come to. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  /** Of half-read messages, and of what the kernel has had no room for. */
+  private long heldBytes;
+
+  /** The last payload that the node's loop handed over, which others may share. */
+  private byte @Nullable [] lastQueued;
+
+  private byte @Nullable [] lastFramed;
+  private boolean lastWasText;
+  private @Nullable ByteBuf lastFrame;
+
+  SocketThread(Loop nodeLoop, long bytesMax) {
+    this.bytesMax = bytesMax;
+    loop.afterEachBurst(this::flush);
+    toNode = new Courier<>(loop, nodeLoop, Runnable::run);
+    fromNode = new Courier<>(nodeLoop, loop, Runnable::run);
+    loop.every(TICK_NANOS, () -> List.copyOf(connections).forEach(SocketConnection::tick));
+  }
+
+  /** For any thread: takes a channel that no thread has, and asks its object to accept it. */
+  void adopt(SocketConnection connection, Function<SocketClient, EntrySocket> opener) {
+    loop.eventLoop()
+        .register(connection.channel())
+        .addListener(registered -> {
+          if (registered.isSuccess()) {
+            connections.add(connection);
+            connection.open(opener);
+          }
+        });
+  }
+
+  void forget(SocketConnection connection) {
+    connections.remove(connection);
+  }
+
+  /** For this thread: runs a task on the node's loop, after those that came before. */
+  void toNode(Runnable task) {
+    toNode.send(task);
+  }
+
+  /** For the node's loop: runs a task on this thread, after those that came before. */
+  void fromNode(Runnable task) {
+    fromNode.send(task);
+  }
+
+  /** For the node's loop: has a message written, unless this thread is too far behind. */
+  @SuppressWarnings("ReferenceEquality") // A broadcast gives every socket the same array.
+  boolean queue(SocketConnection connection, boolean isText, byte[] payload) {
+    int weightBytes = TASK_BYTES + (payload == lastQueued ? 0 : payload.length);
+    if (queuedBytes.get() > bytesMax) {
+      return false;
+    }
+    lastQueued = payload;
+    queuedBytes.addAndGet(weightBytes);
+    fromNode(() -> {
+      queuedBytes.addAndGet(-weightBytes);
+      connection.write(frameOf(isText, payload));
+    });
+    return true;
+  }
+
+  void flushLater(SocketConnection connection) {
+    unflushed.add(connection);
+  }
+
+  /** Changes what the sockets hold, and returns whether that is now too much. */
+  boolean hold(long bytes) {
+    heldBytes += bytes;
+    return heldBytes > bytesMax;
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  /** A broadcast is framed once. */
+  @SuppressWarnings("ReferenceEquality")
+  private ByteBuf frameOf(boolean isText, byte[] payload) {
+    if (lastFrame == null || payload != lastFramed || isText != lastWasText) {
+      releaseFrame();
+      lastFramed = payload;
+      lastWasText = isText;
+      lastFrame = Frames.frame(isText ? Frames.TEXT : Frames.BINARY, payload);
+    }
+    return lastFrame.retainedDuplicate();
+  }
+
+  private void flush() {
+    for (int i = 0; i < unflushed.size(); i++) {
+      unflushed.get(i).flush();
+    }
+    unflushed.clear();
+    releaseFrame();
+  }
+
+  private void releaseFrame() {
+    if (lastFrame != null) {
+      lastFrame.release();
+      lastFrame = null;
+      lastFramed = null;
+    }
+  }
+}
