@@ -167,7 +167,8 @@ public interface Context {
    * @param name is shared with the families of timers, since a close is handled like a timer
    * @param onClose is given each accepted socket once, after its last message
    */
-  Sockets sockets(String name, BiConsumer<Socket, SocketMessage> onMessage, Consumer<Socket> onClose);
+  Sockets sockets(
+      String name, BiConsumer<Socket, SocketMessage> onMessage, Consumer<Socket> onClose);
 
   /**
    * Declares that this object publishes a feed.

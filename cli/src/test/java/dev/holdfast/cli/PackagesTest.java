@@ -25,7 +25,8 @@ class PackagesTest {
   @ParameterizedTest
   @CsvSource({
     "host, log release folder security",
-    "server, metrics process store disk loop turn link call http feed socket backup admin rehearsal node"
+    "server, metrics process store disk loop turn link call http feed socket backup admin rehearsal"
+        + " node"
   })
   void aPackageUsesOnlyTheLayersBelowIt(String module, String order) {
     String prefix = "dev.holdfast." + module + ".";

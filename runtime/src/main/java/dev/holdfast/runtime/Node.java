@@ -1,8 +1,5 @@
 package dev.holdfast.runtime;
 
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.runtime.socket.SocketSessions;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -32,6 +29,9 @@ import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.runtime.request.Ingress;
 import dev.holdfast.runtime.shard.Shards;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.SocketSessions;
 import java.util.Map;
 import java.util.function.Consumer;
 

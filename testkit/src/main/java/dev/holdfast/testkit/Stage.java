@@ -1,6 +1,5 @@
 package dev.holdfast.testkit;
 
-import java.util.Optional;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.RequestHead;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -107,7 +107,10 @@ final class Stage {
     await(cluster::isAtFullStrength, "every shard to have an owner");
     Machine owner = cluster.claimantOf(cluster.shardOf(object)).orElseThrow();
     return dice.pick(
-        cluster.machines().stream().filter(it -> !it.equals(owner)).flatMap(it -> it.node().stream()).toList());
+        cluster.machines().stream()
+            .filter(it -> !it.equals(owner))
+            .flatMap(it -> it.node().stream())
+            .toList());
   }
 
   void crash(NodeProcess process) {

@@ -108,7 +108,10 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return new Watcher(stage(), path);
   }
 
-  /** Opens a two-way WebSocket on a node other than its object's owner, and waits for the object to accept or refuse it. */
+  /**
+   * Opens a two-way WebSocket on a node other than its object's owner, and waits for the object to
+   * accept or refuse it.
+   */
   public TestSocket connect(String path) {
     var socket = new TestSocket(stage(), path);
     lastAddressed = socket.object();

@@ -1,19 +1,21 @@
 package dev.holdfast.testkit;
 
-import dev.holdfast.runtime.Node;
-import java.util.function.Consumer;
-import java.util.ArrayDeque;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.runtime.app.Json;
-import dev.holdfast.simulator.world.NodeProcess;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.ObjectAddress;
-import java.util.Objects;
-import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.socket.SocketClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A client's two-way WebSocket. It stays on the node that it was opened on, so if that node
  * crashes, the socket is closed with the code 1006.
@@ -63,7 +65,8 @@ public final class TestSocket {
     if (payload.length > EntrySocket.MESSAGE_BYTES_MAX) {
       throw new IllegalArgumentException("a node would close the socket for so large a message");
     }
-    connection.accept(_ -> Objects.requireNonNull(socket).receive(!(message instanceof byte[]), payload));
+    connection.accept(
+        _ -> Objects.requireNonNull(socket).receive(!(message instanceof byte[]), payload));
   }
 
   /** Lets time pass until there is a message that this has not yet returned. */

@@ -1,22 +1,24 @@
 package dev.holdfast.testkit;
 
-import dev.holdfast.api.Cell;
-import dev.holdfast.api.Definition;
-import java.time.Duration;
-import java.util.List;
-import dev.holdfast.api.OrderedMap;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import dev.holdfast.api.SocketMessage;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
+import dev.holdfast.api.Counter;
+import dev.holdfast.api.Definition;
+import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import dev.holdfast.api.Socket;
+import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
-import dev.holdfast.api.Counter;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
 class SocketTest {
   @RegisterExtension final TestCluster cluster = TestCluster.of(SocketTest::define);
 
@@ -45,7 +47,9 @@ class SocketTest {
       Socket socket = guests.accept();
       names.put(socket.id(), name);
       guests.send(socket, "hello " + name);
-      return name.equals("forgotten") ? Reply.noContent() : socket.withHeader("Sec-WebSocket-Protocol", "v1");
+      return name.equals("forgotten")
+          ? Reply.noContent()
+          : socket.withHeader("Sec-WebSocket-Protocol", "v1");
     }
 
     void heard(Socket socket, SocketMessage message) {

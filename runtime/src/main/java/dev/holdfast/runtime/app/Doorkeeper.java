@@ -3,7 +3,6 @@ package dev.holdfast.runtime.app;
 import dev.holdfast.api.Authenticator;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.Guard;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import java.util.Optional;
 import java.util.function.Function;

@@ -8,7 +8,11 @@ import java.util.function.BiFunction;
 /** What answers at a method and a path. */
 sealed interface Endpoint {
   /** A route to an object of a type. The handler is given an instance of that type's class. */
-  record Route(String type, BiFunction<Object, Request, Reply> handler, WantedDetails wanted, boolean opensSocket)
+  record Route(
+      String type,
+      BiFunction<Object, Request, Reply> handler,
+      WantedDetails wanted,
+      boolean opensSocket)
       implements Endpoint {}
 
   /** A feed of an object of a type. */

@@ -1,15 +1,14 @@
 package dev.holdfast.runtime.reply;
 
-import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.app.Router;
-import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.runtime.request.RequestKeys;
 import dev.holdfast.runtime.turn.ExternalEvent;
 import dev.holdfast.runtime.turn.Turn;
@@ -44,7 +43,8 @@ public final class DeferredReplies {
     }
 
     private byte[] encode() {
-      return ResponseCodec.write(response, new Encoder().flag(isSettled).number(dueMillis)).toBytes();
+      return ResponseCodec.write(response, new Encoder().flag(isSettled).number(dueMillis))
+          .toBytes();
     }
   }
 

@@ -1,12 +1,11 @@
 package dev.holdfast.runtime.reply;
 
-import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.runtime.turn.Output;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.reply;
 
-import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.wire.Decoder;
@@ -13,6 +12,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.port.ResponseCodec;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

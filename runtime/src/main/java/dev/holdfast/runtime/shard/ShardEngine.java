@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.runtime.socket.ShardSockets;
 import dev.holdfast.api.Cell;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.Blueprint;
@@ -33,6 +32,7 @@ import dev.holdfast.runtime.reply.Await;
 import dev.holdfast.runtime.reply.DeferredReplies;
 import dev.holdfast.runtime.request.RequestEvent;
 import dev.holdfast.runtime.request.RequestKeys;
+import dev.holdfast.runtime.socket.ShardSockets;
 import dev.holdfast.runtime.state.FormerNames;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
@@ -92,7 +92,8 @@ public final class ShardEngine {
     parked = new ParkedEvents(objects, head, new AllKeepers());
     keys = new RequestKeys(objects, head);
     replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
-    sockets = new ShardSockets(objects, node.socketSessions()::sendFrame, timeline(), () -> shortOfDisk);
+    sockets =
+        new ShardSockets(objects, node.socketSessions()::sendFrame, timeline(), () -> shortOfDisk);
     clerk = new Clerk(objects);
     queues = new ShardQueues(objects, origin.ordinalOf(tenure), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.shard;
 
-import dev.holdfast.runtime.socket.SocketSessions;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.cluster.Peer;
@@ -28,6 +27,7 @@ import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.runtime.reply.ReplyWaiters;
+import dev.holdfast.runtime.socket.SocketSessions;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Activations;
 import java.util.ArrayList;

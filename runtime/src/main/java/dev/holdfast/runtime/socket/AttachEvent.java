@@ -1,11 +1,12 @@
 package dev.holdfast.runtime.socket;
 
 import dev.holdfast.runtime.guard.ApplicationException;
-import java.util.ArrayList;
-import dev.holdfast.runtime.turn.ExternalEvent;
-import java.util.List;
 import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.turn.ExternalEvent;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Begins a new stream to a session, with the stored deliveries that the session has missed. */
 record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
     implements ExternalEvent {
@@ -27,7 +28,8 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
         return;
       }
     }
-    shard.emit(turn, new Release.Attach(turn.address(), session, batch.node(), missed, summary.last()));
+    shard.emit(
+        turn, new Release.Attach(turn.address(), session, batch.node(), missed, summary.last()));
   }
 
   /** The session's next receipt names no stream, so its node asks again. */

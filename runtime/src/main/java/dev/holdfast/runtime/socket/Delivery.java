@@ -1,9 +1,10 @@
 package dev.holdfast.runtime.socket;
 
-import java.util.ArrayList;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.ArrayList;
 import java.util.List;
+
 /**
  * All that one turn has for entry nodes.
  *

@@ -1,12 +1,13 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.runtime.port.ResponseCodec;
+import dev.holdfast.api.Headers;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.port.HeaderCodec;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.port.HeaderCodec;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.port.ResponseCodec;
+
 /** Something that a turn has an entry node do. It is stored in the form in which it is sent. */
 sealed interface Directive {
   /** Stands for every session, or for every socket. */
@@ -55,9 +56,7 @@ sealed interface Directive {
     return switch (in.tag()) {
       case 0 -> new Born(in.number(), in.number());
       case 1 -> new Accept(in.number(), in.number(), in.number(), HeaderCodec.read(in));
-      case 2 ->
-          new Refuse(
-              in.number(), in.number(), ResponseCodec.read(in));
+      case 2 -> new Refuse(in.number(), in.number(), ResponseCodec.read(in));
       case 3 -> new Send(in.number(), in.number(), in.flag(), in.bytes());
       case 4 -> new Close(in.number(), in.number(), in.count(), in.text());
       case 5 -> new End();
@@ -71,7 +70,8 @@ sealed interface Directive {
       case Accept it ->
           HeaderCodec.write(
               it.headers, out.tag(1).number(it.session).number(it.input).number(it.socket));
-      case Refuse it -> ResponseCodec.write(it.response, out.tag(2).number(it.session).number(it.input));
+      case Refuse it ->
+          ResponseCodec.write(it.response, out.tag(2).number(it.session).number(it.input));
       case Send it ->
           out.tag(3).number(it.session).number(it.socket).flag(it.isText).bytes(it.payload);
       case End _ -> out.tag(5);

@@ -1,16 +1,17 @@
 package dev.holdfast.runtime.socket;
 
+import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Response;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.port.Response;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** All of this node's sockets to one object. For the loop only. */
 final class EntrySession {
   private static final int GOING_AWAY = 1001;
@@ -104,7 +105,14 @@ final class EntrySession {
       long first = inputs.lastSent() + 1;
       var batch =
           new InputBatch(
-              id, node.self(), birth, attachment, delivered, inputs.acknowledged(), first, inputs.takeBatch());
+              id,
+              node.self(),
+              birth,
+              attachment,
+              delivered,
+              inputs.acknowledged(),
+              first,
+              inputs.takeBatch());
       long sentInRound = round;
       node.carry(batch.toRequest(object), outcome -> onOutcome(batch, sentInRound, outcome));
     }
@@ -147,7 +155,8 @@ final class EntrySession {
     if (hasEnded) {
       return;
     }
-    Response response = outcome instanceof Outcome.Answered(Response it) ? it : Problems.UNAVAILABLE;
+    Response response =
+        outcome instanceof Outcome.Answered(Response it) ? it : Problems.UNAVAILABLE;
     if (response.status() == Receipt.ENDED.status()) {
       end(GOING_AWAY, "The object was deleted, or had lost touch with this node.");
       return;

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.socket;
 
 import dev.holdfast.replication.cluster.NodeId;
+
 /** Sends a stream's frames to an entry node, which may be this one. */
 @FunctionalInterface
 public interface FrameSender {

@@ -1,15 +1,17 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.runtime.app.BadRequest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.SocketMessage;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.app.BadRequest;
+import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.RequestDetails;
-import dev.holdfast.api.SocketMessage;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Something that a socket's client has done. Each is one turn of the object. */
 sealed interface Input {
   /** A handshake. */

@@ -1,11 +1,12 @@
 package dev.holdfast.runtime.socket;
 
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import java.util.List;
-import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import java.util.List;
+
 /**
  * Some of a session's inputs, on their way to the owner. One with none is a heartbeat. The owner
  * answers each with a {@link Receipt}.

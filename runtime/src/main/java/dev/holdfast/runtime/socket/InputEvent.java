@@ -1,21 +1,23 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.runtime.guard.ApplicationException;
-import java.util.Arrays;
 import dev.holdfast.runtime.app.BadRequest;
-import dev.holdfast.runtime.turn.ExternalEvent;
-import dev.holdfast.runtime.reply.Interim;
-import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.turn.Turn;
+import dev.holdfast.runtime.reply.Interim;
+import dev.holdfast.runtime.turn.ExternalEvent;
 import dev.holdfast.runtime.turn.Label;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.Arrays;
+
 /**
  * One input at its object's owner. It runs only if it is its session's next, so one that is refused
  * or must wait holds back all that follow. The entry node then sends them again.
  */
-record InputEvent(ShardSockets shard, OwnerSession session, InputBatch batch, long number, Input input)
+record InputEvent(
+    ShardSockets shard, OwnerSession session, InputBatch batch, long number, Input input)
     implements ExternalEvent {
   private static final int INVALID_DATA = 1007;
   private static final int INTERNAL_ERROR = 1011;
@@ -45,7 +47,11 @@ record InputEvent(ShardSockets shard, OwnerSession session, InputBatch batch, lo
   @Override
   public void failed(Turn turn, ApplicationException failure) {
     if (isNext(turn)) {
-      reject(turn, Problems.HANDLER_FAILED, INTERNAL_ERROR, "The message failed, and changed nothing.");
+      reject(
+          turn,
+          Problems.HANDLER_FAILED,
+          INTERNAL_ERROR,
+          "The message failed, and changed nothing.");
     }
   }
 

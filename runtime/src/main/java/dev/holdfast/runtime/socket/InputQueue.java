@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** A session's inputs that have no receipt yet. It is the sender's window of go-back-N. */
 final class InputQueue {
   private static final int BATCH_BYTES = 128 << 10;

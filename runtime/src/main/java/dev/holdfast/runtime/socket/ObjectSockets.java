@@ -1,12 +1,14 @@
 package dev.holdfast.runtime.socket;
 
-import java.util.function.BiConsumer;
-import dev.holdfast.runtime.app.Json;
-import dev.holdfast.api.SocketMessage;
-import dev.holdfast.runtime.turn.Turn;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.api.Socket;
+import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
+import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.turn.Turn;
+import java.util.function.BiConsumer;
+
 /** What an author does with the sockets of one object, and the handlers of its instance. */
 record ObjectSockets(
     Turn turn, ShardSockets shard, String family, BiConsumer<Socket, SocketMessage> onMessage)

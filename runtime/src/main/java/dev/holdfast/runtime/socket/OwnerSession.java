@@ -1,8 +1,9 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.wire.Encoder;
 import org.jspecify.annotations.Nullable;
+
 /** What one tenure remembers of a session, and its stream. For the loop, but where noted. */
 final class OwnerSession {
   private static final int FRAME_BYTES = 256 << 10;

@@ -2,8 +2,9 @@ package dev.holdfast.runtime.socket;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import org.jspecify.annotations.Nullable;
 import dev.holdfast.runtime.port.Response;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The owner's answer to an {@link InputBatch}.
  *

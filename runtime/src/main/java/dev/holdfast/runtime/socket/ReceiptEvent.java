@@ -1,12 +1,13 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.InvocationEvent;
 import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.forward.Sender;
+import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.turn.Turn;
-import dev.holdfast.runtime.forward.Sender;
+
 /** Follows the inputs of a batch through the mailbox and the gate, and then answers the batch. */
 record ReceiptEvent(ShardSockets shard, OwnerSession session, InputBatch batch, Sender done)
     implements InvocationEvent {

@@ -1,19 +1,24 @@
 package dev.holdfast.runtime.socket;
 
-import java.util.List;
 import dev.holdfast.replication.cluster.NodeId;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.forward.Sender;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** What waits at an object's gate for its sockets. All share one sink, so they keep their order. */
 sealed interface Release {
   ObjectAddress object();
 
-  /** A turn's directives, and the number of the input that it handled if it came {@code from} one. */
+  /**
+   * A turn's directives, and the number of the input that it handled if it came {@code from} one.
+   */
   record Turned(ObjectAddress object, Delivery delivery, @Nullable OwnerSession from, long input)
       implements Release {}
 
-  /** A new stream, which begins with {@code missed} and so accounts for all up to {@code stored}. */
+  /**
+   * A new stream, which begins with {@code missed} and so accounts for all up to {@code stored}.
+   */
   record Attach(
       ObjectAddress object, OwnerSession session, NodeId node, List<Delivery> missed, long stored)
       implements Release {}

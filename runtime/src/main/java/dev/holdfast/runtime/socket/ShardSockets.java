@@ -1,28 +1,29 @@
 package dev.holdfast.runtime.socket;
 
-import java.util.concurrent.ConcurrentMap;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import dev.holdfast.api.Socket;
+import dev.holdfast.api.SocketMessage;
+import dev.holdfast.api.Sockets;
+import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.port.Clock;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.timer.ShardTimers;
 import dev.holdfast.runtime.turn.Instance;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Sink;
+import dev.holdfast.runtime.turn.Turn;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.turn.ObjectHost;
-import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.timer.ShardTimers;
-import dev.holdfast.runtime.turn.Sink;
-import dev.holdfast.api.SocketMessage;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import dev.holdfast.runtime.turn.Turn;
-import dev.holdfast.api.Socket;
-import dev.holdfast.api.Sockets;
-import dev.holdfast.runtime.forward.Sender;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The owner's end of the sockets of one shard's objects, for one tenure. */
 public final class ShardSockets {
   /** The method of a request that carries a session's inputs. No route has it. */
@@ -162,7 +163,9 @@ public final class ShardSockets {
           }
         }
         case Release.Attach attach ->
-            attach.session().attach(new StreamPosition(host.tenure().epoch(), ++streams, 0), attach);
+            attach
+                .session()
+                .attach(new StreamPosition(host.tenure().epoch(), ++streams, 0), attach);
         case Release.Answer(_, OwnerSession session, long handled, Sender done) -> {
           session.onReleased(handled);
           done.accept(new Outcome.Answered(session.receipt().toResponse()));

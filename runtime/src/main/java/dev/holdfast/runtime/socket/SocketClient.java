@@ -1,7 +1,8 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.runtime.port.Response;
 import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.port.Response;
+
 /**
  * A client's connection, as its entry node sees it. All methods are called on the loop, and none
  * may call back inline. Nothing is sent after a refusal or a close.

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.socket;
 
 import dev.holdfast.api.Socket;
+
 /**
  * What a {@link Socket} stands for.
  *

@@ -4,9 +4,10 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ObjectState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.state.ObjectState;
+
 /** What an object stores of its sockets, within a turn. Stored data depends on these bytes. */
 record SocketRows(ObjectState state) {
   private static final Key SUMMARY = Layout.SOCKETS.tag(0);

@@ -1,24 +1,25 @@
 package dev.holdfast.runtime.socket;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.forward.Forwarder;
-import java.util.HashMap;
 import dev.holdfast.runtime.forward.Invocation;
+import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.RuntimePorts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.holdfast.replication.port.Network;
-import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.forward.Outcome;
-import dev.holdfast.runtime.port.RuntimePorts;
-import dev.holdfast.replication.cluster.ShardMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
 /** The entry node's end of all its clients' sockets. For the loop only. */
 public final class SocketSessions {
   /** The first byte of a stream's frames, which go only to nodes that have opened a session. */
@@ -40,7 +41,12 @@ public final class SocketSessions {
 
   /** Makes those of the node {@code self}. */
   public SocketSessions(
-      NodeId self, ShardMap map, Forwarder forwarder, Network network, RuntimePorts ports, Limits limits) {
+      NodeId self,
+      ShardMap map,
+      Forwarder forwarder,
+      Network network,
+      RuntimePorts ports,
+      Limits limits) {
     this.self = self;
     this.forwarder = forwarder;
     this.network = network;
@@ -61,7 +67,8 @@ public final class SocketSessions {
   public EntrySocket open(ObjectRequest handshake, SocketClient client) {
     EntrySession session = byObject.get(handshake.object());
     if (session == null) {
-      session = new EntrySession(ports.random().nextLong(1, Long.MAX_VALUE), handshake.object(), this);
+      session =
+          new EntrySession(ports.random().nextLong(1, Long.MAX_VALUE), handshake.object(), this);
       byObject.put(session.object, session);
       byId.put(session.id, session);
     }

@@ -1,14 +1,15 @@
 package dev.holdfast.runtime.socket;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.turn.Participant;
-import dev.holdfast.runtime.timer.ShardTimers;
-import dev.holdfast.runtime.turn.Turn;
 import dev.holdfast.runtime.socket.SocketRows.Session;
 import dev.holdfast.runtime.socket.SocketRows.Summary;
+import dev.holdfast.runtime.timer.ShardTimers;
+import dev.holdfast.runtime.turn.Participant;
+import dev.holdfast.runtime.turn.Turn;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one turn does with its object's sockets. Only at the turn's end is it known whether it
  * writes, and so whether its input's number and its directives must be stored.

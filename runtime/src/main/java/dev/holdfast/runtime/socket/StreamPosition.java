@@ -1,8 +1,9 @@
 package dev.holdfast.runtime.socket;
 
-import java.util.Comparator;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.Comparator;
+
 /**
  * The place of a frame among all that owners send to one session.
  *

@@ -1,13 +1,14 @@
 package dev.holdfast.runtime.socket;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.concurrent.TimeUnit;
 import dev.holdfast.api.Timers;
-import dev.holdfast.runtime.turn.Turn;
 import dev.holdfast.runtime.socket.SocketRows.Session;
 import dev.holdfast.runtime.socket.SocketRows.Summary;
+import dev.holdfast.runtime.turn.Turn;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
 /**
  * The timer that an object has while it has sessions. It closes the sockets of nodes that have gone
  * silent, and deletes the deliveries that all the others have acknowledged.
@@ -67,7 +68,8 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
     if (suspectedAtNanos != null && heardAtNanos - suspectedAtNanos < 0) {
       return nowNanos - suspectedAtNanos >= SILENCE_NANOS;
     }
-    session.suspectedAtNanos = nowNanos - heardAtNanos >= SILENCE_NANOS ? Long.valueOf(nowNanos) : null;
+    session.suspectedAtNanos =
+        nowNanos - heardAtNanos >= SILENCE_NANOS ? Long.valueOf(nowNanos) : null;
     return false;
   }
 }

@@ -6,7 +6,8 @@
  * also stores its input's number, so no later owner runs it again.
  *
  * <p>What turns send goes back in a stream of frames. A turn that writes also stores what it sends,
- * until every session has acknowledged it, and a new stream begins with what its session has missed.
+ * until every session has acknowledged it, and a new stream begins with what its session has
+ * missed.
  */
 @NullMarked
 package dev.holdfast.runtime.socket;

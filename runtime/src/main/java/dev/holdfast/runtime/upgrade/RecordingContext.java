@@ -1,8 +1,5 @@
 package dev.holdfast.runtime.upgrade;
 
-import dev.holdfast.api.SocketMessage;
-import dev.holdfast.api.Sockets;
-import dev.holdfast.api.Socket;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Calls;
@@ -19,6 +16,9 @@ import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Question;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Sender;
+import dev.holdfast.api.Socket;
+import dev.holdfast.api.SocketMessage;
+import dev.holdfast.api.Sockets;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.codec.AnswerSchema;
 import dev.holdfast.runtime.codec.Codec;
@@ -145,7 +145,8 @@ final class RecordingContext implements Context {
   }
 
   @Override
-  public Sockets sockets(String name, BiConsumer<Socket, SocketMessage> onMessage, Consumer<Socket> onClose) {
+  public Sockets sockets(
+      String name, BiConsumer<Socket, SocketMessage> onMessage, Consumer<Socket> onClose) {
     declare(Kind.TIMERS, name, List::of);
     return new NoSockets();
   }

@@ -78,7 +78,8 @@ public record Handshake(
 
   /** It does not wait for room to write, or a client that never reads would keep its socket. */
   public void refuse(Channel channel, Response problem) {
-    var answer = new Answer(problem.status(), problem.contentType(), problem.body(), "", problem.headers());
+    var answer =
+        new Answer(problem.status(), problem.contentType(), problem.body(), "", problem.headers());
     channel.writeAndFlush(answer.signedBy(signer).encodeAsLast(channel.alloc()));
     channel.close();
   }

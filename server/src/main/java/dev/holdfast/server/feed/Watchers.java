@@ -127,7 +127,8 @@ public final class Watchers implements AutoCloseable {
    * Gives a WebSocket of either kind a place, and has its credentials checked from time to time. If
    * there is no place, this refuses it and returns false.
    */
-  public boolean admit(Channel channel, Handshake handshake, Routed.Upgrade route, HttpRequest head) {
+  public boolean admit(
+      Channel channel, Handshake handshake, Routed.Upgrade route, HttpRequest head) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
     if (!clients.hasRoomForWatcher(clients.taken() - connected()) || !places.tryAcquire()) {
       pushers.forEach(Pusher::onCrowded);

@@ -1,6 +1,5 @@
 package dev.holdfast.server.node;
 
-import dev.holdfast.server.socket.SocketServer;
 import com.sun.management.ThreadMXBean;
 import dev.holdfast.coordinator.Applicant;
 import dev.holdfast.coordinator.Membership;
@@ -43,6 +42,7 @@ import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.HeapReserve;
 import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
+import dev.holdfast.server.socket.SocketServer;
 import dev.holdfast.server.turn.ApplicationLoader;
 import dev.holdfast.server.turn.FeedTimeLimit;
 import dev.holdfast.server.turn.Workers;

@@ -1,13 +1,14 @@
 package dev.holdfast.server.socket;
 
-import dev.holdfast.runtime.socket.EntrySocket;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import dev.holdfast.api.Headers;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** The half of a {@link SocketConnection} that lives on the node's loop. */
 final class NodeEnd implements SocketClient {
   private final SocketThread thread;

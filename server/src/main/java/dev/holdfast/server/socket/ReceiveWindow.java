@@ -1,6 +1,7 @@
 package dev.holdfast.server.socket;
 
 import java.util.concurrent.atomic.AtomicLong;
+
 /** Bounds one socket's messages that its object has yet to handle. Any thread may use it. */
 final class ReceiveWindow {
   private static final int BYTES_MAX = 64 << 10;

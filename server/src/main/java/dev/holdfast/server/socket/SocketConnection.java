@@ -1,33 +1,35 @@
 package dev.holdfast.server.socket;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.server.feed.Frames;
+import dev.holdfast.server.feed.Handshake;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.nio.ByteBuffer;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.server.feed.Frames;
-import java.util.function.Function;
-import dev.holdfast.server.feed.Handshake;
-import org.jspecify.annotations.Nullable;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import dev.holdfast.runtime.port.Response;
 import io.netty.channel.SimpleChannelInboundHandler;
-import dev.holdfast.runtime.socket.SocketClient;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.holdfast.api.Headers;
-import io.netty.channel.Channel;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** One two-way WebSocket (RFC 6455). For its {@link SocketThread} only. */
 final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final int UNWRITTEN_BYTES_MAX = 8 << 20;
@@ -152,7 +154,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   void updateReading() {
-    channel.config().setAutoRead(state == State.CLOSING || (state == State.OPEN && !window.isFull()));
+    channel
+        .config()
+        .setAutoRead(state == State.CLOSING || (state == State.OPEN && !window.isFull()));
   }
 
   /** Pings keep proxies from closing a quiet socket, and find a client that has vanished. */
@@ -169,8 +173,12 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof CloseWebSocketFrame goodbye) {
-      int code = goodbye.statusCode() < 0 ? WebSocketCloseStatus.NORMAL_CLOSURE.code() : goodbye.statusCode();
-      ChannelFuture answered = state == State.OPEN ? sayGoodbye(code, "") : channel.newSucceededFuture();
+      int code =
+          goodbye.statusCode() < 0
+              ? WebSocketCloseStatus.NORMAL_CLOSURE.code()
+              : goodbye.statusCode();
+      ChannelFuture answered =
+          state == State.OPEN ? sayGoodbye(code, "") : channel.newSucceededFuture();
       answered.addListener(_ -> channel.close());
     } else if (state == State.OPEN) {
       silentTicks = 0;

@@ -1,23 +1,25 @@
 package dev.holdfast.server.socket;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.server.feed.Handshake;
-import dev.holdfast.server.process.HeapBudget;
-import io.netty.handler.codec.http.HttpRequest;
-import java.util.List;
 import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.server.feed.Handshake;
 import dev.holdfast.server.feed.Watchers;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.process.HeapBudget;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+
 /** Takes over the connections that upgrade to a WebSocket. Any thread may use it. */
 public final class SocketServer implements AutoCloseable {
-  private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final int THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private static final Response REQUIRED =
       Problems.badRequest("This path takes a WebSocket, version 13.");
 

@@ -1,19 +1,20 @@
 package dev.holdfast.server.socket;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.server.feed.Frames;
+import dev.holdfast.server.loop.Courier;
+import dev.holdfast.server.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.server.feed.Frames;
-import java.util.function.Function;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.loop.Courier;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** One thread that reads and writes sockets, and what they share. */
 final class SocketThread implements AutoCloseable {
   private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
