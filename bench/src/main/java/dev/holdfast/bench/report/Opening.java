@@ -27,7 +27,7 @@ record Opening(Plan plan, Findings findings) {
     var timeline = findings.timeline();
     var waits = timeline.sum(Traffic.HOT, Measure.WAITS, second, second + 1);
     var due = timeline.sum(Traffic.HOT, List.of(Measure.OWN_LAG), second, second + 1);
-    return waits.getTotalCount() == due.getTotalCount()
+    return waits.getTotalCount() >= due.getTotalCount()
         && Text.millis(waits, 50) <= MEDIAN_MILLIS_MAX;
   }
 }
