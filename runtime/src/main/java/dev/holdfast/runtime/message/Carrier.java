@@ -28,11 +28,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A busy sender's messages are gathered for a moment, and leave together. Their receivers then
  * share wake-ups, entries and syncs, and the sender takes their receipts once a tick. See
  * journal/what-a-ticket-costs.md.
+ *
+ * <p>Many quiet senders have nothing to gather. But on a busy node their entries, and their
+ * receivers', wait to share the packets and syncs of other writes. See journal/a-write-in-the-fleet.md.
  */
 final class Carrier {
   /** A sender that leaves this long between its messages, on average, never waits. */
   private static final long QUIET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final int QUIET_BURST = 10;
   private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** More would keep requests from the loop for over half a millisecond. */
@@ -44,6 +48,7 @@ final class Carrier {
   private final ObjectHost host;
   private final Forwarder forwarder;
   private final Outlet outlet;
+  private final Pace nodePace;
   private final ArrayDeque<Shipment> held = new ArrayDeque<>();
   private final SequencedSet<Shipment> underWay = new LinkedHashSet<>();
   private final ArrayDeque<Source> toPostAtFlush = new ArrayDeque<>();
@@ -72,7 +77,7 @@ final class Carrier {
     private final Consumer<List<Finished>> listener;
     private final List<Outgoing> gathered = new ArrayList<>();
     private List<Finished> finished = new ArrayList<>();
-    private long quietAtNanos = host.ports().clock().nanos();
+    private final Pace pace = new Pace(QUIET_INTERVAL_NANOS, QUIET_BURST, host.ports().clock().nanos());
     private long gatheringSinceNanos;
     private boolean postsAtFlush;
 
@@ -82,18 +87,24 @@ final class Carrier {
     }
 
     @Override
+    public boolean isAwaited(List<Outgoing> attempts) {
+      return !nodePace.isBusy(host.ports().clock().nanos())
+          || outlet.isCrowded()
+          || countPatient(attempts) < attempts.size();
+    }
+
+    @Override
     public void release(List<Outgoing> attempts) {
       long nowNanos = host.ports().clock().nanos();
-      long debtNanos = Math.max(0, quietAtNanos - nowNanos);
-      boolean waits = debtNanos > GATHER_NANOS && !outlet.isCrowded();
-      for (Outgoing attempt : attempts) {
-        waits &= attempt.canWait();
-        debtNanos += attempt.canWait() ? QUIET_INTERVAL_NANOS : 0;
-        gathered.add(attempt);
-      }
-      quietAtNanos = nowNanos + Math.min(debtNanos, 2 * GATHER_NANOS);
-      if (!waits || gathered.size() >= GATHERED_MESSAGES_MAX) {
-        ship(waits);
+      int patient = countPatient(attempts);
+      boolean canWait = patient == attempts.size() && !outlet.isCrowded();
+      boolean gathers = canWait && pace.isBusy(nowNanos);
+      boolean isAtLeisure = gathers || (canWait && nodePace.isBusy(nowNanos));
+      pace.add(patient, nowNanos);
+      nodePace.add(patient, nowNanos);
+      gathered.addAll(attempts);
+      if (!gathers || gathered.size() >= GATHERED_MESSAGES_MAX) {
+        ship(isAtLeisure);
       } else if (gathering.add(this)) {
         gatheringSinceNanos = nowNanos;
       }
@@ -186,10 +197,11 @@ final class Carrier {
     }
   }
 
-  Carrier(ObjectHost host, Forwarder forwarder, Outlet outlet) {
+  Carrier(ObjectHost host, Forwarder forwarder, NodeMessages node) {
     this.host = host;
     this.forwarder = forwarder;
-    this.outlet = outlet;
+    outlet = node.outlet;
+    nodePace = node.pace;
   }
 
   /**
@@ -234,6 +246,14 @@ final class Carrier {
 
   void resume() {
     holds--;
+  }
+
+  private static int countPatient(List<Outgoing> attempts) {
+    int patient = 0;
+    for (Outgoing attempt : attempts) {
+      patient += attempt.canWait() ? 1 : 0;
+    }
+    return patient;
   }
 
   private void postUnlessHeld(ArrayDeque<Source> sources) {

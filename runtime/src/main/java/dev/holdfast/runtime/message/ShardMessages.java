@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.message;
 
 import dev.holdfast.runtime.forward.Forwarder;
-import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.queue.Lane;
@@ -26,18 +25,13 @@ public final class ShardMessages implements Runner.Factory {
   private final Carrier carrier;
   private final MessageBacklog backlog;
 
-  /** Makes the messages of a shard, which leave by the node's {@link #newOutlet}. */
-  public ShardMessages(ObjectHost host, ShardQueues queues, Forwarder forwarder, Outlet outlet) {
+  /** Makes the messages of a shard. */
+  public ShardMessages(ObjectHost host, ShardQueues queues, Forwarder forwarder, NodeMessages node) {
     this.host = host;
-    this.outlet = outlet;
-    carrier = new Carrier(host, forwarder, outlet);
+    outlet = node.outlet;
+    carrier = new Carrier(host, forwarder, node);
     backlog =
         new MessageBacklog(host.limits().messageBacklog(), queues.tallyOf(outlet.destination()));
-  }
-
-  /** Makes the room for all the messages that a node has in flight. */
-  public static Outlet newOutlet(Limits limits) {
-    return Outlet.of("#messages", Math.min(limits.windowBytes(), limits.nodeWindowBytes() / 4));
   }
 
   @Override

@@ -98,7 +98,7 @@ public final class ShardEngine {
     queues = new ShardQueues(objects, origin.ordinalOf(tenure), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
     timers = new ShardTimers(parked, node.ports().clock());
-    messages = new ShardMessages(objects, queues, node.forwarder(), node.messageOutlet());
+    messages = new ShardMessages(objects, queues, node.forwarder(), node.messages());
   }
 
   /** Returns what runs the shard's objects. */

@@ -14,7 +14,7 @@ import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Reception;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.guard.Initializers;
-import dev.holdfast.runtime.message.ShardMessages;
+import dev.holdfast.runtime.message.NodeMessages;
 import dev.holdfast.runtime.migration.Migration;
 import dev.holdfast.runtime.parking.ParkedEvents;
 import dev.holdfast.runtime.port.Limits;
@@ -24,7 +24,6 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TroubledCall;
-import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.runtime.reply.ReplyWaiters;
 import dev.holdfast.runtime.socket.SocketSessions;
@@ -63,7 +62,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final ReplyWaiters replyWaiters;
   private final ReplyNotifier replyNotifier;
   private final SocketSessions socketSessions;
-  private final Outlet messageOutlet;
+  private final NodeMessages messages;
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
   private final Map<Integer, Migration> converting = new LinkedHashMap<>();
@@ -86,7 +85,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     activations = new Activations(limits);
-    messageOutlet = ShardMessages.newOutlet(limits);
+    messages = new NodeMessages(limits, ports.clock().nanos());
     forwarder = new Forwarder(self, map, network, this, ports, limits);
     socketSessions = new SocketSessions(self.node(), map, forwarder, network, ports, limits);
     replyWaiters = new ReplyWaiters(self.node(), map, forwarder, ports.clock(), limits);
@@ -347,8 +346,8 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     return ports;
   }
 
-  Outlet messageOutlet() {
-    return messageOutlet;
+  NodeMessages messages() {
+    return messages;
   }
 
   Dispatchers dispatchers() {

@@ -17,6 +17,10 @@ final class Outputs {
       }
     }
 
+    boolean isAwaited() {
+      return sink.isAwaited(items);
+    }
+
     void release() {
       sink.release(items);
     }
@@ -69,7 +73,7 @@ final class Outputs {
       }
     }
     for (Lot<?> lot : lots) {
-      if (lot.sink.isAwaited()) {
+      if (lot.isAwaited()) {
         return true;
       }
     }

@@ -19,7 +19,7 @@ public interface Sink<T> {
   }
 
   /** Returns whether anyone would notice a delay. It is asked on the loop, and is only a hint. */
-  default boolean isAwaited() {
+  default boolean isAwaited(List<T> items) {
     return true;
   }
 }

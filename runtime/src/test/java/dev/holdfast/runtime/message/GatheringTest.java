@@ -100,6 +100,26 @@ class GatheringTest {
     assertThat(rig.log.leisurelyEntries).isEqualTo(2);
   }
 
+  @Test
+  void manyQuietSendersHurryNoSyncForTheirMessagesWhileTheirNodeIsBusy() {
+    int alone = hurriedEntriesOfOneMessage("first");
+    for (int i = 0; i < 100; i++) {
+      hurriedEntriesOfOneMessage("sender" + i);
+    }
+
+    assertThat(hurriedEntriesOfOneMessage("amongMany")).isEqualTo(alone - 1);
+    assertThat(rig.diary("of-amongMany")).containsExactly("note");
+
+    rig.passMillis(1_000);
+    assertThat(hurriedEntriesOfOneMessage("last")).isEqualTo(alone);
+  }
+
+  private int hurriedEntriesOfOneMessage(String sender) {
+    long before = rig.log.length() - rig.log.leisurelyEntries;
+    rig.turn(sender, it -> it.notes.send("of-" + sender, "note"));
+    return (int) (rig.log.length() - rig.log.leisurelyEntries - before);
+  }
+
   private void makeBusy() {
     rig.turn("x", x -> IntStream.range(0, 20).forEach(i -> x.notes.send("other" + i, "")));
   }

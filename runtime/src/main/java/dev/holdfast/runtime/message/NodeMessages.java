@@ -1,0 +1,25 @@
+package dev.holdfast.runtime.message;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.queue.Outlet;
+import java.util.concurrent.TimeUnit;
+
+/** What the messages of all a node's shards share. */
+public final class NodeMessages {
+  /** A node that leaves this long between its messages, on average, hurries each of them. */
+  private static final long QUIET_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final int BURST = 32;
+
+  /** The room for all that are in flight. */
+  final Outlet outlet;
+
+  /** Of those that can wait. */
+  final Pace pace;
+
+  /** Makes them for a node that starts now. */
+  public NodeMessages(Limits limits, long nowNanos) {
+    outlet = Outlet.of("#messages", Math.min(limits.windowBytes(), limits.nodeWindowBytes() / 4));
+    pace = new Pace(QUIET_INTERVAL_NANOS, BURST, nowNanos);
+  }
+}
