@@ -31,6 +31,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** The rest of a packet is still expected after this many ticks without a byte. */
   private static final int GAP_TICKS_MAX = 2;
 
+  /**
+   * A connection pings after sending nothing for this many ticks. In a fleet most links are nearly
+   * idle, and with a ping at every tick those would be most of their packets.
+   */
+  private static final int PING_TICKS = 3;
+
   final PacketDecoder decoder = new PacketDecoder();
 
   private final Links links;
@@ -54,7 +60,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long unsentBytes;
   private boolean awaitingFlush;
   private boolean leaving;
-  private boolean wroteThisTick;
+  private int quietTicks;
   private int silentTicks;
   private int unusedTicks;
 
@@ -118,11 +124,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     } else if (peer != null && !leaving) {
       if (++unusedTicks > timings.unusedTicks()) {
         leave();
-      } else if (!wroteThisTick) {
+      } else if (++quietTicks >= PING_TICKS) {
         write(new Packet(Kind.FRAMES, List.of()));
         channel.flush();
       }
-      wroteThisTick = false;
     }
   }
 
@@ -278,7 +283,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf bytes = packet.encode(channel.alloc());
     int size = bytes.readableBytes();
     unsentBytes += size;
-    wroteThisTick = true;
+    quietTicks = 0;
     return channel.write(bytes).addListener(_ -> unsentBytes -= size);
   }
 }
