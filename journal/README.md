@@ -96,6 +96,8 @@ were only weighed, or tried and thrown away.
 - [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
 - [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.
 - [When a node is cut off](cut-off-nodes.md): failing its probes without making every node fail them.
+- [A sale that nobody announced](an-unannounced-sale.md): counting demand where it enters, and a move in a second.
+- [A write in the fleet](a-write-in-the-fleet.md): what it costs, and each lever's own gain.
 - [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
 - [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
 

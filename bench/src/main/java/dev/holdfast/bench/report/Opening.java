@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 
 /** How a sale that opens among running shows gets up to its rate. */
 record Opening(Plan plan, Findings findings) {
-  /** A show that falls behind by a tenth passes this within a second. */
-  private static final double MEDIAN_MILLIS_MAX = 100;
+  /** A buyer who is refused or queued waits longer. The median would hide those. */
+  private static final double P99_MILLIS_MAX = 250;
 
   private static final int STEADY_SECONDS = 3;
 
@@ -28,6 +28,6 @@ record Opening(Plan plan, Findings findings) {
     var waits = timeline.sum(Traffic.HOT, Measure.WAITS, second, second + 1);
     var due = timeline.sum(Traffic.HOT, List.of(Measure.OWN_LAG), second, second + 1);
     return waits.getTotalCount() >= due.getTotalCount()
-        && Text.millis(waits, 50) <= MEDIAN_MILLIS_MAX;
+        && Text.millis(waits, 99) <= P99_MILLIS_MAX;
   }
 }
