@@ -27,7 +27,6 @@ record Opening(Plan plan, Findings findings) {
     var timeline = findings.timeline();
     var waits = timeline.sum(Traffic.HOT, Measure.WAITS, second, second + 1);
     var due = timeline.sum(Traffic.HOT, List.of(Measure.OWN_LAG), second, second + 1);
-    return waits.getTotalCount() >= due.getTotalCount()
-        && Text.millis(waits, 99) <= P99_MILLIS_MAX;
+    return waits.getTotalCount() >= due.getTotalCount() && Text.millis(waits, 99) <= P99_MILLIS_MAX;
   }
 }

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * journal/what-a-ticket-costs.md.
  *
  * <p>Many quiet senders have nothing to gather. But on a busy node their entries, and their
- * receivers', wait to share the packets and syncs of other writes. See journal/a-write-in-the-fleet.md.
+ * receivers', wait to share the packets and syncs of other writes. See
+ * journal/a-write-in-the-fleet.md.
  */
 final class Carrier {
   /** A sender that leaves this long between its messages, on average, never waits. */
@@ -77,7 +78,8 @@ final class Carrier {
     private final Consumer<List<Finished>> listener;
     private final List<Outgoing> gathered = new ArrayList<>();
     private List<Finished> finished = new ArrayList<>();
-    private final Pace pace = new Pace(QUIET_INTERVAL_NANOS, QUIET_BURST, host.ports().clock().nanos());
+    private final Pace pace =
+        new Pace(QUIET_INTERVAL_NANOS, QUIET_BURST, host.ports().clock().nanos());
     private long gatheringSinceNanos;
     private boolean postsAtFlush;
 

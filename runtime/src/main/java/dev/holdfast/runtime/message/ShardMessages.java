@@ -26,7 +26,8 @@ public final class ShardMessages implements Runner.Factory {
   private final MessageBacklog backlog;
 
   /** Makes the messages of a shard. */
-  public ShardMessages(ObjectHost host, ShardQueues queues, Forwarder forwarder, NodeMessages node) {
+  public ShardMessages(
+      ObjectHost host, ShardQueues queues, Forwarder forwarder, NodeMessages node) {
     this.host = host;
     outlet = node.outlet;
     carrier = new Carrier(host, forwarder, node);
