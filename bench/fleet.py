@@ -196,7 +196,7 @@ def play_part(fleet: Fleet) -> int:
         subprocess.run(fleet.init_command(), check=True)
     for node in fleet.nodes:
         if node.host == options.me:
-            start(node.name, fleet.node_command(node, folder) + ["--bind", "0.0.0.0"])
+            start(node.name, fleet.node_command(node, folder))
     if options.me not in fleet.load or not options.benchmark:
         return 0
     fleet.await_ready()

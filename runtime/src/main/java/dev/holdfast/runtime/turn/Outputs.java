@@ -17,7 +17,7 @@ final class Outputs {
       }
     }
 
-    boolean isAwaited() {
+    boolean hurries() {
       return sink.isAwaited(items);
     }
 
@@ -73,7 +73,7 @@ final class Outputs {
       }
     }
     for (Lot<?> lot : lots) {
-      if (lot.isAwaited()) {
+      if (lot.hurries()) {
         return true;
       }
     }
