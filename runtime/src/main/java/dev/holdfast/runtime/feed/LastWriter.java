@@ -58,7 +58,11 @@ public final class LastWriter {
       storedBuild.set(build);
       storedEpoch.set(epoch);
     }
-    marks.stream().filter(mark -> mark.get().isEmpty()).forEach(mark -> mark.set(1L));
+    for (Cell<Long> mark : marks) {
+      if (mark.get().isEmpty()) {
+        mark.set(1L);
+      }
+    }
     upToDate = true;
   }
 }

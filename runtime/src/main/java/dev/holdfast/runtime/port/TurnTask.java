@@ -7,6 +7,14 @@ public interface TurnTask extends Runnable {
   /** A greedy turn goes on after this long, even if no log could record it. */
   long GREEDY_WAIT_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * Returns whether nobody would notice a short delay before it starts. That may cease to be so
+   * while it is queued. Any thread may ask.
+   */
+  default boolean canWait() {
+    return false;
+  }
+
   /** Returns whether its owner has been fenced, so that nothing it does counts. Any thread. */
   boolean isFenced();
 

@@ -15,6 +15,9 @@ final class Intake {
   /** Whether anything has been posted, if only a wake-up, since the worker last looked. */
   private volatile boolean hasNews;
 
+  /** Whether the worker that has been sent for will find only events that can wait. */
+  private volatile boolean canWait;
+
   private boolean attended;
   private long attendedAtNanos;
   private boolean closed;
@@ -23,15 +26,21 @@ final class Intake {
     if (!closed) {
       append(letter);
     }
-    return attend(letter.postedAtNanos);
+    return attend(letter.postedAtNanos, letter.event.canWait());
   }
 
   /** Adds events, and has a worker look for work even if there are none. */
   synchronized Receipt addAll(List<? extends Event> events, Letter.Source source, long nowNanos) {
+    boolean allCanWait = !events.isEmpty();
     for (int i = 0; i < events.size() && !closed; i++) {
+      allCanWait &= events.get(i).canWait();
       append(new Letter(events.get(i), source, nowNanos));
     }
-    return attend(nowNanos);
+    return attend(nowNanos, allCanWait);
+  }
+
+  boolean canWait() {
+    return canWait;
   }
 
   boolean hasNews() {
@@ -41,6 +50,7 @@ final class Intake {
   /** Takes out all letters for the worker, which will then ask its companion for work too. */
   synchronized List<Letter> takeNews() {
     hasNews = false;
+    setCanWait(false);
     return takeLetters();
   }
 
@@ -77,6 +87,12 @@ final class Intake {
     closed = true;
   }
 
+  private void setCanWait(boolean now) {
+    if (canWait != now) {
+      canWait = now;
+    }
+  }
+
   private void append(Letter letter) {
     if (letters.isEmpty()) {
       letters = new ArrayList<>(4);
@@ -84,13 +100,14 @@ final class Intake {
     letters.add(letter);
   }
 
-  private Receipt attend(long nowNanos) {
+  private Receipt attend(long nowNanos, boolean newsCanWait) {
     if (closed) {
       return Receipt.ABANDON;
     }
     if (!hasNews) {
       hasNews = true;
     }
+    setCanWait(newsCanWait && (canWait || !attended));
     if (attended) {
       return Receipt.NOTHING;
     }

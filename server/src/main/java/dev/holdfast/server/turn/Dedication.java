@@ -18,6 +18,11 @@ final class Dedication {
   private static final long REVIEW_NANOS = Duration.ofMillis(500).toNanos();
   private static final int COOL_PARTS_OF_A_CORE = 20;
 
+  /** A wait that is too long to spin through counts against this many that were not. */
+  private static final int COST_OF_A_LONG_WAIT = 2;
+
+  private static final int SPIN_CREDIT_MAX = 16;
+
   private enum State {
     WAITING,
     OFFERED,
@@ -32,6 +37,9 @@ final class Dedication {
   private long reviewedAtNanos = System.nanoTime();
   private long ranFromNanos = reviewedAtNanos;
   private long busyNanos;
+
+  /** Positive while most waits are short. Otherwise spinning would end in a sleep all the same. */
+  private int spinCredit = SPIN_CREDIT_MAX;
 
   /** Make it on the worker's thread. */
   Dedication(Runnable task, boolean spins) {
@@ -69,9 +77,11 @@ final class Dedication {
       if (state.get() == State.OFFERED) {
         state.set(State.WAITING);
         ranFromNanos = now;
+        int earned = now - since < SPIN_NANOS ? 1 : -COST_OF_A_LONG_WAIT;
+        spinCredit = Math.clamp(spinCredit + earned, -SPIN_CREDIT_MAX, SPIN_CREDIT_MAX);
         return true;
       }
-      if (spins && now - since < SPIN_NANOS) {
+      if (spins && spinCredit > 0 && now - since < SPIN_NANOS) {
         Thread.onSpinWait();
       } else {
         sleep();

@@ -11,6 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import dev.holdfast.runtime.port.TurnTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -190,6 +195,45 @@ class WorkersTest {
   }
 
   @Test
+  void aTaskThatCanWaitWakesNobodyAndRunsAfterTheNextThatCannot() {
+    lingerNanos = TimeUnit.HOURS.toNanos(1);
+    var order = new LinkedBlockingQueue<String>();
+    start(new Patient(() -> order.add("patient"), () -> true));
+    assertThat(workers.threads()).isZero();
+
+    start(() -> order.add("awaited"));
+
+    await().until(() -> order.size() == 2);
+    assertThat(order).containsExactly("awaited", "patient");
+  }
+
+  @Test
+  void aQueuedTaskStartsOnceSomebodyWaitsForIt() {
+    lingerNanos = TimeUnit.HOURS.toNanos(1);
+    var canWait = new AtomicBoolean(true);
+    start(new Patient(ends::release, canWait::get));
+
+    canWait.set(false);
+    workers.flush();
+
+    ends.acquireUninterruptibly();
+    assertThat(workers.threads()).isOne();
+  }
+
+  @Test
+  void aTaskThatCanWaitStartsByItselfInTheEnd() {
+    lingerNanos = 1_000_000;
+    start(new Patient(ends::release, () -> true));
+
+    await()
+        .until(() -> {
+          workers.inspect();
+          return ends.tryAcquire();
+        });
+    assertThat(workers.threads()).isOne();
+  }
+
+  @Test
   void aHotTaskKeepsOneThreadToItselfUntilItCools() {
     Runnable hotTask = heatUp();
     Thread home = ranOn;
@@ -232,6 +276,33 @@ class WorkersTest {
       runToItsEnd(task);
     }
     return task;
+  }
+
+  private record Patient(Runnable work, BooleanSupplier patience) implements TurnTask {
+    @Override
+    public void run() {
+      work.run();
+    }
+
+    @Override
+    public boolean canWait() {
+      return patience.getAsBoolean();
+    }
+
+    @Override
+    public boolean isFenced() {
+      return false;
+    }
+
+    @Override
+    public long givenUpBytes() {
+      return 0;
+    }
+
+    @Override
+    public void onGreedy(Runnable proceed) {
+      proceed.run();
+    }
   }
 
   private void runToItsEnd(Runnable task) {
