@@ -8,5 +8,4 @@
 |---|---|---|---|
 | a read behind overdue timers while the log is full | waits, and the next owner answers it | 429, `log_full` | `ManyTimersTest.aRequestBehindTimersThatWaitForRoomInTheLogGoesToTheNextOwner` |
 | one object's timers that fire while the log syncs nothing | at most 8,000 | all 12,000; another test bounds them at 25,000 | `ManyTimersTest.atMostEightThousandOfOneObjectsTimersFireInOneWaitAtTheGate` |
-| timers and requests that each need all of an object's time | requests get 70 to 80 of the first 200 turns | 99, so timers have no head start | `MailboxTest.timersThatNeverLetUpTakeTurnsWithArrivalsAfterAMoment` |
 | a kept refusal that is alone in its entry | under 77 bytes | 84, with its object's label | `RequestKeysTest.aKeptRefusalCostsLittleMoreThanItsKeyEvenWithItsLabel` |

@@ -197,6 +197,16 @@ public final class ObjectQueues implements Companion {
   }
 
   @Override
+  public @Nullable Event nextTimer(long dueByMillis) {
+    for (Open it : open) {
+      if (it.lane.kind() == Lane.Kind.TIMERS) {
+        return it.runner.next(dueByMillis);
+      }
+    }
+    return null;
+  }
+
+  @Override
   public boolean holdsBack(long cameAtMillis) {
     for (Open it : open) {
       if (it.runner.holdsBack(cameAtMillis)) {

@@ -33,6 +33,11 @@ public interface Companion {
     return null;
   }
 
+  /** Like {@link #next}, but only for the object's timers. */
+  default @Nullable Event nextTimer(long dueByMillis) {
+    return null;
+  }
+
   /** A3: returns whether an arrival that came then must wait for the next post or wake-up. */
   default boolean holdsBack(long cameAtMillis) {
     return false;
