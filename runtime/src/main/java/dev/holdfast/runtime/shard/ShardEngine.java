@@ -48,6 +48,8 @@ import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Postbox;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One shard in one tenure: its objects, and the keys, timers and outboxes that they share. */
@@ -69,8 +71,10 @@ public final class ShardEngine {
   private final ShardCalls calls;
   private int errands;
 
-  /** Workers read it. */
-  private volatile boolean shortOfDisk;
+  /** Workers read it for each request, so it is not a field beside {@link #errands}. */
+  private final AtomicBoolean shortOfDisk = new AtomicBoolean();
+
+  private final BooleanSupplier isShortOfDisk = shortOfDisk::get;
 
   ShardEngine(Ownership tenure, ShardStore store, Head head, Shards node) {
     application = node.application();
@@ -93,7 +97,7 @@ public final class ShardEngine {
     keys = new RequestKeys(objects, head);
     replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
     sockets =
-        new ShardSockets(objects, node.socketSessions()::sendFrame, timeline(), () -> shortOfDisk);
+        new ShardSockets(objects, node.socketSessions()::sendFrame, timeline(), isShortOfDisk);
     clerk = new Clerk(objects);
     queues = new ShardQueues(objects, origin.ordinalOf(tenure), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
@@ -127,7 +131,7 @@ public final class ShardEngine {
   }
 
   void setShortOfDisk(boolean shortOfDisk) {
-    this.shortOfDisk = shortOfDisk;
+    this.shortOfDisk.set(shortOfDisk);
   }
 
   void receive(Invocation errand, Sender answer) {
@@ -160,7 +164,7 @@ public final class ShardEngine {
     }
     RuntimeMetrics metrics = objects.ports().metrics();
     var event =
-        new RequestEvent(request, application.router(), keys, metrics, () -> shortOfDisk, done);
+        new RequestEvent(request, application.router(), keys, metrics, isShortOfDisk, done);
     if (request.isProbe()) {
       subscribers().onArrival(request);
     }

@@ -29,8 +29,8 @@ final class Activation implements Postbox, Supervised {
   private final ObjectAddress address;
   private final RuntimePorts ports;
   private final Admission admission;
-  private final Mailbox mailbox = new Mailbox();
-  private final Intake intake = mailbox.intake;
+  private final Intake intake = new Intake();
+  private final Mailbox mailbox;
   private final Batcher batcher;
   private final TurnRunner runner;
   private final Supervisor supervisor;
@@ -63,9 +63,12 @@ final class Activation implements Postbox, Supervised {
     usedAtNanos = nowNanos;
     admission = new Admission(host.room());
     ports = host.ports();
-    Turn turn = host.newTurn(address, this::isOver);
-    batcher = new Batcher(turn, admission);
+    // The supervisor lies in memory between what the loop writes for each arrival and what the
+    // worker uses in each turn, so that those share no cache line.
     supervisor = new Supervisor(this, host.quarantine(), node.supervision());
+    Turn turn = host.newTurn(address, this::isOver);
+    mailbox = new Mailbox(intake);
+    batcher = new Batcher(turn, admission);
     runner = new TurnRunner(this, node, mailbox, batcher, turn);
     resize(EMPTY_BYTES);
   }

@@ -15,7 +15,7 @@ class MailboxTest {
   private static final long TURN_NANOS = 30_000;
   private static final long MILLI = 1_000_000;
 
-  private final Mailbox mailbox = new Mailbox();
+  private final Mailbox mailbox = new Mailbox(new Intake());
 
   @Test
   void onlyOneWorkerIsSentUntilItFindsTheMailboxEmpty() {
