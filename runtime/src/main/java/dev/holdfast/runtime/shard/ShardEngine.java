@@ -163,8 +163,7 @@ public final class ShardEngine {
       return;
     }
     RuntimeMetrics metrics = objects.ports().metrics();
-    var event =
-        new RequestEvent(request, application.router(), keys, metrics, isShortOfDisk, done);
+    var event = new RequestEvent(request, application.router(), keys, metrics, isShortOfDisk, done);
     if (request.isProbe()) {
       subscribers().onArrival(request);
     }

@@ -21,7 +21,8 @@ final class TaskQueue {
 
   void add(Runnable work, long patienceNanos) {
     boolean waits = patienceNanos > 0 && canWait(work);
-    (waits ? patient : awaited).add(new Task(work, System.nanoTime() + (waits ? patienceNanos : 0)));
+    (waits ? patient : awaited)
+        .add(new Task(work, System.nanoTime() + (waits ? patienceNanos : 0)));
   }
 
   /** Makes the tasks due that can no longer wait. */
