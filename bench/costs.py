@@ -10,7 +10,7 @@ import re
 import subprocess
 import sys
 import time
-from collections import Counter
+from collections import defaultdict
 from pathlib import Path
 
 from threads import threads_of
@@ -23,7 +23,7 @@ COMPILERS = re.compile(r"cpu C[12] ")
 
 
 def sample(pids: list[int]) -> Counts:
-    counts: Counts = Counter()
+    counts: Counts = defaultdict(float)
     for pid in pids:
         for thread in threads_of(Path(f"/proc/{pid}")).values():
             counts[f"cpu {thread.kind}"] += thread.ran
@@ -50,7 +50,7 @@ def per_second(first: Counts, last: Counts) -> Counts:
 
 
 def report(hosts: list[Counts], writes_per_second: float) -> None:
-    each: Counts = Counter()
+    each: Counts = defaultdict(float)
     for host in hosts:
         for name, rate in host.items():
             each[name] += rate / writes_per_second

@@ -163,7 +163,8 @@ def run_here(fleet: Fleet) -> int:
             pids.append(start(node.name, command, "" if node.is_large else options.small_java))
         subprocess.run(fleet.init_command(), check=True)
         fleet.await_ready()
-        return measure(on_cores(load_cores, fleet.bench_command(0)), pids, options.writes)
+        code = measure(on_cores(load_cores, fleet.bench_command(0)), pids, options.writes)
+    return code
 
 
 def measure(command: list[str], pids: list[int], writes_per_second: float | None) -> int:
