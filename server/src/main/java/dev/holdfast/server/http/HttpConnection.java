@@ -47,6 +47,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean finished;
 
   private boolean gone;
+  private boolean touchedSinceTick;
   private long answers;
   private long waitedNanos;
 
@@ -158,7 +159,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       serveWaiting();
     }
     socket.flush();
-    thread.touch(this);
+    // The order of idleness need be no finer than a tick, and moving in it costs cache misses.
+    if (!touchedSinceTick) {
+      touchedSinceTick = true;
+      thread.touch(this);
+    }
     if (lastRequestRead && line.isEmpty() && !finished) {
       hangUp();
     }
@@ -252,6 +257,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Only time spent waiting for the client counts against it. */
   void tick(long elapsedNanos, Duration patience) {
+    touchedSinceTick = false;
     if (valve.isShut()) {
       resettleIfAtRest(); // No flush follows when a slow client takes the last of an answer.
     }

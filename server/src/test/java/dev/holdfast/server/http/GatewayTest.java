@@ -1,9 +1,11 @@
 package dev.holdfast.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.ZonedDateTime;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
@@ -114,6 +116,8 @@ class GatewayTest {
     assertThat(reply.headers()).doesNotContainKeys("holdfast-refusal", "holdfast-success");
     assertThat(Long.parseLong(reply.headers().get("holdfast-time")))
         .isBetween(before, System.currentTimeMillis());
+    assertThat(ZonedDateTime.parse(reply.headers().get("date"), RFC_1123_DATE_TIME).toEpochSecond())
+        .isEqualTo(Long.parseLong(reply.headers().get("holdfast-time")) / 1000);
     assertThat(reached).hasValue(0);
   }
 
