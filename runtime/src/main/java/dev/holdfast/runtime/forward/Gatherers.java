@@ -76,8 +76,9 @@ final class Gatherers {
 
   /** Returns the senders that have been heard since then, and are not gatherers. */
   List<NodeId> othersSince(long thenNanos) {
-    return sendersHeardAtNanos.keySet().stream()
-        .filter(node -> sendersHeardAtNanos.get(node) - thenNanos >= 0)
+    return sendersHeardAtNanos.entrySet().stream()
+        .filter(sender -> sender.getValue() - thenNanos >= 0)
+        .map(Map.Entry::getKey)
         .filter(node -> !chosen.contains(node) && isAble.test(node))
         .toList();
   }
