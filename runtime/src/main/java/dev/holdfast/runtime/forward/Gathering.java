@@ -119,7 +119,10 @@ final class Gathering implements Network {
   List<NodeId> onLinkClosed(NodeId node) {
     gatherers.onLoss(node);
     List<NodeId> behind =
-        ways.entrySet().stream().filter(it -> it.getValue().gatherer.equals(node)).map(Map.Entry::getKey).toList();
+        ways.entrySet().stream()
+            .filter(it -> it.getValue().gatherer.equals(node))
+            .map(Map.Entry::getKey)
+            .toList();
     behind.forEach(ways::remove);
     return behind;
   }

@@ -5,7 +5,6 @@ import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.time.ZonedDateTime;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
@@ -23,6 +22,7 @@ import dev.holdfast.server.process.SocketBudget;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
