@@ -28,6 +28,9 @@ public final class Balancer {
   private static final int ROUNDS_PER_GRACE = 30;
   private static final int GLANCES_PER_ROUND = 20;
 
+  /** Demand is counted over a part of a round, or the calm before a surge would dilute it. */
+  private static final int COUNTS_PER_ROUND = 5;
+
   /** Rounds for which the roster must have stood still: a restart in turn is not a new layout. */
   private static final int CALM_ROUNDS = 10;
 
@@ -49,6 +52,7 @@ public final class Balancer {
   private long calmSince;
   private long ranAt;
   private long glancedAt;
+  private long reportedAt;
   private boolean hasNews = true;
   private boolean hasHotNews;
   private boolean hasReports;
@@ -92,7 +96,8 @@ public final class Balancer {
     if (host.hasPassed(roundNanos, ranAt)) {
       ranAt = host.now();
       runRound();
-    } else if (!available.isEmpty()) {
+    }
+    if (!available.isEmpty()) {
       glance();
     }
   }
@@ -111,7 +116,6 @@ public final class Balancer {
       host.tellOfProbation(elected());
     }
     announce();
-    reportDemand();
     if (host.isSelf(elected())) {
       Map<Integer, Integer> heats = heat.weights(host.now());
       Map<Integer, Integer> before = weights.steady();
@@ -124,8 +128,12 @@ public final class Balancer {
   }
 
   private void glance() {
-    if (demand.hasSurged(host.now(), shareOf(Weights.HOT_WRITES_PER_CORE))) {
+    boolean isCounted = demand.countedNanos(host.now()) >= roundNanos / COUNTS_PER_ROUND;
+    if ((isCounted && host.hasPassed(roundNanos, reportedAt))
+        || demand.hasSurged(host.now(), shareOf(Weights.HOT_WRITES_PER_CORE))) {
       reportDemand();
+    } else if (isCounted) {
+      demand.restart(host.now());
     }
     if (host.isSelf(elected()) && (hasReports || hasHotNews)) {
       hasReports = false;
@@ -146,6 +154,7 @@ public final class Balancer {
   }
 
   private void reportDemand() {
+    reportedAt = host.now();
     var report =
         new Message.Demand(demand.takeReport(host.now(), shareOf(Weights.WRITES_PER_WEIGHT)));
     if (host.isSelf(elected())) {

@@ -40,8 +40,7 @@ final class Demand {
     double seconds = secondsUntil(nowNanos);
     lastRates = new TreeMap<>(counts);
     lastRates.replaceAll((_, writes) -> (long) (writes / seconds));
-    counts.clear();
-    sinceNanos = nowNanos;
+    restart(nowNanos);
     return lastRates.entrySet().stream()
         .filter(rate -> rate.getValue() >= rateMin)
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
@@ -50,7 +49,16 @@ final class Demand {
         .toList();
   }
 
+  long countedNanos(long nowNanos) {
+    return nowNanos - sinceNanos;
+  }
+
+  void restart(long nowNanos) {
+    counts.clear();
+    sinceNanos = nowNanos;
+  }
+
   private double secondsUntil(long nowNanos) {
-    return Math.max(1, nowNanos - sinceNanos) / 1e9;
+    return Math.max(1, countedNanos(nowNanos)) / 1e9;
   }
 }

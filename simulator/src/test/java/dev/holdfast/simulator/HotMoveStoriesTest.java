@@ -1,0 +1,76 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.micros;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A show on three small nodes goes on sale unannounced, beside three large ones. */
+class HotMoveStoriesTest extends Stories {
+  private static final long CROWD_GAP = micros(600);
+  private static final int SEATS_WANTED = 200;
+
+  private List<Machine> large;
+  private int asked;
+
+  @BeforeEach
+  void givenSmallAndLargeNodes() {
+    givenMachines(6, 3, 3);
+    large = List.of(d, e, f);
+    large.forEach(machine -> world.cluster.coordinator().setCapacity(machine.id(), 4));
+    machines().forEach(Machine::start);
+    givenTheShow();
+    pass(seconds(1));
+  }
+
+  @Test
+  void itMovesToTheLargeNodesWithOneChangeOfOwner() {
+    long epoch = record().epoch();
+
+    assertThat(sellUntil(() -> large.contains(owner()), millis(700), CROWD_GAP)).isTrue();
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(1), CROWD_GAP)).isTrue();
+
+    long version = record().version();
+    assertThat(sellUntil(() -> record().version() > version, seconds(1), CROWD_GAP)).isFalse();
+    assertThat(record().epoch()).isEqualTo(epoch + 1);
+    itEndsWell();
+  }
+
+  @Test
+  void aShowThatItsNodesCanCarryStays() {
+    long version = record().version();
+
+    assertThat(sellUntil(() -> record().version() > version, seconds(3), 4 * CROWD_GAP)).isFalse();
+  }
+
+  @Test
+  void theMoveGoesOnWhenItsOwnerDiesHalfWay() {
+    Withheld copy = withhold(from(a).and(any(Message.Append.class)).and(to(b).or(to(c)).negate()));
+    assertThat(sellUntil(() -> !copy.frames.isEmpty(), millis(700), CROWD_GAP)).isTrue();
+
+    a.kill();
+
+    assertThat(sellUntil(() -> large.contains(owner()), seconds(2), CROWD_GAP)).isTrue();
+    itEndsWell();
+  }
+
+  private boolean isOnLargeNodes() {
+    return large.stream().map(Machine::id).toList().containsAll(record().members());
+  }
+
+  private boolean sellUntil(BooleanSupplier condition, long nanos, long gapNanos) {
+    long until = world.scheduler.now() + nanos;
+    while (!condition.getAsBoolean() && world.scheduler.now() < until) {
+      ask(machines().get(1 + asked % 5), asked++ % SEATS_WANTED);
+      pass(gapNanos);
+    }
+    return condition.getAsBoolean();
+  }
+}
