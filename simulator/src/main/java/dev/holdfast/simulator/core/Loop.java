@@ -3,6 +3,7 @@ package dev.holdfast.simulator.core;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * One process's event loop. Each source of events keeps its own order, and nothing else does: after
@@ -13,6 +14,7 @@ public final class Loop {
 
   private final Scheduler scheduler;
   private final Dice dice;
+  private final LongSupplier eventNanos;
   private final List<Source> waiting = new ArrayList<>();
   private final List<Runnable> frozen = new ArrayList<>();
   private Runnable flush = () -> {};
@@ -20,9 +22,12 @@ public final class Loop {
   private boolean awake;
   private boolean paused;
   private long pausedAt;
+  private long busyUntil;
   private boolean dead;
 
-  public Loop(Scheduler scheduler, Dice dice) {
+  /** A burst delays the next by {@code eventNanos} for each of its events. */
+  public Loop(Scheduler scheduler, Dice dice, LongSupplier eventNanos) {
+    this.eventNanos = eventNanos;
     this.scheduler = scheduler;
     this.dice = dice;
   }
@@ -98,7 +103,8 @@ public final class Loop {
   private void wake() {
     if (!awake && !paused) {
       awake = true;
-      scheduler.after(dice.between(Time.micros(1), Time.micros(60)), this::burst);
+      long busyNanos = Math.max(0, busyUntil - scheduler.now());
+      scheduler.after(busyNanos + dice.between(Time.micros(1), Time.micros(60)), this::burst);
     }
   }
 
@@ -114,6 +120,7 @@ public final class Loop {
       if (source.events.isEmpty()) {
         waiting.remove(chosen);
       }
+      busyUntil = Math.max(busyUntil, scheduler.now()) + eventNanos.getAsLong();
       event.run();
     }
     // A burst takes time too, so a pause or a crash can fall between an event and its flush.

@@ -44,6 +44,8 @@ public enum Promise {
   NODES_STAY_SOUND,
   /** Requests are answered during a fault that the promises say does not stop them. */
   SERVICE_GOES_ON,
+  /** A load that the cluster carried before a fault is soon carried as well again after it. */
+  BACKLOG_DRAINS,
   /** Once the faults stop, requests are answered and every shard returns to full strength. */
   PROGRESS;
 

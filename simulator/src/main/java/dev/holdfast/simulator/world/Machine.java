@@ -42,6 +42,7 @@ public final class Machine {
   private boolean tamperedWith;
   private long clockErrorMillis;
   private long turnNanos = micros(30);
+  private WorkCosts costs = WorkCosts.NONE;
 
   Machine(NodeId id, String zone, Cluster cluster, Dice dice) {
     this.id = id;
@@ -95,7 +96,7 @@ public final class Machine {
       return;
     }
     tell("starts");
-    var started = new Loop(cluster.scheduler, dice.fork());
+    var started = new Loop(cluster.scheduler, dice.fork(), () -> costs.eventNanos());
     loop = started;
     cluster.network().setPowered(id, true);
     FoundDisk found = folder().refold();
@@ -265,6 +266,14 @@ public final class Machine {
 
   public void setTurnNanos(long nanos) {
     turnNanos = nanos;
+  }
+
+  public void setCosts(WorkCosts costs) {
+    this.costs = costs;
+  }
+
+  WorkCosts costs() {
+    return costs;
   }
 
   /** Whether the disk has been harmed since a node last saved its verdict on it. */

@@ -78,7 +78,8 @@ public final class NodeProcess {
     origin = dice.between(-Time.seconds(1_000_000), Time.seconds(1_000_000));
     workers = new Workers(cluster, machine, loop, dice.fork());
     ticks = loop.newSource();
-    toLoop = loop.newSource()::post;
+    Loop.Source tasks = loop.newSource();
+    toLoop = task -> workers.afterTask(() -> tasks.post(task));
     calls = new FakeCalls(cluster, machine, loop, toLoop);
     Ports ports = ports(registration.self());
     store = (FakeStore) ports.store();
@@ -118,6 +119,11 @@ public final class NodeProcess {
   /** Each process counts from somewhere else, so that no one gets away with comparing counts. */
   public long nanos() {
     return origin + cluster.scheduler.now();
+  }
+
+  /** What all its workers' tasks so far have cost, by the machine's {@link WorkCosts}. */
+  public long workNanos() {
+    return workers.busyNanos();
   }
 
   public boolean isPaused() {
@@ -200,7 +206,8 @@ public final class NodeProcess {
         new Clock() {
           @Override
           public long nanos() {
-            return NodeProcess.this.nanos();
+            workers.onClockRead();
+            return NodeProcess.this.nanos() + workers.spentNanos();
           }
 
           @Override
