@@ -37,6 +37,17 @@ class SlowLinkStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1500, SCARCE_BYTES_PER_SECOND, 3500})
+  void thatTakesNoMoreThanFiveSeconds(int bytesPerSecond) {
+    givenReplicas(3);
+    slowDown(bytesPerSecond, a);
+
+    sellFor(5);
+
+    assertThat(owner()).isNotSameAs(a);
+  }
+
   @Test
   void wordOfItsSlownessDoesNotWaitBehindItsEntries() {
     givenReplicas(3);

@@ -6,6 +6,9 @@ import dev.holdfast.replication.message.Message;
 /**
  * Times how long an owner's entries and rounds wait for a majority, and tells the voters while that
  * is too long. They cannot see it themselves: heartbeats on a slow link are late, but keep coming.
+ *
+ * <p>An owner is slow once every wait has been longer than a silence for five silences. One wait of
+ * that length would be a late sign, since a queue that grows slowly takes long to get there.
  */
 final class Lag {
   private static final int SLOW_SILENCES = 5;
@@ -17,6 +20,10 @@ final class Lag {
   private long timedPosition;
   private long timedRound;
   private long timedAt;
+
+  /** When a wait last ended within a silence, or was not the owner's fault. */
+  private long quickAt;
+
   private long toldAt;
 
   Lag(Replica replica, Owner owner) {
@@ -24,17 +31,24 @@ final class Lag {
     this.host = replica.host;
     this.owner = owner;
     timedAt = host.now();
+    quickAt = timedAt;
   }
 
   /** {@code round} is the last that was sent. */
   void tick(long round) {
     long silenceNanos = host.settings.silenceNanos();
     boolean answered = owner.durable() >= timedPosition && owner.confirmedRound() >= timedRound;
-    if (answered || (host.hasPassed(silenceNanos, timedAt) && lacksMajority())) {
+    boolean isLate = host.hasPassed(silenceNanos, timedAt);
+    boolean isExcused = isLate && !answered && lacksMajority();
+    if (isExcused || (answered && !isLate)) {
+      quickAt = host.now();
+    }
+    if (answered || isExcused) {
       timedPosition = replica.copy.log().end();
       timedRound = round;
       timedAt = host.now();
-    } else if (host.hasPassed(SLOW_SILENCES * silenceNanos, timedAt)
+    } else if (isLate
+        && host.hasPassed(SLOW_SILENCES * silenceNanos, quickAt)
         && host.hasPassed(host.settings.retryNanos(), toldAt)) {
       tellTheVoters();
     }
