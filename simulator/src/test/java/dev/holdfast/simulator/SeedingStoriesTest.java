@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeedingStoriesTest extends Stories {
   private int seats;
   private int showSeats = 12_000;
+  private int spares;
   private BoxOffice brief;
   private String briefHold;
   private long dueAt;
@@ -272,6 +273,18 @@ class SeedingStoriesTest extends Stories {
     }
   }
 
+  @Test
+  void aVoterThatIsAlwaysSlowerThanItsShardIsReplacedIfThereIsASpare() {
+    spares = 1;
+    BoxOffice busy = givenASlowVoterThatIsBehind();
+
+    for (int step = 0; step < 10 && !status(a).inSync().contains(d.id()); step++) {
+      assertThat(versionsIn(busy, seconds(10))).as("in step %d", step).isGreaterThan(1500);
+    }
+
+    assertThat(status(a).inSync()).containsExactlyInAnyOrder(a.id(), b.id(), d.id());
+  }
+
   /** Nobody pays for these holds, so each sets a timer that writes again 20 s later. */
   @Test
   void aSlowVoterStopsNoWriteReadOrTimer() {
@@ -445,7 +458,7 @@ class SeedingStoriesTest extends Stories {
 
   private BoxOffice givenAVoterThatIsBehind(Runnable slowDown) {
     settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
-    givenReplicas(3);
+    givenReplicasAndSpares(3, spares);
     BoxOffice busy = world.addShow("busy", showSeats, 0, 3_600_000);
     answer(busy.create(() -> {}).persist());
     c.pause();

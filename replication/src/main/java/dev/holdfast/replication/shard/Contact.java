@@ -23,6 +23,9 @@ final class Contact {
   long savedVersion;
   boolean trusted;
 
+  /** Whether it has proved slower than the shard's writes, and has not caught up since. */
+  boolean isLeftBehind;
+
   Contact(Peer peer, long incarnation, long trustAt) {
     this.disk = peer.replica();
     this.addressee = new Message.Addressee(peer.run(), incarnation);

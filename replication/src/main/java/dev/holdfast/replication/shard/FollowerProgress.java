@@ -120,6 +120,10 @@ final class FollowerProgress {
     return seeding == null ? ReplicaLog.NO_LIMIT : seeding.writableBytes();
   }
 
+  boolean isLeftBehind() {
+    return contact != null && contact.isLeftBehind;
+  }
+
   boolean isCloseBehind() {
     return state instanceof Replicate
         && host.liveness.isUp(node)
@@ -146,6 +150,9 @@ final class FollowerProgress {
   void tick() {
     if (seeding != null) {
       review(seeding);
+    }
+    if (contact != null && contact.isLeftBehind && isCloseBehind()) {
+      contact.isLeftBehind = false;
     }
     switch (state) {
       case Probe(long askedAt) -> {
@@ -299,10 +306,14 @@ final class FollowerProgress {
     underWay.tick(seedingPhase(), backlog, isNewcomer() && !isCloseBehind());
 
     boolean hasSucceeded = state instanceof Replicate && needsAfter >= replica.copy.folded();
+    boolean isLeftBehind = !(state instanceof Snapshot) && !isNewcomer() && underWay.isLeftBehind();
+    if (isLeftBehind && contact != null) {
+      contact.isLeftBehind = true;
+    }
     boolean isHopeless =
         underWay.isStuck()
             || needsAfter() < log.base().position()
-            || (!(state instanceof Snapshot) && !isNewcomer() && underWay.isLeftBehind());
+            || isLeftBehind;
     if (hasSucceeded || isHopeless) {
       seeding = null;
       if (state instanceof Snapshot) {

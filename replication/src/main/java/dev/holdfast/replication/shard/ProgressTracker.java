@@ -183,6 +183,11 @@ final class ProgressTracker {
     return seat.equals(trustedDisk(seat.node())) && (follower == null || follower.isCloseBehind());
   }
 
+  boolean isLeftBehind(NodeId member) {
+    FollowerProgress follower = byNode.get(member);
+    return follower != null && follower.isLeftBehind();
+  }
+
   /** A disk that an earlier owner made trusted may lack what its predecessor took from this one. */
   boolean hasCaughtUp(NodeId member) {
     FollowerProgress follower = byNode.get(member);

@@ -75,6 +75,11 @@ public final class Replica {
         hearsOwner);
   }
 
+  /** Whether this node owns the shard, and writes faster than that voter can follow. */
+  public boolean hasLeftBehind(NodeId voter) {
+    return role instanceof Owner owner && owner.hasLeftBehind(voter);
+  }
+
   /** Begins to move the shard to these voters (C1). False if this node cannot do that now. */
   public boolean move(List<ReplicaId> voters) {
     return role instanceof Owner owner && owner.move(voters);

@@ -12,7 +12,7 @@ import dev.holdfast.replication.log.ShardLog;
  *
  * <p>A member that takes rows and entries more slowly than the shard writes can never catch up. If
  * that is a newcomer, the shard's writes are throttled to a third of its pace. A voter is left
- * behind instead, or one bad disk could slow a sound majority.
+ * behind instead, or one bad disk could slow a sound majority, and repair then replaces it.
  */
 final class Seeding {
   /** A member whose link is open may make no progress for this many grace periods. */

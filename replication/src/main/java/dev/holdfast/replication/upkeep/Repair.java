@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Each owner replaces its own shards' voters that are gone, barred or draining. */
+/** Each owner replaces its own shards' voters that are gone, barred, too slow or draining. */
 public final class Repair {
   /** More at once would share the same credit, and only make each finish later. */
   private static final int CHANGES_MAX = 4;
@@ -122,6 +122,7 @@ public final class Repair {
     return voters.stream()
         .filter(v -> roster.isBarred(v.node()) || isMissing(v.node(), patience))
         .findFirst()
+        .or(() -> voters.stream().filter(v -> replica.hasLeftBehind(v.node())).findFirst())
         .or(() -> voters.stream().filter(v -> roster.isDraining(v.node())).findFirst());
   }
 
