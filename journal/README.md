@@ -28,6 +28,7 @@ were only weighed, or tried and thrown away.
 - [Fewer syncs and packets](fewer-syncs-and-packets.md): what rides on other traffic, and what did not pay.
 - [The record is the promise](the-record-is-the-promise.md): why no promise is written to disk.
 - [Takeover and handover](takeover.md): who claims, why a claimant now fetches, a handover that is never final, and where the time goes after a kill.
+- [Failing at peak](failing-at-peak.md): what each fault costs in the middle of a sale, a slow owner, and a simulator with a capacity.
 - [When to trust a disk](trusting-a-disk.md): a mark outside the data folder shows a disk that came back old.
 - [Snapshots that freeze nothing](snapshots-without-freezing.md): copying a shard that keeps growing, and how fast.
 - [A snapshot that starts over](a-snapshot-that-starts-over.md): pinning the entries that a replica needs while it catches up, and what that does not cure.

@@ -241,6 +241,11 @@ public final class Replicator {
     balancer.expect(shard, writesPerSecond, forNanos);
   }
 
+  /** While this node warms up, it is given no shard that another could take. */
+  public void setWarmingUp(boolean warmingUp) {
+    host.setWarmingUp(warmingUp);
+  }
+
   /** Gives away every shard that another voter is fit to take, now and from now on. */
   public void handOverAll() {
     host.leave();

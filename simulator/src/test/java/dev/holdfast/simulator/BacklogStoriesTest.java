@@ -159,7 +159,8 @@ class BacklogStoriesTest extends Stories {
     @SuppressWarnings("ReferenceEquality") // Two refusals are equal, and each must be heeded.
     void askAgainIfDue() {
       boolean isRefused = hold.latest().orElse(null) != lastRefusal;
-      if (!door.isRunning() || world.scheduler.now() - askedAt >= (isRefused ? BACK_OFF : TIME_OUT)) {
+      if (!door.isRunning()
+          || world.scheduler.now() - askedAt >= (isRefused ? BACK_OFF : TIME_OUT)) {
         ask();
       }
     }

@@ -278,11 +278,11 @@ class SeedingStoriesTest extends Stories {
     spares = 1;
     BoxOffice busy = givenASlowVoterThatIsBehind();
 
-    for (int step = 0; step < 10 && !status(a).inSync().contains(d.id()); step++) {
+    for (int step = 0; step < 10 && !record().voters().contains(d.replica()); step++) {
       assertThat(versionsIn(busy, seconds(10))).as("in step %d", step).isGreaterThan(1500);
     }
 
-    assertThat(status(a).inSync()).containsExactlyInAnyOrder(a.id(), b.id(), d.id());
+    assertThat(record().voters()).containsExactlyInAnyOrder(a.replica(), b.replica(), d.replica());
   }
 
   /** Nobody pays for these holds, so each sets a timer that writes again 20 s later. */

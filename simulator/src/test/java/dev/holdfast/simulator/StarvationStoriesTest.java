@@ -202,6 +202,34 @@ class StarvationStoriesTest extends Stories {
   }
 
   @Test
+  void noShardPausesForANodeThatIsLeaving() {
+    givenTwelveShards();
+    pass(seconds(12));
+    List<Frame> invitations = overhear(any(Message.TimeoutNow.class).and(to(c)));
+
+    c.node().orElseThrow().post(node -> node.replicator().handOverAll());
+    pass(seconds(5));
+
+    assertThat(ownedBy(c)).isZero();
+    assertThat(invitations).isEmpty();
+  }
+
+  @Test
+  void aNodeIsGivenNoShardUntilItHasWarmedUp() {
+    givenTwelveShards();
+    restart(c);
+    c.node().orElseThrow().post(node -> node.replicator().setWarmingUp(true));
+    pass(seconds(20));
+    assertThat(ownedBy(c)).isZero();
+
+    c.node().orElseThrow().post(node -> node.replicator().setWarmingUp(false));
+    pass(seconds(5));
+
+    assertThat(ownedBy(c)).isGreaterThanOrEqualTo(3);
+    itEndsWell();
+  }
+
+  @Test
   void aSlowStartIsNoStall() {
     givenReplicas(3);
     c.kill();

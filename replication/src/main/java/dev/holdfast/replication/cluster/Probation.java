@@ -6,7 +6,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The nodes that have lately stalled or been taken for dead, and so should be given no more work. A
- * full host looks well between its stalls, and would otherwise get back each shard that it loses.
+ * full host looks well between its stalls, and would otherwise get back each shard that it loses. A
+ * node that is still warming up, or is about to stop, serves a term for as long as that lasts.
  *
  * <p>Each node judges itself, and tells the others. It is only a preference: such a node still
  * votes, keeps what it owns, and claims what nobody else can.
@@ -17,11 +18,17 @@ public final class Probation {
 
   private static final int REMEMBERED_TERMS = 4;
 
+  /**
+   * An unready node's word lasts this part of a first term, so it lapses soon after it is ready.
+   */
+  private static final int WORDS_PER_TERM = 5;
+
   private final NodeId self;
   private final LongSupplier clock;
   private final long firstTermNanos;
   private final Map<NodeId, Long> endTimes = new HashMap<>();
   private long termNanos;
+  private boolean isUnready;
 
   public Probation(NodeId self, LongSupplier clock, long firstTermNanos) {
     this.self = self;
@@ -45,6 +52,11 @@ public final class Probation {
     endTimes.put(self, now + termNanos);
   }
 
+  /** Says whether this node is warming up or stopping. That is no lapse, and lengthens no term. */
+  public void setUnready(boolean unready) {
+    isUnready = unready;
+  }
+
   /** Whether this node is on probation, or was until a few first terms ago. */
   public boolean hasLapsedLately() {
     Long lastEnd = endTimes.get(self);
@@ -62,7 +74,8 @@ public final class Probation {
   }
 
   public long nanosLeft(NodeId node) {
-    return Math.max(0, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
+    long leastNanos = isUnready && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
+    return Math.max(leastNanos, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
   }
 
   public boolean includes(NodeId node) {

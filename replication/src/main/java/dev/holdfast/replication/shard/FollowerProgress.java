@@ -111,7 +111,8 @@ final class FollowerProgress {
 
   /** Whether the entries that the member needs must stay, even beyond the node's bound. */
   boolean pinsEntries() {
-    // A member that is behind only because nobody hurried it must not need a snapshot for that.
+    // A member that is behind only because nobody hurried it, or by one burst of writes that it is
+    // busy taking, must not need a snapshot for that.
     return seeding != null || host.now() < excusedUntil;
   }
 
@@ -310,10 +311,7 @@ final class FollowerProgress {
     if (isLeftBehind && contact != null) {
       contact.isLeftBehind = true;
     }
-    boolean isHopeless =
-        underWay.isStuck()
-            || needsAfter() < log.base().position()
-            || isLeftBehind;
+    boolean isHopeless = underWay.isStuck() || needsAfter() < log.base().position() || isLeftBehind;
     if (hasSucceeded || isHopeless) {
       seeding = null;
       if (state instanceof Snapshot) {
@@ -353,6 +351,10 @@ final class FollowerProgress {
     if (ack.position() > contact.acknowledged) {
       contact.acknowledged = ack.position();
       needsAfter = ack.position();
+      if (retained.weight(needsAfter, log.end())
+          <= AppendStream.catchUpWindowBytes(host.settings)) {
+        excusedUntil = host.now() + EXCUSED_NANOS;
+      }
       if (state instanceof Replicate(var stream)) {
         stream.onAcknowledged();
       }

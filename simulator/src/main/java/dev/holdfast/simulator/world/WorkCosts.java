@@ -5,7 +5,8 @@ package dev.holdfast.simulator.world;
  * a backlog, and work that is repeated or runs cold delays the rest.
  *
  * @param eventNanos of the loop, for each frame, request, tick or finished batch
- * @param turnNanos of a worker, for each turn and each batch. All of a node's workers share one core
+ * @param turnNanos of a worker, for each turn and each batch. All of a node's workers share one
+ *     core
  * @param readNanos of a worker, for each read of the store
  */
 public record WorkCosts(long eventNanos, long turnNanos, long readNanos) {

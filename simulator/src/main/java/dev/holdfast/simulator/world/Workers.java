@@ -13,7 +13,8 @@ import java.util.concurrent.Executor;
  * world run on top of it, so folds, fences and other turns do happen in the middle of a turn.
  *
  * <p>With {@link WorkCosts}, tasks take turns on one core instead. Each runs at once, on a clock of
- * its own that its work moves ahead, and what it tells the loop waits until the world has caught up.
+ * its own that its work moves ahead, and what it tells the loop waits until the world has caught
+ * up.
  */
 final class Workers implements Executor {
   /** They lie on top of each other on the real thread's stack, which a fleet's would overflow. */
@@ -72,14 +73,21 @@ final class Workers implements Executor {
     return busyNanos;
   }
 
-  /** Called as a worker reads the monotonic clock, which it does at the end of each turn and the start of each batch. */
+  /**
+   * Called as a worker reads the monotonic clock, which it does at the end of each turn and the
+   * start of each batch.
+   */
   void onClockRead() {
     spentNanos += working ? machine.costs().turnNanos() : 0;
   }
 
   /** Called wherever a real worker could lose its processor or wait for the disk. */
   void mayBlock() {
-    if (working && !hasCosts() && !blocked && cluster.workersBlocked < BLOCKED_MAX && dice.chance(0.1)) {
+    if (working
+        && !hasCosts()
+        && !blocked
+        && cluster.workersBlocked < BLOCKED_MAX
+        && dice.chance(0.1)) {
       cluster.story.count(Moment.TURN_OVERTAKEN);
       working = false;
       blocked = true;
