@@ -4,7 +4,7 @@ A takeover took 0.2 s at a light load. This entry is about what it costs in the 
 
 ## Seed 438
 
-`simulate --losses --seed 438` made no progress at e23e6b44. A voter was killed, and its snapshot began 80 times in two minutes. That seed folds every 288 ms, and keeps 16 kB for replicas that lag,
+`simulate --losses --seed 438` made no progress at e23e6b44. A voter was killed, and its snapshot began 76 times in two minutes. That seed folds every 288 ms, and keeps 16 kB for replicas that lag,
 so each large fold ended the pin on the entries after the snapshot. That is [the old design's bug](bugs/054-snapshot-starts-over.md): e23e6b44 is from a branch that did not have [the archive](catching-up-from-disk.md) yet.
 With it, the seed takes the same course up to the kill, and one snapshot heals the voter in 3 s. `aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds` tells that story.
 
