@@ -10,12 +10,15 @@ import java.util.List;
 public final class KeyFilter {
   private static final int FIRST_WORDS = 1 << 6;
   private static final int WORDS_MAX = 1 << 20;
-  private static final int GROWTH = 16;
+  private static final int GROWTH = 8;
   private static final int KEYS_PER_WORD = 4;
   private static final int BITS_PER_KEY = 6;
 
+  /** Each full segment adds its false alarms, and each is a read. Small ones can afford far fewer. */
+  private static final int KEYS_PER_SMALL_WORD = 2;
+
   /** These take 66 MiB, and have room for 34 million keys. */
-  private static final int SEGMENTS_MAX = 12;
+  private static final int SEGMENTS_MAX = 13;
 
   private final List<long[]> segments = new ArrayList<>();
   private long room;
@@ -26,9 +29,12 @@ public final class KeyFilter {
     if (room == 0 && segments.size() < SEGMENTS_MAX) {
       grow();
     }
-    room--;
     long[] words = segments.getLast();
-    words[wordOf(hash, words)] |= bitsOf(hash);
+    int word = wordOf(hash, words);
+    long before = words[word];
+    words[word] |= bitsOf(hash);
+    // A few keys that are evicted again and again must not make it grow for ever.
+    room -= words[word] == before ? 0 : 1;
   }
 
   /** Returns false only if the key was never added. */
@@ -56,7 +62,7 @@ public final class KeyFilter {
     int words =
         segments.isEmpty() ? FIRST_WORDS : Math.min(WORDS_MAX, segments.getLast().length * GROWTH);
     segments.add(new long[words]);
-    room = (long) words * KEYS_PER_WORD;
+    room = (long) words * (words < WORDS_MAX ? KEYS_PER_SMALL_WORD : KEYS_PER_WORD);
     weightBytes += (long) words * Long.BYTES;
   }
 

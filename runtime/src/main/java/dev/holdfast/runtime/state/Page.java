@@ -24,17 +24,24 @@ final class Page {
   private static final int PLACE = 2;
 
   private static final int SLOT = 3;
+  /** The slot this many rows away lies in the next cache line. */
+  private static final int NEAR_ROWS = 2;
+
+  private static final int LINE_BYTES = 64;
   private static final int NO_VALUE = -1;
   private static final int LARGE_VALUE = -2;
-  private static final int OVERHEAD_BYTES = 112;
+  private static final int OVERHEAD_BYTES = 136;
   private static final byte[] NO_RECORDS = {};
   private static final byte[] @Nullable [] NO_LARGE_VALUES = {};
 
   /** The least key that belongs here. */
   final Key low;
 
-  /** Whether a row was read since eviction last came by, which then spares the page once. */
-  boolean wasRead;
+  /**
+   * Whether a row was read or written since eviction last came by, which then spares the page once.
+   * If writes did not count, it could stay at a growing end, and evict each row before its read.
+   */
+  boolean wasUsed;
 
   private final Stem stem;
   private final int prefixLength;
@@ -45,6 +52,15 @@ final class Page {
   private int count;
   private int valueCount;
   private int largeBytes;
+
+  // Copies of what the slots say, which are far away in memory.
+  private long firstHead;
+  private long lastHead;
+  private int usualLength;
+
+  /** Keeps the compiler from dropping loads that are made early only to fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   Page(Key low, Stem stem, int rows, int bytes) {
     this.low = low;
@@ -70,12 +86,25 @@ final class Page {
   /** Returns the key's row, or else the complement of where it belongs. */
   int find(Key key) {
     long head = stem.headOf(key);
-    int first = 0;
-    int last = count - 1;
-    // Most new keys belong at the end.
-    for (int row = last; first <= last; row = (first + last) >>> 1) {
-      long found = slots[SLOT * row + HEAD];
-      int order = head == found ? compare(key, row) : Long.compare(head, found);
+    if (count == 0 || head > lastHead) {
+      return ~count;
+    }
+    // Unlike those of a binary search, these loads do not wait for each other.
+    int first = guess(head);
+    touched = touchRecord(first);
+    while (first > 0 && head(first - 1) >= head) {
+      first--;
+    }
+    while (head(first) < head) {
+      first++;
+    }
+    int last = first - 1;
+    while (last + 1 < count && head(last + 1) == head) {
+      last++;
+    }
+    while (first <= last) {
+      int row = (first + last) >>> 1;
+      int order = compare(key, row);
       if (order == 0) {
         return row;
       } else if (order > 0) {
@@ -85,6 +114,43 @@ final class Page {
       }
     }
     return ~first;
+  }
+
+  /** The first step of {@link RowSet#prefetch}. The result means nothing. */
+  int touch() {
+    return count + (int) lastHead;
+  }
+
+  /** The second step, for which the first has found the arrays. */
+  int touch(Key key) {
+    long head = stem.headOf(key);
+    if (count == 0 || head > lastHead) {
+      return 0;
+    }
+    int row = guess(head);
+    return offset(Math.max(0, row - NEAR_ROWS))
+        + offset(row)
+        + offset(Math.min(count - 1, row + NEAR_ROWS))
+        + touchRecord(row);
+  }
+
+  /** Loads the place where a row's record is if all were appended in order, and are as long. */
+  private int touchRecord(int row) {
+    int offset = row * usualLength;
+    return offset < end ? records[offset] + records[Math.min(end - 1, offset + LINE_BYTES)] : 0;
+  }
+
+  private long head(int row) {
+    return slots[SLOT * row + HEAD];
+  }
+
+  /** Returns where a head would be among evenly spread ones, as counts and times nearly are. */
+  private int guess(long head) {
+    if (head <= firstHead || head >= lastHead) {
+      return head >= lastHead ? count - 1 : 0;
+    }
+    double part = (double) ((head - firstHead) >>> 1) / ((lastHead - firstHead) >>> 1);
+    return (int) (part * (count - 1) + 0.5);
   }
 
   Key key(int row) {
@@ -134,10 +200,13 @@ final class Page {
     slots[slot + STAMP] = stamp;
     slots[slot + PLACE] = place;
     valueCount += value == null ? 0 : 1;
+    firstHead = row == 0 ? head : firstHead;
+    lastHead = row == count ? head : lastHead;
+    usualLength = end / (count + 1);
     count++;
   }
 
-  /** Gives a row another value. Only a commit does that, so the stack has room. */
+  /** Gives a row another value. If the stack overflows meanwhile, it must be done again before any read. */
   void replace(int row, Key key, byte @Nullable [] value, long stamp) {
     int formerLength = valueLength(row);
     byte[] large = largeOf(value);
@@ -193,6 +262,9 @@ final class Page {
     if (!stem.equals(source.stem)) {
       slots[SLOT * count + HEAD] = stem.headOf(source.key(row));
     }
+    firstHead = slots[HEAD];
+    lastHead = slots[SLOT * count + HEAD];
+    usualLength = end / (count + 1);
     count++;
     valueCount += source.hasValue(row) ? 1 : 0;
   }
@@ -259,6 +331,7 @@ final class Page {
     records = packed;
     slots = moved;
     end = packedEnd;
+    usualLength = end / (count == 0 ? 1 : count);
   }
 
   private int compare(Key key, int row) {

@@ -1,13 +1,12 @@
 package dev.holdfast.runtime.state;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table's rows in the order of their keys, as a list of {@linkplain Page pages}. */
 final class SortedRows implements RowSet {
   private static final long[] NO_HEADS = {};
+  private static final int RECENT_PAGES = 256;
 
   private final Key prefix;
 
@@ -50,36 +49,50 @@ final class SortedRows implements RowSet {
   public byte @Nullable [] get(Key key) {
     Page page = pages[pageOf(key)];
     int row = page.find(key);
-    page.wasRead = true;
+    page.wasUsed = true;
     return row < 0 ? UNKNOWN : page.value(row);
   }
 
   @Override
-  public long put(Key key, byte @Nullable [] value, long stamp, long applied) {
+  public void put(Key key, byte @Nullable [] value, long stamp, long applied) {
     int index = pageOf(key);
     Page page = pages[index];
     int row = page.find(key);
     if (row >= 0 && stamp == Section.STORED) {
-      return page.stamp(row);
+      return;
     }
     if (row < 0 && page.count() == Page.ROWS_MAX) {
       split(index, key, ~row);
       clean(applied);
-      return put(key, value, stamp, applied);
+      put(key, value, stamp, applied);
+      return;
     }
     scatteredPuts += index < pageCount - 1 ? 1 : 0;
+    page.wasUsed |= stamp != Section.STORED;
     long before = page.weightBytes();
-    long kept = row >= 0 && Section.isSame(page.stamp(row), stamp) ? page.stamp(row) : stamp;
     if (row < 0) {
-      page.insert(~row, key, value, kept);
+      page.insert(~row, key, value, stamp);
     } else {
-      page.replace(row, key, value, kept);
+      page.replace(row, key, value, stamp);
     }
     weightBytes += page.weightBytes() - before;
     if (row >= 0 && !page.hasValues() && pageCount > 1) {
       clean(applied);
     }
-    return kept;
+  }
+
+  @Override
+  public void prefetch(Key[] keys, int count, int[] scratch) {
+    for (int i = 0; i < count; i++) {
+      scratch[i] = pageOf(keys[i]);
+    }
+    int touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += pages[scratch[i]].touch();
+    }
+    for (int i = 0; i < count; i++) {
+      scratch[i] = touched + pages[scratch[i]].touch(keys[i]);
+    }
   }
 
   /** Adds the values from {@code from} up to but not {@code to}, until {@code into} is full. */
@@ -91,7 +104,7 @@ final class SortedRows implements RowSet {
     scatteredPuts = 0;
     for (int first = found < 0 ? ~found : found; ; first = 0) {
       Page page = pages[index++];
-      page.wasRead = page.hasValues();
+      page.wasUsed = page.hasValues();
       for (int row = first; page.hasValues() && row < page.count(); row++) {
         byte[] value = page.value(row);
         if (value != null) {
@@ -112,7 +125,7 @@ final class SortedRows implements RowSet {
     for (int index = 0; index < pageCount; index++) {
       Page page = pages[index];
       for (int row = 0; row < page.count(); row++) {
-        var _ = other.put(page.key(row), page.value(row), page.stamp(row), Section.STORED);
+        other.put(page.key(row), page.value(row), page.stamp(row), Section.STORED);
       }
     }
   }
@@ -126,38 +139,42 @@ final class SortedRows implements RowSet {
   }
 
   @Override
-  public int nextToEvict() {
+  public int nextToEvict(long applied) {
     int index = nextToEvict < pageCount ? nextToEvict : 0;
-    boolean isSpared = pages[index].wasRead;
-    pages[index].wasRead = false;
+    boolean isSpared = pages[index].wasUsed;
+    pages[index].wasUsed = false;
     nextToEvict = index + 1;
     return isSpared ? -1 : index;
   }
 
   @Override
-  public int fullPartOf(Key key) {
+  public int fullPartOf(Key key, long applied) {
     int index = pageOf(key);
     return pages[index].count() == Page.ROWS_MAX ? index : -1;
   }
 
   @Override
-  public List<Key> evictable(int index, long applied, boolean all) {
+  public @Nullable Span evictable(int index, long applied) {
     Page page = pages[index];
-    var keys = new ArrayList<Key>(all ? page.count() : 2);
-    int skipped = -1;
+    int first = -1;
+    int last = -1;
     for (int row = 0; row < page.count(); row++) {
       if (page.stamp(row) < applied && page.hasValue(row)) {
-        if (all || keys.isEmpty()) {
-          keys.add(page.key(row));
-        } else {
-          skipped = row;
-        }
+        first = first < 0 ? row : first;
+        last = row;
       }
     }
-    if (skipped >= 0) {
-      keys.add(page.key(skipped));
+    return first < 0 ? null : new Span(page.key(first), page.key(last).successor());
+  }
+
+  @Override
+  public void addEvictable(int index, long applied, TableFilter filter) {
+    Page page = pages[index];
+    for (int row = 0; row < page.count(); row++) {
+      if (page.stamp(row) < applied && page.hasValue(row)) {
+        filter.add(page.key(row));
+      }
     }
-    return keys;
   }
 
   @Override
@@ -193,6 +210,9 @@ final class SortedRows implements RowSet {
     long head = pageCount == 1 ? 0 : stem.headOf(key);
     int first = 0;
     int last = pageCount - 1;
+    if (last > RECENT_PAGES && head > heads[last - RECENT_PAGES]) {
+      first = last - RECENT_PAGES;
+    }
     // The newest rows are the busiest, and most tables grow at their end.
     for (int index = last; first < last; index = (first + last + 1) >>> 1) {
       if (head == heads[index] ? key.isBelow(pages[index].low) : head < heads[index]) {

@@ -28,6 +28,7 @@ final class Tables {
   private static final int MISSES_UNTIL_FILTER = 16;
   private static final long FILTERS_BYTES_MAX = 136 << 20;
   private static final int INNER_RANGES_MAX = 64;
+  private static final int HINT_BITS = 7;
 
   private final ObjectStore store;
   private final KeyHash hash;
@@ -37,6 +38,9 @@ final class Tables {
 
   /** In order. No table's prefix begins another's. */
   private Table[] tables = {};
+
+  /** By a hash of a table's prefix: where among the tables it was last found. */
+  private final byte[] hints = new byte[1 << HINT_BITS];
 
   private long rowBytes;
   private long rowBytesMax = Long.MAX_VALUE;
@@ -97,12 +101,11 @@ final class Tables {
   }
 
   byte @Nullable [] get(Key key) {
-    int index = indexOf(key);
-    if (index < 0) {
+    Table table = find(key);
+    if (table == null) {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
-    Table table = tables[index];
-    byte[] value = table.rows().get(key);
+    byte[] value = rowsOf(table).get(key);
     if (value != RowSet.UNKNOWN) {
       return value;
     }
@@ -115,8 +118,8 @@ final class Tables {
 
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
-    int index = indexOf(key);
-    byte[] value = index < 0 ? null : tables[index].rows().get(key);
+    Table table = find(key);
+    byte[] value = table == null ? null : rowsOf(table).get(key);
     return value != null && value != RowSet.UNKNOWN;
   }
 
@@ -154,31 +157,27 @@ final class Tables {
   }
 
   /** Commits a write, as {@link Table#put} does. */
-  long put(Key key, byte @Nullable [] value, long stamp) {
+  void put(Key key, byte @Nullable [] value, long stamp) {
     lastWrite = stamp;
     Table table = tableOf(key);
     // A request key is seldom read again, so it is worth no room once the store has it.
-    int full = Layout.isRequestKey(key) ? table.rows().fullPartOf(key) : -1;
+    int full = Layout.isRequestKey(key) ? rowsOf(table).fullPartOf(key, applied) : -1;
     if (full >= 0) {
       evict(table, full);
     }
-    return put(table, key, value, stamp, applied);
+    put(table, key, value, stamp);
   }
 
-  private long put(Table table, Key key, byte @Nullable [] value, long stamp, long droppedBelow) {
-    long before = table.weightBytes();
-    long kept = table.put(key, value, stamp, droppedBelow, hash);
-    rowBytes += table.weightBytes() - before;
-    return kept;
+  private void put(Table table, Key key, byte @Nullable [] value, long stamp) {
+    rowBytes += table.put(key, value, stamp, applied);
   }
 
   /** Commits the deletion of every key under a prefix. */
   void clear(Key prefix, long stamp) {
     Key end = prefix.end();
     for (int i = firstFrom(prefix); startsBelow(i, end); i++) {
-      rowBytes -= tables[i].weightBytes();
       tables[i].clear(prefix, end);
-      rowBytes += tables[i].weightBytes();
+      rowBytes += tables[i].reweigh();
     }
     known.add(prefix, end);
     lastClear = stamp;
@@ -191,7 +190,7 @@ final class Tables {
   /** Adds the rows of a known range, and returns where the scan is to go on. */
   private Key scanKnown(Key from, Key to, Rows into) {
     for (int i = firstFrom(from); !into.isFull() && startsBelow(i, to); i++) {
-      if (!(tables[i].rows() instanceof SortedRows sorted)) {
+      if (!(rowsOf(tables[i]) instanceof SortedRows sorted)) {
         sort(tables[i]);
         return from.max(tables[i].prefix); // Less may be known now.
       }
@@ -202,13 +201,19 @@ final class Tables {
 
   private void sort(Table table) {
     if (table.weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
-      for (int part = 0; part < table.rows().partCount(); part++) {
-        evict(table, part);
+      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
+        evictNext(table);
       }
     }
-    long before = table.weightBytes();
     table.sort();
-    rowBytes += table.weightBytes() - before;
+    rowBytes += table.reweigh();
+  }
+
+  private RowSet rowsOf(Table table) {
+    if (table.hasDeferredWrites()) {
+      rowBytes += table.reweigh();
+    }
+    return table.rows();
   }
 
   private long filterBytes() {
@@ -253,7 +258,7 @@ final class Tables {
   }
 
   private void cache(Table table, Key key, byte @Nullable [] value) {
-    var _ = put(table, key, value, Section.STORED, applied);
+    put(table, key, value, Section.STORED);
   }
 
   private void trim() {
@@ -272,11 +277,8 @@ final class Tables {
     Table[] bySize = tables.clone();
     Arrays.sort(bySize, Comparator.comparingLong(Table::weightBytes).reversed());
     for (Table table : bySize) {
-      for (int left = 2 * table.rows().partCount(); left > 0; left--) {
-        int part = table.rows().nextToEvict();
-        if (part >= 0) {
-          evict(table, part);
-        }
+      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
+        evictNext(table);
         if (rowBytes <= rowBytesMax) {
           return;
         }
@@ -286,26 +288,30 @@ final class Tables {
     retryAtBytes = rowBytes + rowBytes / 8;
   }
 
+  private void evictNext(Table table) {
+    int part = rowsOf(table).nextToEvict(applied);
+    if (part >= 0) {
+      evict(table, part);
+    }
+  }
+
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
   private void evict(Table table, int part) {
-    boolean needsFilter =
-        table.filter == null
-            && table.misses >= MISSES_UNTIL_FILTER
-            && known.containsAll(table.prefix, table.end);
-    List<Key> keys = table.rows().evictable(part, applied, needsFilter || table.filter != null);
-    if (!keys.isEmpty()) {
-      if (needsFilter) {
+    RowSet.Span span = rowsOf(table).evictable(part, applied);
+    if (span != null) {
+      if (table.filter == null
+          && table.misses >= MISSES_UNTIL_FILTER
+          && known.containsAll(table.prefix, table.end)) {
         addFilter(table, null);
       }
       if (table.filter != null) {
-        keys.forEach(table.filter::add);
+        rowsOf(table).addEvictable(part, applied, table.filter);
       }
       table.hasEvicted = true;
-      forget(table, keys.getFirst(), keys.getLast().successor());
+      forget(table, span.from(), span.to());
     }
-    long before = table.weightBytes();
-    table.rows().evict(part, applied);
-    rowBytes += table.weightBytes() - before;
+    rowsOf(table).evict(part, applied);
+    rowBytes += table.reweigh();
   }
 
   /** Takes a range out of the known ones, without leaving a sliver after the last that was. */
@@ -337,18 +343,32 @@ final class Tables {
   }
 
   private Table tableOf(Key key) {
-    int index = indexOf(key);
-    if (index >= 0) {
-      return tables[index];
+    Table table = find(key);
+    return table == null ? addTable(key) : table;
+  }
+
+  private @Nullable Table find(Key key) {
+    int hint = Layout.tableHashOf(key) >>> (Integer.SIZE - HINT_BITS);
+    int index = hints[hint];
+    if (index >= tables.length || !key.startsWith(tables[index].prefix)) {
+      index = indexOf(key);
+      if (index < 0) {
+        return null;
+      }
+      hints[hint] = (byte) (index & Byte.MAX_VALUE);
     }
+    return tables[index];
+  }
+
+  private Table addTable(Key key) {
     if (Layout.isRequestKey(key)) {
       dropRequestKeysBefore(Layout.generationOf(key) - 1);
-      index = indexOf(key);
     }
+    int index = indexOf(key);
     Table[] more = Arrays.copyOf(tables, tables.length + 1);
     System.arraycopy(tables, ~index, more, ~index + 1, tables.length - ~index);
-    more[~index] = new Table(Layout.tableOf(key));
-    rowBytes += more[~index].weightBytes();
+    more[~index] = new Table(Layout.tableOf(key), hash);
+    rowBytes += more[~index].reweigh();
     tables = more;
     return more[~index];
   }
@@ -358,7 +378,7 @@ final class Tables {
       if (Layout.isRequestKey(table.prefix) && Layout.generationOf(table.prefix) < generation) {
         known.remove(table.prefix, table.end);
         filters.remove(table.filter);
-        rowBytes -= table.weightBytes();
+        rowBytes += table.reweigh() - table.weightBytes();
         tables = Arrays.stream(tables).filter(it -> it != table).toArray(Table[]::new);
       }
     }
