@@ -28,7 +28,9 @@ final class HashedRows implements RowSet {
   /** How much cleaning has been paid for. */
   private long cleaningBytes;
 
-  /** When eviction last met a chunk of which the store had nothing. Later chunks are newer still. */
+  /**
+   * When eviction last met a chunk of which the store had nothing. Later chunks are newer still.
+   */
   private long stuckAtApplied;
 
   HashedRows(Key prefix, KeyHash hash) {

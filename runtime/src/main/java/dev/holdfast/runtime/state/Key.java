@@ -304,7 +304,8 @@ public final class Key implements Comparable<Key> {
   @Override
   public boolean equals(Object other) {
     return other instanceof Key key
-        && ((firstWord ^ key.firstWord) | (secondWord ^ key.secondWord) | (length ^ key.length)) == 0
+        && ((firstWord ^ key.firstWord) | (secondWord ^ key.secondWord) | (length ^ key.length))
+            == 0
         && (length <= WORDS_BYTES || Arrays.equals(bytes, key.bytes));
   }
 

@@ -14,7 +14,9 @@ public final class KeyFilter {
   private static final int KEYS_PER_WORD = 4;
   private static final int BITS_PER_KEY = 6;
 
-  /** Each full segment adds its false alarms, and each is a read. Small ones can afford far fewer. */
+  /**
+   * Each full segment adds its false alarms, and each is a read. Small ones can afford far fewer.
+   */
   private static final int KEYS_PER_SMALL_WORD = 2;
 
   /** These take 66 MiB, and have room for 34 million keys. */

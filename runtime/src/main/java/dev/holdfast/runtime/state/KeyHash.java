@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.state;
 
-
 /**
  * Hashes keys eight bytes at a time. Clients choose some keys, so a table of them takes a seed that
  * they cannot know: with a fixed function they could make all of theirs collide.

@@ -24,6 +24,7 @@ final class Page {
   private static final int PLACE = 2;
 
   private static final int SLOT = 3;
+
   /** The slot this many rows away lies in the next cache line. */
   private static final int NEAR_ROWS = 2;
 
@@ -206,7 +207,10 @@ final class Page {
     count++;
   }
 
-  /** Gives a row another value. If the stack overflows meanwhile, it must be done again before any read. */
+  /**
+   * Gives a row another value. If the stack overflows meanwhile, it must be done again before any
+   * read.
+   */
   void replace(int row, Key key, byte @Nullable [] value, long stamp) {
     int formerLength = valueLength(row);
     byte[] large = largeOf(value);

@@ -3,8 +3,8 @@ package dev.holdfast.runtime.state;
 import java.util.Arrays;
 
 /**
- * Finds a key's record in a {@link RowLog}. It is some hash tables with open addressing,
- * each at most half full, and each resized by itself so that no turn pays for all.
+ * Finds a key's record in a {@link RowLog}. It is some hash tables with open addressing, each at
+ * most half full, and each resized by itself so that no turn pays for all.
  *
  * <p>A slot is 0, or a <em>tag</em> above a record's address. The tag is the low half of the key's
  * hash, so resizing looks at no record.

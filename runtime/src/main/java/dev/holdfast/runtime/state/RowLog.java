@@ -8,8 +8,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of {@link HashedRows}, in the order in which they were written. A record is a hash,
- * a stamp, three lengths, a mark, its key without the table's prefix, and its value. Records lie in
+ * The records of {@link HashedRows}, in the order in which they were written. A record is a hash, a
+ * stamp, three lengths, a mark, its key without the table's prefix, and its value. Records lie in
  * chunks, which are added at one end and dropped at the other, so growing copies none.
  *
  * <p>A record is known by its <em>address</em>: its chunk's number, which wraps around, above its

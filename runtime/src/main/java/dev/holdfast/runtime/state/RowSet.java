@@ -30,14 +30,15 @@ sealed interface RowSet permits SortedRows, HashedRows {
   }
 
   /**
-   * Sets a row. What was {@linkplain Section#STORED read from the store} replaces no row, since that
-   * may be newer. Applied rows with no value may be dropped to make room.
+   * Sets a row. What was {@linkplain Section#STORED read from the store} replaces no row, since
+   * that may be newer. Applied rows with no value may be dropped to make room.
    */
   void put(Key key, byte @Nullable [] value, long stamp, long applied);
 
   /**
-   * Brings what a put of each key will need into the processor's cache, so that the waits for memory
-   * overlap. Java has no instruction for that, so it loads them in loops that do little else.
+   * Brings what a put of each key will need into the processor's cache, so that the waits for
+   * memory overlap. Java has no instruction for that, so it loads them in loops that do little
+   * else.
    *
    * @param scratch as long as {@code keys}; what is left there keeps the loads from being dropped
    */

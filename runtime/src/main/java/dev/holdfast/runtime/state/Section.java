@@ -39,7 +39,9 @@ final class Section {
 
   private int count;
 
-  /** The writes before this place precede a range deletion, so no later one may take their place. */
+  /**
+   * The writes before this place precede a range deletion, so no later one may take their place.
+   */
   private int replacedFrom;
 
   private long sealed;

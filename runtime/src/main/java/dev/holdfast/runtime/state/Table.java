@@ -72,8 +72,9 @@ final class Table {
 
   long weightBytes() {
     return EMPTY_BYTES
- + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
- + (deferred == null ? 0 : DeferredWrites.WEIGHT_BYTES) + rows.weightBytes();
+        + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
+        + (deferred == null ? 0 : DeferredWrites.WEIGHT_BYTES)
+        + rows.weightBytes();
   }
 
   /** Returns by how much its weight has changed since this was last asked. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last value that a turn has written to each key, which is null for a deletion. Most turns have
- * a few, and keep them in a list. They go into a tree once there are more, or their order is needed.
+ * a few, and keep them in a list. They go into a tree once there are more, or their order is
+ * needed.
  */
 final class TurnRows {
   private static final int LISTED_MAX = 32;
