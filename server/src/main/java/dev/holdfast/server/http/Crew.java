@@ -18,6 +18,7 @@ final class Crew implements LoadGauge {
 
   private final int threads;
   private volatile int atWork;
+  private volatile double cores;
   private long reviewedAtNanos;
   private long busyNanos;
   private boolean pressed;
@@ -33,6 +34,11 @@ final class Crew implements LoadGauge {
     return Math.floorMod(serial, atWork);
   }
 
+  /** How many cores the threads took between the last two reviews. */
+  double cores() {
+    return cores;
+  }
+
   @Override
   public synchronized void report(Load load, long nowNanos) {
     busyNanos += load.cpuNanos();
@@ -41,7 +47,7 @@ final class Crew implements LoadGauge {
       atWork = threads;
     }
     if (nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
-      double cores = (double) busyNanos / (nowNanos - reviewedAtNanos);
+      cores = (double) busyNanos / (nowNanos - reviewedAtNanos);
       atWork =
           pressed || cores < IDLE
               ? threads

@@ -39,7 +39,7 @@ public final class HttpServer implements AutoCloseable {
   private final List<HttpThread> threads = new ArrayList<>();
   private final List<HttpThread> threadsAndShared = new ArrayList<>();
   private final @Nullable HttpThread shared;
-  private final LoopRoom room = new LoopRoom(System.nanoTime());
+  private final LoopRoom room;
   private final AtomicInteger connections = new AtomicInteger();
   private final SocketBudget sockets;
   private final Tls tls;
@@ -80,6 +80,7 @@ public final class HttpServer implements AutoCloseable {
     sockets = limits.sockets();
     this.tls = tls;
     crew = new Crew(threadCount, System.nanoTime());
+    room = new LoopRoom(crew::cores, System.nanoTime());
     long bytesEach = limits.heldBytesMax() / (threadCount + (sharedLoop == null ? 0 : 1));
     BiFunction<Loop, LoadGauge, HttpThread> threadOn =
         (loop, gauge) ->

@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import java.util.function.DoubleSupplier;
 import java.time.Duration;
 
 /**
@@ -18,6 +19,13 @@ final class LoopRoom implements LoadGauge {
   private static final long AWAY_NANOS_MIN = Duration.ofSeconds(1).toNanos();
   private static final long AWAY_NANOS_MAX = Duration.ofSeconds(32).toNanos();
 
+  /** Clients do not come back to a loop that they would make busier than this. */
+  private static final double SHARE_WITH_CLIENTS_MAX = 0.9;
+
+  /** So little is worth a try, however busy the loop looks. */
+  private static final double SLIGHT_CORES = 0.1;
+
+  private final DoubleSupplier clientsCores;
   private volatile boolean full;
   private long changedAtNanos;
 
@@ -29,7 +37,9 @@ final class LoopRoom implements LoadGauge {
   /** Doubles whenever the loop is full again at once, so that connections seldom move in vain. */
   private long awayNanos;
 
-  LoopRoom(long nowNanos) {
+  /** {@code clientsCores} tells what clients take on the threads where they are instead. */
+  LoopRoom(DoubleSupplier clientsCores, long nowNanos) {
+    this.clientsCores = clientsCores;
     changedAtNanos = nowNanos;
   }
 
@@ -48,7 +58,7 @@ final class LoopRoom implements LoadGauge {
     lateReports = ranOutOfTime ? lateReports + 1 : 0;
     ranOutOfTime = false;
     long sinceChangeNanos = nowNanos - changedAtNanos;
-    if (full && sinceChangeNanos >= awayNanos) {
+    if (full && sinceChangeNanos >= awayNanos && wouldFit(load)) {
       full = false;
       changedAtNanos = nowNanos;
     } else if (!full && fills(load)) {
@@ -57,6 +67,11 @@ final class LoopRoom implements LoadGauge {
       full = true;
       changedAtNanos = nowNanos;
     }
+  }
+
+  private boolean wouldFit(Load load) {
+    double cores = clientsCores.getAsDouble();
+    return cores < SLIGHT_CORES || load.share() + cores < SHARE_WITH_CLIENTS_MAX;
   }
 
   private boolean fills(Load load) {

@@ -10,7 +10,8 @@ class LoopRoomTest {
   private static final Load SHORT_BURSTS = new Load(REPORT_NANOS, REPORT_NANOS, 400, false);
   private static final Load LONG_BURSTS = new Load(REPORT_NANOS, REPORT_NANOS, 20, false);
 
-  private final LoopRoom room = new LoopRoom(0);
+  private double clientsCores;
+  private final LoopRoom room = new LoopRoom(() -> clientsCores, 0);
   private long now;
 
   @Test
@@ -27,6 +28,19 @@ class LoopRoomTest {
 
     now += 100 * REPORT_NANOS;
     assertThat(reportsUntilRoom()).isEqualTo(25);
+  }
+
+  @Test
+  void clientsDoNotComeBackWhileTheyWouldFillTheLoop() {
+    var halfBusy = new Load(REPORT_NANOS / 2, REPORT_NANOS, 100, false);
+    isFullAfter(LONG_BURSTS);
+
+    clientsCores = 0.6;
+    for (int report = 0; report < 1000; report++) {
+      assertThat(isFullAfter(halfBusy)).isTrue();
+    }
+    clientsCores = 0.2;
+    assertThat(isFullAfter(halfBusy)).isFalse();
   }
 
   @Test
