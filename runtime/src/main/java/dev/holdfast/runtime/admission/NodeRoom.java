@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.admission;
 
 import dev.holdfast.runtime.port.Limits;
-import org.jspecify.annotations.Nullable;
 
 /** The memory that a node's unfinished work may hold, which its shards share. For the loop only. */
 public final class NodeRoom {
@@ -22,7 +21,8 @@ public final class NodeRoom {
   /** Activations that cannot be evicted until their work is done and the store has it. */
   final Budget busyObjects;
 
-  private @Nullable Long overloadedAtNanos;
+  private boolean wasOverloaded;
+  private long overloadedAtNanos;
 
   /** Makes the room of a node that holds nothing. */
   public NodeRoom(Limits limits) {
@@ -39,11 +39,12 @@ public final class NodeRoom {
 
   /** Returns whether some object has lately turned requests away because it could not keep up. */
   public boolean hasOverloadedObject(long nowNanos) {
-    return overloadedAtNanos != null
+    return wasOverloaded
         && nowNanos - overloadedAtNanos < REPORTED_INTERVALS * limits.burstNanos();
   }
 
   void onOverload(long nowNanos) {
+    wasOverloaded = true;
     overloadedAtNanos = nowNanos;
   }
 }

@@ -23,6 +23,8 @@ final class Channel {
   private final long ownRun;
   private final Network network;
   private @Nullable Encoder unsent;
+  private NodeId lastVia;
+  private long lastAtNanos;
   private long sent;
 
   private long peerRun;
@@ -60,6 +62,7 @@ final class Channel {
 
   Channel(NodeId peer, long ownRun, Network network) {
     this.peer = peer;
+    lastVia = peer;
     this.ownRun = ownRun;
     this.network = network;
   }
@@ -90,6 +93,25 @@ final class Channel {
 
   long peerRun() {
     return peerRun;
+  }
+
+  /** Returns whether frames are missing between the last one taken and this. */
+  boolean skips(long run, Header header) {
+    return run == peerRun && header.number > received + 1;
+  }
+
+  /** Notes on whose link a frame has come, and when. */
+  void onArrival(NodeId via, long nowNanos) {
+    lastVia = via;
+    lastAtNanos = nowNanos;
+  }
+
+  NodeId lastVia() {
+    return lastVia;
+  }
+
+  long lastAtNanos() {
+    return lastAtNanos;
   }
 
   /** Takes the header of a frame from a run of the peer. */

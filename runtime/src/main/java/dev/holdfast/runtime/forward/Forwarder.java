@@ -41,6 +41,7 @@ public final class Forwarder {
   private final Limits limits;
   private final Gathering gathering;
   private final Channels channels;
+  private final Resequencer resequencer;
   private final Responder responder;
 
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
@@ -69,6 +70,7 @@ public final class Forwarder {
     this.limits = limits;
     gathering = new Gathering(self.node(), network, ports.clock(), limits.feedFanOut());
     channels = new Channels(self.run(), gathering);
+    resequencer = new Resequencer(channels, this::receive);
     responder = new Responder(self, map, reception, this, channels);
     map.onChange(this::onRecord);
   }
@@ -96,37 +98,12 @@ public final class Forwarder {
 
   /** Takes a frame of either of its protocols. A malformed one has no effect. */
   public void onFrame(Peer from, byte[] frame) {
-    if (frame[0] == GATHERED_PROTOCOL) {
-      gathering.onFrame(from, frame);
-    } else {
+    if (frame[0] != GATHERED_PROTOCOL) {
       gathering.onDirectFrame(from.node());
-      receive(from, frame);
-    }
-  }
-
-  private void receive(Peer from, byte[] frame) {
-    var in = new Decoder(frame);
-    in.tag();
-    var header = Channel.Header.read(in);
-    var notes = new ArrayList<Note>();
-    while (in.hasMore()) {
-      Note before = notes.isEmpty() ? null : notes.getLast();
-      notes.add(checked(Note.read(in, before), before));
-    }
-    Reading reading = channels.to(from.node()).receive(from.run(), header);
-    if (reading == Reading.STALE) {
-      return;
-    }
-    if (reading != Reading.IN_ORDER) {
-      onGap(from.node());
-    }
-    if (!notes.isEmpty() && notes.getLast() instanceof Note.Run) {
-      gathering.onRequests(from.node(), frame.length);
-    }
-    for (Note note : notes) {
-      if (reading != Reading.FOR_EARLIER_RUN || !(note instanceof Note.Done)) {
-        handle(from, note);
-      }
+      resequencer.add(read(from, from.node(), frame), nanos());
+    } else if (gathering.onFrame(from, frame) instanceof Gathered.Passed passed) {
+      heardIndirectly.accept(passed.origin().node());
+      resequencer.add(read(passed.origin(), from.node(), passed.content()), nanos());
     }
   }
 
@@ -149,13 +126,11 @@ public final class Forwarder {
     routes.values().removeIf(Route::isEmpty);
     responder.tick(nowNanos, limits.deadlineNanos());
     gathering.tick(nowNanos);
+    resequencer.tick(nowNanos);
   }
 
   /** Sends one frame to each node for which there is news. */
   public void flush() {
-    for (Gathered.Passed next = gathering.poll(); next != null; next = gathering.poll()) {
-      receiveGathered(next);
-    }
     for (int left = throttled.size(); left > 0; left--) {
       throttled.remove().drain(nanos());
     }
@@ -168,7 +143,7 @@ public final class Forwarder {
 
   /** Returns whether an errand or a frame is waiting for time to pass. */
   public boolean isWaiting() {
-    return pendingCount > 0 || gathering.isBundling();
+    return pendingCount > 0 || gathering.isBundling() || !resequencer.isEmpty();
   }
 
   /**
@@ -276,12 +251,34 @@ public final class Forwarder {
     routes.values().forEach(route -> route.onLoss(node));
   }
 
-  private void receiveGathered(Gathered.Passed passed) {
-    heardIndirectly.accept(passed.origin().node());
-    try {
-      receive(passed.origin(), passed.content());
-    } catch (MalformedException _) {
-      // It counts as lost. Closing the gatherer's link would punish the wrong node.
+  private Resequencer.Frame read(Peer from, NodeId via, byte[] frame) {
+    var in = new Decoder(frame);
+    in.tag();
+    var header = Channel.Header.read(in);
+    var notes = new ArrayList<Note>();
+    while (in.hasMore()) {
+      Note before = notes.isEmpty() ? null : notes.getLast();
+      notes.add(checked(Note.read(in, before), before));
+    }
+    return new Resequencer.Frame(from, via, header, notes, frame.length);
+  }
+
+  private void receive(Resequencer.Frame frame) {
+    Peer from = frame.from();
+    Reading reading = channels.to(from.node()).receive(from.run(), frame.header());
+    if (reading == Reading.STALE) {
+      return;
+    }
+    if (reading != Reading.IN_ORDER) {
+      onGap(from.node());
+    }
+    if (!frame.notes().isEmpty() && frame.notes().getLast() instanceof Note.Run) {
+      gathering.onRequests(from.node(), frame.bytes());
+    }
+    for (Note note : frame.notes()) {
+      if (reading != Reading.FOR_EARLIER_RUN || !(note instanceof Note.Done)) {
+        handle(from, note);
+      }
     }
   }
 

@@ -5,7 +5,6 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.Clock;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,6 @@ final class Gathering implements Network {
   /** A crowded node's ways to its senders, or else this node's ways to crowded ones. */
   private final Map<NodeId, Way> ways = new LinkedHashMap<>();
 
-  private final ArrayDeque<Gathered.Passed> arrived = new ArrayDeque<>();
   private boolean crowded;
   private long reviewedAtNanos;
 
@@ -99,20 +97,21 @@ final class Gathering implements Network {
     gatherers.onRequests(from, frameBytes, reviewedAtNanos);
   }
 
-  /** Takes a frame whose first byte is {@link Forwarder#GATHERED_PROTOCOL}. */
-  void onFrame(Peer from, byte[] frame) {
-    switch (Gathered.read(frame)) {
-      case Gathered.Onward onward -> passOn(from, onward);
-      case Gathered.Passed passed -> take(from.node(), passed);
-    }
-  }
-
   /**
-   * Returns the next frame that has come through a gatherer, or null. Ask at the end of a burst:
-   * one that was sent directly before it has then been read, and does not pass for lost.
+   * Takes a frame whose first byte is {@link Forwarder#GATHERED_PROTOCOL}, and returns it if it
+   * brings something for this node's forwarder.
    */
-  Gathered.@Nullable Passed poll() {
-    return arrived.poll();
+  Gathered.@Nullable Passed onFrame(Peer from, byte[] frame) {
+    return switch (Gathered.read(frame)) {
+      case Gathered.Onward onward -> {
+        passOn(from, onward);
+        yield null;
+      }
+      case Gathered.Passed passed -> {
+        noteWay(from.node(), passed);
+        yield passed.content().length > 0 ? passed : null;
+      }
+    };
   }
 
   /** The link to a node has closed. Returns the nodes whose frames were passing through it. */
@@ -192,12 +191,9 @@ final class Gathering implements Network {
     }
   }
 
-  private void take(NodeId gatherer, Gathered.Passed passed) {
+  private void noteWay(NodeId gatherer, Gathered.Passed passed) {
     NodeId origin = passed.origin().node();
     requireOther(origin);
-    if (passed.content().length > 0) {
-      arrived.add(passed);
-    }
     if (crowded == passed.fromCrowded()) {
       return; // Two crowded nodes talk directly, and so do two that have ceased to be.
     }
