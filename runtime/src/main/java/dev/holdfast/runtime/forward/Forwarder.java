@@ -101,7 +101,10 @@ public final class Forwarder {
     if (frame[0] != GATHERED_PROTOCOL) {
       gathering.onDirectFrame(from.node());
       resequencer.add(read(from, from.node(), frame), nanos());
-    } else if (gathering.onFrame(from, frame) instanceof Gathered.Passed passed) {
+      return;
+    }
+    Gathered.Passed passed = gathering.onFrame(from, frame);
+    if (passed != null) {
       heardIndirectly.accept(passed.origin().node());
       resequencer.add(read(passed.origin(), from.node(), passed.content()), nanos());
     }
