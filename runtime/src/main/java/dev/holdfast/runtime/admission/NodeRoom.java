@@ -39,8 +39,7 @@ public final class NodeRoom {
 
   /** Returns whether some object has lately turned requests away because it could not keep up. */
   public boolean hasOverloadedObject(long nowNanos) {
-    return wasOverloaded
-        && nowNanos - overloadedAtNanos < REPORTED_INTERVALS * limits.burstNanos();
+    return wasOverloaded && nowNanos - overloadedAtNanos < REPORTED_INTERVALS * limits.burstNanos();
   }
 
   void onOverload(long nowNanos) {

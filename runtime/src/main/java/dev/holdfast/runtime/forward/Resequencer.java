@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 final class Resequencer {
   /** Counted from the old way's last frame, so one that has long been silent is not waited for. */
   private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private static final int HELD_BYTES_MAX = 4 << 20;
 
   /**

@@ -1,7 +1,7 @@
 package dev.holdfast.server.http;
 
-import java.util.function.DoubleSupplier;
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 
 /**
  * Decides whether the node's loop has room for clients' connections. A request that is read there
