@@ -47,7 +47,7 @@ final class FailureDetector {
   private boolean heard;
   private long laggingUntil = Long.MIN_VALUE;
   private boolean doubting;
-  private long doubtSentAt;
+  private long doubtSentAt = Long.MIN_VALUE / 2;
   private long eligibleSince = NEVER;
   private boolean claiming;
 
@@ -69,8 +69,23 @@ final class FailureDetector {
     }
     heard = true;
     heardAt = host.now();
-    doubting = false;
+    stopDoubting();
+  }
+
+  void stopDoubting() {
+    if (doubting) {
+      doubting = false;
+      eligibleSince = NEVER;
+      host.campaigns.leave(this);
+    }
+  }
+
+  /** Its turn among the node's {@link Campaigns} has come. */
+  void campaign() {
+    replica.stir();
     eligibleSince = NEVER;
+    sendDoubt();
+    considerClaiming();
   }
 
   /**
@@ -96,6 +111,9 @@ final class FailureDetector {
     var report = new Report(from.replica(), doubt.end(), doubt.trust());
     doubts.put(from.node(), new HeardDoubt(report, host.now()));
     if (doubting) {
+      if (!host.campaigns.isActive(this) && isDueToRepeat()) {
+        sendDoubt();
+      }
       considerClaiming();
     }
   }
@@ -107,15 +125,22 @@ final class FailureDetector {
       }
       return;
     }
-    if (host.hasPassed(host.settings.retryNanos(), doubtSentAt)) {
-      sendDoubt();
+    if (isDueToRepeat() && eligibleSince == NEVER && host.campaigns.isActive(this)) {
+      host.campaigns.giveWay(this);
     }
-    considerClaiming();
+    if (host.campaigns.isActive(this)) {
+      if (isDueToRepeat()) {
+        sendDoubt();
+      }
+      considerClaiming();
+    }
   }
 
   /** A late heartbeat ends the rest, so that the end of the silence is not noticed late. */
   boolean isAtRest() {
-    return !doubting && !host.hasPassed(host.settings.silenceNanos() / 2, heardAt);
+    return doubting
+        ? !host.campaigns.isActive(this)
+        : !host.hasPassed(host.settings.silenceNanos() / 2, heardAt);
   }
 
   /** T1. The replica becomes the claimant when, and if, it sees itself in the record. */
@@ -168,9 +193,12 @@ final class FailureDetector {
     if (!doubting) {
       doubting = true;
       replica.report(Event.Kind.OWNER_DOUBTED);
-      sendDoubt();
-      considerClaiming();
+      host.campaigns.join(this);
     }
+  }
+
+  private boolean isDueToRepeat() {
+    return host.hasPassed(host.settings.retryNanos(), doubtSentAt);
   }
 
   private void sendDoubt() {

@@ -261,6 +261,7 @@ final class Follower implements Role {
 
   @Override
   public void end() {
+    watch.stopDoubting();
     snapshots.abandon();
     lender.stop();
   }
