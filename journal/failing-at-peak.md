@@ -32,6 +32,15 @@ It cannot catch up unless the shard slows down, and [that was tried and undone](
 In a rolling restart, the logs showed the other owners pausing eight shards at a time for the node that was stopping. It had just given everything away, so it was the emptiest, and it declines invitations. Each try cost those shards 50 ms.
 A node that had just started was given shards while it still rehearsed. Both are now on [probation](probation.md) for as long as that lasts, which needed no new message.
 
+## A storm of claims
+
+Three nodes with 65,536 shards were not up after 150 s. Each began all its claims at once, and repeated a pre-vote for every shard five times a second. The loop fell so far behind that claims lapsed and began again.
+A node now campaigns for 256 shards at a time (`Campaigns`). A plain bound would not do: two voters might pick different shards, and shards with no majority would keep their places for ever.
+So a follower that waits still answers another's pre-vote, as in Raft, and one that gets no support within a retry goes to the back of the queue.
+
+That cluster now opens a steady 600 shards a second: 49,000 in the 83 s that we watched. The loop is still full, with what it does for every replica at each heartbeat (heartbeats 17%, looking in 13%, repair 13%).
+We left that, since a node is meant to have some dozens of replicas.
+
 ## The simulator has a capacity
 
 Work took no simulated time, so no seed could show a backlog feeding itself. A story can now give a machine a cost for each event, turn and read (`WorkCosts`).
