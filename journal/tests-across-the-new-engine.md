@@ -52,6 +52,13 @@ Four classes about calls were also run as they were at 2a26d295.
 | the six plants | Each is the same bug |
 | the simulator and the faults module | No check is weaker, and there are new faults. The Python scripts were only restyled, by their syntax trees |
 
+## Replaced later, in the work on calls
+
+| test | what changed, and why |
+|---|---|
+| `InheritedCallsTest.aTimerWaitsWhileOnlyTheRateHoldsItsCallBack` | It wanted the charge answered last of four, and then the expiry. A plain timer's own call now goes ahead. It wants each of the four answers once, and the expiry after all of them. The workload and times are the same |
+| `InheritedCallsTest.aBacklogThatNobodyHasSentMakesNoTimerASecondLate` | It wanted a timer to fire past 2,900 inherited calls, which rule A2 forbids. Its heir has the same backlog, rate and 900 ms, for a read, a timer that guards nothing and the charge's answer. The expiry must follow the last answer within 30 ms |
+
 ## Gone with their mechanism
 
 `OverlayTest`, `VersionTableTest` and `WritesTest` have heirs in `TablesTest`, `PaceTest` in `LingerTest`, and `ReadBackTest` in `WakingTest`. `ListerTest` was rewritten for the directory, with 100 deleted objects for 100,000, and an exact count of rows.

@@ -6,6 +6,7 @@
 
 | case | old limit | now | the test that is expected to fail |
 |---|---|---|---|
-| a read behind overdue timers while the log is full | waits, and the next owner answers it | 429, `log_full` | `ManyTimersTest.aRequestBehindTimersThatWaitForRoomInTheLogGoesToTheNextOwner` |
-| one object's timers that fire while the log syncs nothing | at most 8,000 | all 12,000; another test bounds them at 25,000 | `ManyTimersTest.atMostEightThousandOfOneObjectsTimersFireInOneWaitAtTheGate` |
 | a kept refusal that is alone in its entry | under 77 bytes | 84, with its object's label | `RequestKeysTest.aKeptRefusalCostsLittleMoreThanItsKeyEvenWithItsLabel` |
+
+**Met again:** a read now waits for room in the log, as the timers ahead of it do, and is not refused. And `FiringWindow` lets at most 8,000 of an object's fired timers wait at its gate. `ManyTimersTest` has both old limits back.
+Our first try at the read spun: each empty batch of the worker's had the loop send it back, since "there is an arrival" had meant "there is something to refuse".

@@ -23,7 +23,7 @@ public final class Admission {
   /** For the loop: returns why there is no room for an arrival, or null if there is. */
   public @Nullable Refusal whyNoRoomFor(int weightBytes, boolean mayWrite) {
     shard.refresh();
-    if (!shard.logHasRoom(mayWrite)) {
+    if (mayWrite && !shard.logHasRoom(true)) {
       return Refusal.LOG_FULL;
     }
     if (!arrivals.fits(weightBytes)) {

@@ -64,7 +64,7 @@ final class CallLane implements Runner, Guarded {
     caller = new Caller(queues, this, lane.name(), outlet);
     outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
-    doubts = new Doubts(queues.books(), lane, queues.abandonedThrough());
+    doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());
     watermark = new Watermark(reply -> dispatcher().askForWatermark(caller, reply));
   }
 
@@ -119,7 +119,7 @@ final class CallLane implements Runner, Guarded {
 
   @Override
   public boolean isInDoubt(ItemNumber number) {
-    PendingCall call = isRetired() || doubts.isEmpty() ? null : find(number);
+    PendingCall call = isRetired() || !doubts.mayContain(number) ? null : find(number);
     return call != null && doubts.contain(call);
   }
 

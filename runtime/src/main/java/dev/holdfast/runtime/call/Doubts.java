@@ -23,6 +23,9 @@ final class Doubts {
   /** No open call below this is of the present life. */
   private Key lifeFrom = Index.START;
 
+  /** No call above this has a row, so most calls are known to be in no doubt without a read. */
+  private ItemNumber rowsThrough;
+
   /** Null while it is not known. */
   private @Nullable First first;
 
@@ -33,11 +36,12 @@ final class Doubts {
     static final First NONE = new First(Lane.NEVER, ItemNumber.NONE);
   }
 
-  Doubts(Books books, Lane lane, ItemNumber inheritedThrough) {
+  Doubts(Books books, Lane lane, ItemNumber inheritedThrough, ItemNumber latest) {
     this.books = books;
     this.lane = lane;
     this.inheritedThrough = inheritedThrough;
     rows = lane.table(Lane.Table.DOUBTS);
+    rowsThrough = rows.isEmpty() ? ItemNumber.NONE : latest;
   }
 
   /** Returns why an open call is in doubt, or null if it is not. */
@@ -56,6 +60,11 @@ final class Doubts {
 
   boolean isEmpty() {
     return lane.items() == undoubted();
+  }
+
+  /** Returns false only if the call of this number, if there is one, is in no doubt. */
+  boolean mayContain(ItemNumber number) {
+    return !isEmpty() && (isInherited(number) || !number.isAfter(rowsThrough));
   }
 
   boolean contain(PendingCall call) {
@@ -83,6 +92,7 @@ final class Doubts {
   /** Puts an open call in doubt, unless it is already. */
   void add(PendingCall call, Doubt cause) {
     if (!contain(call)) {
+      rowsThrough = call.number().isAfter(rowsThrough) ? call.number() : rowsThrough;
       rows.add(keyOf(call.number(), call.stored()), new Encoder(1).choice(cause).toBytes());
       addUndoubted(-1);
       forgetFirst();
@@ -153,7 +163,7 @@ final class Doubts {
   }
 
   private boolean hasRow(PendingCall call) {
-    return !rows.isEmpty() && rows.get(keyOf(call.number(), call.stored())) != null;
+    return !rows.isEmpty() && !call.number().isAfter(rowsThrough) && rows.get(keyOf(call.number(), call.stored())) != null;
   }
 
   private long undoubted() {

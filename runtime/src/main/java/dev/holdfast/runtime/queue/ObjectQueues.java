@@ -123,6 +123,11 @@ public final class ObjectQueues implements Companion {
     return shard.nextNumber();
   }
 
+  /** Returns a number that no item so far is above. */
+  public ItemNumber latestNumber() {
+    return shard.latestNumber();
+  }
+
   /** E5: returns the number up to which outcomes may have gone to an earlier activation. */
   public ItemNumber abandonedThrough() {
     return shard.abandonedThrough(turn.address());

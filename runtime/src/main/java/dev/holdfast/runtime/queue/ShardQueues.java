@@ -140,6 +140,10 @@ public final class ShardQueues implements Companion.Keeper {
     return new ItemNumber(tenure, made.incrementAndGet());
   }
 
+  ItemNumber latestNumber() {
+    return new ItemNumber(tenure, made.get());
+  }
+
   /** For any thread: as {@link ObjectQueues#abandonedThrough}. */
   public ItemNumber abandonedThrough(ObjectAddress object) {
     return new ItemNumber(tenure, givenUpAt.getOrDefault(object, 0L));

@@ -197,12 +197,12 @@ final class Activation implements Postbox, Supervised {
   /** The same, when the turn that has no room is an internal event's, which cannot be refused. */
   void refuseAllAndAwaitRoom(Refusal reason) {
     awaitRoom();
-    refuseOlderThan(ports.clock().nanos() + 1, reason);
+    mailbox.takeArrivals(it -> it.isRefusedFor(reason)).forEach(letter -> refuse(letter, reason));
   }
 
   @Override
   public void refuseOlderThan(long thenNanos, Refusal reason) {
-    mailbox.takeArrivalsPostedBefore(thenNanos).forEach(letter -> refuse(letter, reason));
+    mailbox.takeArrivals(it -> it.postedAtNanos - thenNanos < 0).forEach(letter -> refuse(letter, reason));
   }
 
   /** Ends the activation if all its work is done and the store has it (E5), and says so. */
@@ -329,9 +329,9 @@ final class Activation implements Postbox, Supervised {
   private void resumeIfRoom() {
     if (awaitsRoom) {
       host.room().refresh();
-      boolean hasRoom = admission.logHasRoom(false) && admission.whyNoRoomForResults() == null;
-      // Arrivals do not wait for room: the worker refuses them.
-      if (hasRoom || mailbox.hasArrivals()) {
+      Refusal noRoom =
+          admission.logHasRoom(false) ? admission.whyNoRoomForResults() : Refusal.LOG_FULL;
+      if (noRoom == null || mailbox.hasArrivalToRefuse(noRoom)) {
         awaitsRoom = false;
         sendWorker();
       }

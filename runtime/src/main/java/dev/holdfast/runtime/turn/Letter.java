@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.containment.Supervised;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ final class Letter implements Supervised.Work {
     arrival = event instanceof ExternalEvent external ? external : null;
     weightBytes = arrival == null ? 0 : arrival.weightBytes();
     queues = arrival != null && !arrival.isUrgent();
+  }
+
+  /** Returns false if it waits instead, as internal events do, and reads do for a full log. */
+  boolean isRefusedFor(Refusal reason) {
+    return arrival != null && (reason != Refusal.LOG_FULL || !arrival.isRead());
   }
 
   @Override

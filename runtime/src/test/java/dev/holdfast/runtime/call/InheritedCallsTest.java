@@ -71,21 +71,26 @@ class InheritedCallsTest {
     assertAnsweredPromptlyAndBeforeTheExpiry(lost);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  /** A new owner doubts every call that it inherits, whether it was ever sent or not. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aBacklogThatNobodyHasSentMakesNoTimerASecondLate(boolean onDisk) {
+  void aBacklogThatNobodyHasSentDelaysOnlyTheTimersThatGuardIt(boolean onDisk) {
     startWorkingOffABacklog(onDisk ? Rig.TINY_WINDOWS : Limits.DEFAULTS);
+    rig.turn("x", thing -> thing.timers.set("tick", Duration.ofSeconds(4), List.of()));
     rig.passMillis(1000);
 
     takeOverAfterAnOutage();
+    Rig.Answer read = rig.b.send(rig.get("x", _ -> ""));
     rig.passMillis(900);
-    boolean onTime = lines.contains("expiry");
-    rig.passMillis(40_000);
+    assertThat(read.status).isEqualTo(200);
+    assertThat(lines).contains("tick", "charge=approved").doesNotContain("expiry");
 
-    assertThat(lines).containsOnlyOnce("2999=approved", "charge=approved");
-    assertThat(onTime).as("the known bug is gone").isFalse();
-    Assumptions.abort("known bug: journal/bugs/inherited-calls-wait-behind-their-own-backlog.md");
+    for (int millis = 0; millis < 40_000 && rig.b.shards.callsInDoubt() > 0; millis += 10) {
+      assertThat(lines.getLast()).isNotEqualTo("expiry");
+      rig.passMillis(10);
+    }
+    rig.passMillis(20);
+    assertThat(lines).containsOnlyOnce("2999=approved", "charge=approved").endsWith("expiry");
   }
 
   @Test

@@ -55,7 +55,6 @@ class ManyTimersTest {
     assertThat(rig.a.shards.stats().waitingBytes()).isZero();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aRequestBehindTimersThatWaitForRoomInTheLogGoesToTheNextOwner() {
     set("x", 10, SECOND);
@@ -67,8 +66,7 @@ class ManyTimersTest {
     rig.passMillis(500);
 
     assertThat(rig.a.shards.stats().waitingBytes()).isZero();
-    assertThat(read.body).as("the known bug is gone").contains("log_full");
-    Assumptions.abort("known bug: journal/bugs/limits-that-the-new-engine-misses.md");
+    assertThat(read.body).isEqualTo("10");
   }
 
   @Test
