@@ -32,11 +32,14 @@ public final class Index {
   /** A prefix of the floor is a floor too, and keeps the wake row small. */
   static final int FLOOR_BYTES_MAX = 24;
 
+  /** Stays empty. */
+  private static final Taken NONE_TAKEN = new TakenKeys();
+
   private final Lane lane;
   private final int bit;
   private final Books books;
   private final Key prefix;
-  private Taken taken = Taken.NONE;
+  private Taken taken = NONE_TAKEN;
   private long size;
 
   /** Every row below this is taken. It means nothing while all rows are. */
@@ -115,7 +118,7 @@ public final class Index {
 
   /** Notes that the activation has a row in hand. */
   public void take(Key key) {
-    if (taken == Taken.NONE) {
+    if (taken == NONE_TAKEN) {
       taken = new TakenKeys();
     }
     var keys = (TakenKeys) taken;

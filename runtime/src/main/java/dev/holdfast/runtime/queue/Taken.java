@@ -4,9 +4,6 @@ import dev.holdfast.runtime.state.Key;
 
 /** The rows of an {@link Index} that its activation has in hand. */
 abstract class Taken {
-  /** Stays empty. */
-  static final Taken NONE = new TakenKeys();
-
   int size;
 
   final boolean isEmpty() {

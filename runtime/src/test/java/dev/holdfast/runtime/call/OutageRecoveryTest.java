@@ -29,7 +29,7 @@ class OutageRecoveryTest {
   @ParameterizedTest
   @CsvSource({"slots are short, 3200, 24", "memory is short, 32768, 4"})
   void newCallsDoNotJoinTheBacklog(String why, int concurrency, int outletMegabytes) {
-    var limits = Limits.DEFAULTS.withMemory(128 << 20, 256 << 20, 2 * outletMegabytes << 20, 0);
+    var limits = Limits.DEFAULTS.withMemory(128 << 20, 256 << 20, (2L * outletMegabytes) << 20, 0);
     var rig = new Rig(limits, Rig.SERVICE.withConcurrency(concurrency));
     rig.service = call -> call.answer(503, "down");
     IntStream.range(0, 200).forEach(_ -> makeCalls(rig));

@@ -115,9 +115,9 @@ class GatheringTest {
   }
 
   private int hurriedEntriesOfOneMessage(String sender) {
-    long before = rig.log.length() - rig.log.leisurelyEntries;
+    int before = rig.log.length() - rig.log.leisurelyEntries;
     rig.turn(sender, it -> it.notes.send("of-" + sender, "note"));
-    return (int) (rig.log.length() - rig.log.leisurelyEntries - before);
+    return rig.log.length() - rig.log.leisurelyEntries - before;
   }
 
   private void makeBusy() {
