@@ -163,7 +163,9 @@ final class Doubts {
   }
 
   private boolean hasRow(PendingCall call) {
-    return !rows.isEmpty() && !call.number().isAfter(rowsThrough) && rows.get(keyOf(call.number(), call.stored())) != null;
+    return !rows.isEmpty()
+        && !call.number().isAfter(rowsThrough)
+        && rows.get(keyOf(call.number(), call.stored())) != null;
   }
 
   private long undoubted() {

@@ -202,7 +202,9 @@ final class Activation implements Postbox, Supervised {
 
   @Override
   public void refuseOlderThan(long thenNanos, Refusal reason) {
-    mailbox.takeArrivals(it -> it.postedAtNanos - thenNanos < 0).forEach(letter -> refuse(letter, reason));
+    mailbox
+        .takeArrivals(it -> it.postedAtNanos - thenNanos < 0)
+        .forEach(letter -> refuse(letter, reason));
   }
 
   /** Ends the activation if all its work is done and the store has it (E5), and says so. */

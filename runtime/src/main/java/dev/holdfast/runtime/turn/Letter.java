@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.turn;
 
-import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.containment.Supervised;
+import dev.holdfast.runtime.port.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** An event on its way through an activation, from the mailbox to the gate. */
