@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class TurnThread extends CheckedThread {
   static final long GREEDY_BYTES = HEAP_BYTES / 16;
 
+  /** Ordinary turns make kilobytes of garbage, which is still nothing beside a greedy one's. */
+  private static final long CALM_BYTES = Math.max(LITTLE_BYTES, GREEDY_BYTES / 1024);
+
   private volatile boolean stopped;
 
   /** The task, until it has been found greedy. */
@@ -83,7 +86,7 @@ final class TurnThread extends CheckedThread {
       metered = null;
       pauseFor(task);
     }
-    boolean calm = metered == null || stepBytes < LITTLE_BYTES;
+    boolean calm = metered == null || stepBytes < CALM_BYTES;
     stride = calm ? Math.min(2 * stride, STRIDE_MAX) : STRIDE_MIN;
     untilReading = stride;
   }
