@@ -16,8 +16,8 @@ final class Seats {
   private static final int PAGE_BYTES = 64;
   private static final int SEATS_PER_PAGE = PAGE_BYTES * SeatMap.SEATS_PER_BYTE;
 
-  /** So that the largest show has only a thousand blocks, which a small array can find. */
-  private static final int PAGES_PER_BLOCK = 16;
+  /** So that the largest show has only 123 blocks, which stay in the processor's cache. */
+  private static final int PAGES_PER_BLOCK = 128;
 
   private static final int BLOCK_BYTES = PAGES_PER_BLOCK * PAGE_BYTES;
   private static final int SEATS_PER_BLOCK = PAGES_PER_BLOCK * SEATS_PER_PAGE;
@@ -118,7 +118,8 @@ final class Seats {
   private SeatMap blockOf(int page) {
     SeatMap block = blocks[page / PAGES_PER_BLOCK];
     if (block == null) {
-      block = new SeatMap(new byte[BLOCK_BYTES]);
+      int pagesLeft = Math.ceilDiv(size, SEATS_PER_PAGE) - (page - page % PAGES_PER_BLOCK);
+      block = new SeatMap(new byte[Math.min(pagesLeft, PAGES_PER_BLOCK) * PAGE_BYTES]);
       blocks[page / PAGES_PER_BLOCK] = block;
     }
     return block;

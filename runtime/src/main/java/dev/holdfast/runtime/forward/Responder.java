@@ -80,6 +80,9 @@ final class Responder {
 
   /** It is answered unless its node has restarted meanwhile. */
   private final class Attempt implements Sender {
+    /** Workers ask it, and would miss their cache on the responder, which the loop writes. */
+    private final Cancellations cancelled = cancellations;
+
     private final Peer from;
     private final int shard;
     private final long number;
@@ -92,7 +95,7 @@ final class Responder {
 
     @Override
     public boolean hasGone() {
-      return cancellations.contains(from, shard, number);
+      return cancelled.contains(from, shard, number);
     }
 
     @Override

@@ -53,6 +53,10 @@ final class Tables {
 
   private long lastWrite;
 
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetched;
+
   // A search that finds too few rows to evict has looked at them all, so the next waits for either.
   private long retryAtApplied;
   private long retryAtBytes;
@@ -114,6 +118,20 @@ final class Tables {
       return null;
     }
     return read(table, key);
+  }
+
+  /** The second loop does little but load, so that its waits for memory overlap. */
+  void prefetch(List<Key> keys) {
+    var owners = new @Nullable Table[keys.size()];
+    var hashes = new long[owners.length];
+    for (int i = 0; i < owners.length; i++) {
+      owners[i] = find(keys.get(i));
+      hashes[i] = hash.of(keys.get(i));
+    }
+    for (int i = 0; i < owners.length; i++) {
+      Table table = owners[i];
+      prefetched += table == null ? 0 : table.touch(hashes[i]);
+    }
   }
 
   /** Returns whether a key has a value in memory. */
