@@ -12,6 +12,7 @@ public final class Chat implements Application {
         .post("/rooms/{room}/lines", Room.Saying.class, Room::say)
         .get("/rooms/{room}/lines", Room::history)
         .watch("/rooms/{room}/watch", Room.FEED)
+        .socket("/rooms/{room}/live", Room::enter)
         .delete("/rooms/{room}", Room::close);
   }
 }

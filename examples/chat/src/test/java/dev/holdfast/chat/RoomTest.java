@@ -2,6 +2,11 @@ package dev.holdfast.chat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.chat.Room.Input;
+import dev.holdfast.chat.Room.Activity;
+import dev.holdfast.chat.Room.Notice;
+import dev.holdfast.testkit.TestSocket;
+import java.util.List;
 import dev.holdfast.chat.Room.Line;
 import dev.holdfast.chat.Room.Saying;
 import dev.holdfast.chat.Room.Screen;
@@ -25,6 +30,25 @@ class RoomTest {
 
     String heard = watcher.next();
     assertThat(heard.contains("after") ? heard : watcher.next()).contains("after");
+  }
+
+  @Test
+  void guestsSeeEachOtherComeTypeSpeakAndGo() {
+    TestSocket ann = cluster.connect("/rooms/lobby/live?name=ann");
+    TestSocket bob = cluster.connect("/rooms/lobby/live?name=bob");
+    for (TestSocket guest : List.of(ann, bob)) {
+      assertThat(guest.next(Notice.class)).isEqualTo(new Notice("ann", Activity.HERE));
+      assertThat(guest.next(Notice.class)).isEqualTo(new Notice("bob", Activity.HERE));
+    }
+    bob.send("{}");
+    assertThat(ann.next(Notice.class)).isEqualTo(new Notice("bob", Activity.TYPING));
+
+    bob.send(new Input("hello"));
+    cluster.crashOwner();
+    bob.close();
+
+    assertThat(ann.next(Line.class).text()).isEqualTo("hello");
+    assertThat(ann.next(Notice.class)).isEqualTo(new Notice("bob", Activity.GONE));
   }
 
   @Test

@@ -1,0 +1,110 @@
+package dev.holdfast.checkout;
+
+import dev.holdfast.api.CallRequest;
+import dev.holdfast.api.CallResult;
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Context;
+import java.time.Duration;
+import dev.holdfast.api.HttpCaller;
+import dev.holdfast.api.Message;
+import java.util.Optional;
+import dev.holdfast.api.PendingReply;
+import dev.holdfast.api.Reply;
+/** One order. Its card is authorized, that is saved, and only then is the money captured. */
+final class Order {
+  record Payment(long cents, String card) {
+    Payment {
+      if (cents < 1 || card == null || card.length() > 255) {
+        throw new IllegalArgumentException("A payment has a positive amount, and a card's token.");
+      }
+    }
+  }
+
+  enum State {
+    AUTHORIZING,
+    CAPTURING,
+    PAID,
+    DECLINED,
+    REFUNDED
+  }
+
+  record Status(State state) {}
+
+  /** What the provider calls a payment. */
+  record Intent(String id) {}
+
+  static final Message<Intent> REFUND = new Message<>("order", "refund", Intent.class);
+
+  private static final Reply UNDECIDED = Reply.empty(202);
+  private static final Reply DECLINED = Reply.problem(402, "declined", "The card was declined.");
+
+  private final Context self;
+  private final Cell<State> state;
+  private final Cell<Intent> intent;
+  private final HttpCaller<PendingReply> authorizations;
+  private final HttpCaller<PendingReply> captures;
+
+  Order(Context self) {
+    this.self = self;
+    state = self.cell("state", State.class);
+    intent = self.cell("intent", Intent.class);
+    authorizations = self.httpCaller("authorized", "provider", PendingReply.class, this::authorized);
+    captures = self.httpCaller("captured", "provider", PendingReply.class, this::captured);
+    self.on(REFUND, this::refunded);
+  }
+
+  Reply pay(Payment payment) {
+    if (state.get().orElse(State.DECLINED) != State.DECLINED) {
+      return Reply.problem(409, "already_paying", "The order has a payment already.");
+    }
+    PendingReply buyer = self.defer(Duration.ofSeconds(30), UNDECIDED);
+    state.set(State.AUTHORIZING);
+    authorizations.start(
+        CallRequest.post("/v1/payment_intents")
+            .withForm("amount", Long.toString(payment.cents()))
+            .withForm("currency", "eur")
+            .withForm("payment_method", payment.card())
+            .withForm("confirm", "true")
+            .withForm("capture_method", "manual")
+            .withForm("metadata[order]", self.id())
+            .withDeadline(Duration.ofMinutes(5)),
+        buyer);
+    return buyer;
+  }
+
+  private void authorized(PendingReply buyer, CallResult result) {
+    if (result instanceof CallResult.Answered answer && answer.status() == 200) {
+      Intent authorized = answer.body(Intent.class);
+      intent.set(authorized);
+      state.set(State.CAPTURING); // saved before the call below can leave
+      captures.start(CallRequest.post("/v1/payment_intents/" + authorized.id() + "/capture"), buyer);
+    } else {
+      decline(buyer); // An authorization that is never captured takes no money.
+    }
+  }
+
+  private void captured(PendingReply buyer, CallResult result) {
+    if (result instanceof CallResult.Answered answer && answer.status() == 200) {
+      // The webhook of a refund may have overtaken this answer.
+      state.set(state.get().filter(State.REFUNDED::equals).orElse(State.PAID));
+      self.reply(buyer, show());
+    } else {
+      decline(buyer);
+    }
+  }
+
+  private void decline(PendingReply buyer) {
+    state.set(State.DECLINED);
+    self.reply(buyer, DECLINED);
+  }
+
+  private void refunded(Intent refunded) {
+    if (intent.get().equals(Optional.of(refunded))) {
+      state.set(State.REFUNDED);
+    }
+  }
+
+  Reply show() {
+    return state.get().map(Status::new).map(Reply::ok).orElse(Reply.notFound("No such order."));
+  }
+}
