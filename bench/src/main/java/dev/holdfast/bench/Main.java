@@ -1,6 +1,7 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.cluster.Event;
+import dev.holdfast.bench.sockets.SocketsCommand;
 import dev.holdfast.bench.wire.Fatal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
       Workloads.Rush.class,
       Workloads.Fleet.class,
       Workloads.Holds.class,
+      SocketsCommand.class,
       Floor.class
     },
     scope = CommandLine.ScopeType.INHERIT,

@@ -6,6 +6,7 @@ import dev.holdfast.faults.http.Provider;
 import dev.holdfast.faults.load.Door;
 import dev.holdfast.faults.load.Load;
 import dev.holdfast.faults.load.Workload;
+import dev.holdfast.faults.load.forums.ForumLoad;
 import dev.holdfast.faults.load.notebooks.NotebookLoad;
 import java.net.URI;
 import java.nio.file.Path;
@@ -73,6 +74,25 @@ public sealed interface Application {
     private static Path jar(String version) {
       return Cluster.checkout()
           .resolve("faults/notebooks/%1$s/target/holdfast-notebooks-%1$s.jar".formatted(version));
+    }
+  }
+
+  /** The application in {@code faults/forum}: sockets, replies that wait, and calls that fail. */
+  record Forums() implements Application {
+    @Override
+    public List<String> clusterOptions(URI provider) {
+      Path jar = Cluster.checkout().resolve("faults/forum/target/holdfast-forum.jar");
+      return List.of("--app", jar.toString(), "--set", "oracle=" + provider);
+    }
+
+    @Override
+    public Load startLoad(Cluster cluster, Provider provider, Recorder recorder) {
+      return new ForumLoad(cluster, provider, recorder);
+    }
+
+    @Override
+    public Optional<Path> nextJar() {
+      return Optional.empty();
     }
   }
 }

@@ -47,7 +47,8 @@ public final class Main implements Callable<Integer> {
   /** The names of the {@link Application}s. */
   private enum Choice {
     LARKFIELD,
-    NOTEBOOKS
+    NOTEBOOKS,
+    FORUMS
   }
 
   @Spec private CommandSpec spec;
@@ -58,7 +59,8 @@ public final class Main implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "What to check, in turn. Notebooks has deletion, listing, questions and an upgrade, and"
-              + " goes through the Java and TypeScript clients.")
+              + " goes through the Java and TypeScript clients. Forums has sockets and replies that"
+              + " wait.")
   private List<Choice> applications = List.of(Choice.values());
 
   @Option(
@@ -224,6 +226,7 @@ public final class Main implements Callable<Integer> {
           switch (choice) {
             case LARKFIELD -> new Application.Larkfield(size);
             case NOTEBOOKS -> new Application.Notebooks(notebooksRate, !noUpgrade);
+            case FORUMS -> new Application.Forums();
           };
       IntFunction<Rig> starter =
           i ->

@@ -1,21 +1,23 @@
 package dev.holdfast.simulator;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import dev.holdfast.runtime.socket.EntrySocket;
-import java.util.List;
-import dev.holdfast.simulator.world.NodeProcess;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.holdfast.simulator.core.Promise;
-import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.socket.SocketClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.api.Headers;
 import dev.holdfast.forum.Line;
 import dev.holdfast.forum.Words;
 import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.simulator.core.Promise;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A client with one socket to a forum, which notes all that it says and hears. */
 final class ForumMember implements SocketClient {
   final String forum;
@@ -78,7 +80,8 @@ final class ForumMember implements SocketClient {
   @Override
   public void refused(Response response) {
     Promise.SOCKETS.check(!isAccepted && !wasDismissed, () -> name + " was answered twice");
-    Promise.SOCKETS.check(response.retryable() || response.status() == 403, () -> name + " got " + response);
+    Promise.SOCKETS.check(
+        response.retryable() || response.status() == 403, () -> name + " got " + response);
     wasDismissed = true;
   }
 

@@ -1,39 +1,41 @@
 package dev.holdfast.simulator;
 
-import java.util.ArrayList;
-import dev.holdfast.runtime.app.Blueprint;
-import java.util.function.BooleanSupplier;
-import dev.holdfast.runtime.port.CallTransport;
-import dev.holdfast.simulator.check.Clocks;
-import java.util.function.Consumer;
-import dev.holdfast.simulator.core.Dice;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.holdfast.simulator.world.Machine;
-import java.util.Map;
-import dev.holdfast.simulator.world.NodeProcess;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.holdfast.simulator.check.Oracle;
-import dev.holdfast.simulator.core.Promise;
-import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.simulator.core.Scheduler;
-import java.util.Set;
-import dev.holdfast.simulator.faults.Storm;
-import dev.holdfast.simulator.core.Story;
-import java.util.function.Supplier;
-import java.util.TreeSet;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.forum.ForumAudit;
 import dev.holdfast.forum.Forums;
 import dev.holdfast.forum.Line;
 import dev.holdfast.forum.Words;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.simulator.check.Clocks;
+import dev.holdfast.simulator.check.Oracle;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Promise;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.faults.Storm;
+import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Layout;
-import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One seed in which forums have sockets, replies that wait, and calls that fail or are cancelled,
  * through the usual storm. It is apart from {@link Simulation}, whose seeds it would disturb.
@@ -58,7 +60,9 @@ final class ForumSimulation {
   private ForumSimulation(long seed, Options options) {
     dice = new Dice(seed);
     story = new Story(scheduler, options.trace(), options.frames());
-    cluster = new Cluster(Layout.draw(dice.fork()), scheduler, dice.fork(), story, FORUMS, this::consultOracle);
+    cluster =
+        new Cluster(
+            Layout.draw(dice.fork()), scheduler, dice.fork(), story, FORUMS, this::consultOracle);
     cluster.admit(new Oracle(cluster));
     forums = IntStream.range(0, dice.between(1, 3)).mapToObj(i -> "f" + i).toList();
   }
@@ -71,16 +75,22 @@ final class ForumSimulation {
   private void play() {
     cluster.machines().forEach(Machine::start);
     var clocks = new Clocks(cluster);
-    var storm = new Storm(cluster, new Provider(scheduler, dice.fork(), story, Map.of()), clocks, dice.fork());
+    var storm =
+        new Storm(
+            cluster, new Provider(scheduler, dice.fork(), story, Map.of()), clocks, dice.fork());
     act();
     scheduler.runFor(seconds(1));
     storm.begin();
     scheduler.runFor(dice.between(seconds(4), seconds(dice.chance(0.2) ? 30 : 12)));
     storm.end();
     clocks.agree();
-    await(cluster::isAtFullStrength, () -> "the cluster is not at full strength:" + cluster.describe());
+    await(
+        cluster::isAtFullStrength,
+        () -> "the cluster is not at full strength:" + cluster.describe());
     isBusy = false;
-    await(() -> questions.stream().noneMatch(it -> it.answers.isEmpty()), () -> "a question has no answer");
+    await(
+        () -> questions.stream().noneMatch(it -> it.answers.isEmpty()),
+        () -> "a question has no answer");
     for (String forum : forums) {
       dismissMembersOf(forum);
     }
@@ -96,7 +106,9 @@ final class ForumSimulation {
     if (draw < 10) {
       String forum = dice.pick(forums);
       String name = "q" + questions.size();
-      questions.add(new Question(forum, name, Words.question(forum, name, dice.generator()), new ArrayList<>()));
+      questions.add(
+          new Question(
+              forum, name, Words.question(forum, name, dice.generator()), new ArrayList<>()));
       ask(questions.getLast());
     } else if (draw < 20 && present.size() < 12) {
       dice.pick(cluster.machines()).node().ifPresent(this::join);
@@ -143,7 +155,8 @@ final class ForumSimulation {
     Consumer<Response> done =
         response -> {
           String body = new String(response.body(), UTF_8);
-          Promise.WAITING_REPLIES.check(response.retryable() || response.status() == 200, () -> path + " got " + body);
+          Promise.WAITING_REPLIES.check(
+              response.retryable() || response.status() == 200, () -> path + " got " + body);
           if (response.status() == 200) {
             answered.accept(body);
           }
@@ -154,7 +167,8 @@ final class ForumSimulation {
             process.post(node -> {
               Runnable giveUp = node.submit(routed.request(), done);
               if (dice.chance(0.2)) {
-                scheduler.after(dice.scaled(millis(1), seconds(1)), () -> process.post(_ -> giveUp.run()));
+                scheduler.after(
+                    dice.scaled(millis(1), seconds(1)), () -> process.post(_ -> giveUp.run()));
               }
             }));
   }
@@ -168,7 +182,7 @@ final class ForumSimulation {
           dice.chance(0.5)
               ? new CallTransport.Failed(CallTransport.Failure.UNSENT, "refused")
               : new CallTransport.Answered(429, NO_BODY);
-    } else if (name.endsWith("7")) {
+    } else if (Words.isDeclined(name)) {
       outcome = new CallTransport.Answered(402, NO_BODY);
     } else {
       actedOn.add(name);
@@ -184,7 +198,8 @@ final class ForumSimulation {
 
   /** Those that are still open must first hear their own last saying, and a mark after it. */
   private void dismissMembersOf(String forum) {
-    List<ForumMember> present = members.stream().filter(it -> it.forum.equals(forum) && it.isOpen()).toList();
+    List<ForumMember> present =
+        members.stream().filter(it -> it.forum.equals(forum) && it.isOpen()).toList();
     present.forEach(ForumMember::say);
     await(
         () -> present.stream().allMatch(it -> it.isGone() || hasHeardItself(it)),
@@ -194,12 +209,15 @@ final class ForumSimulation {
         () -> present.stream().allMatch(it -> it.isGone() || it.lastHeard() >= mark),
         () -> "a member of " + forum + " never heard line " + mark);
     present.stream().filter(ForumMember::isOpen).forEach(it -> it.lastedThrough = mark);
-    members.stream().filter(it -> it.forum.equals(forum) && !it.isGone()).forEach(ForumMember::leave);
+    members.stream()
+        .filter(it -> it.forum.equals(forum) && !it.isGone())
+        .forEach(ForumMember::leave);
   }
 
   private static boolean hasHeardItself(ForumMember member) {
     return member.heard.stream()
-        .anyMatch(it -> it.name().equals(member.name) && it.detail().equals(Integer.toString(member.said)));
+        .anyMatch(it ->
+            it.name().equals(member.name) && it.detail().equals(Integer.toString(member.said)));
   }
 
   private void audit(String forum) {
@@ -210,7 +228,7 @@ final class ForumSimulation {
       scheduler.runFor(seconds(1));
       while (true) {
         String page = insist("GET", "/forums/" + forum + "/log?after=" + log.size(), null);
-        if (!log.addAll(page.lines().map(Line::parse).toList())) {
+        if (!log.addAll(Line.parseAll(page))) {
           break;
         }
       }
@@ -219,7 +237,9 @@ final class ForumSimulation {
     require(Promise.SOCKETS, audit.faultInLog());
     for (ForumMember member : members) {
       if (member.forum.equals(forum)) {
-        require(Promise.SOCKETS, audit.faultInSocket(member.name, member.said, member.heard, member.lastedThrough));
+        require(
+            Promise.SOCKETS,
+            audit.faultInSocket(member.name, member.said, member.heard, member.lastedThrough));
       }
     }
     for (Question question : questions) {

@@ -1,7 +1,9 @@
 package dev.holdfast.simulator;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 /** The properties {@code forum.from} and {@code forum.seeds} choose a longer sweep. */
 class ForumSimulationTest {
   @Test

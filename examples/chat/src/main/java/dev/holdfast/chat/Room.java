@@ -1,8 +1,5 @@
 package dev.holdfast.chat;
 
-import dev.holdfast.api.SocketMessage;
-import dev.holdfast.api.Sockets;
-import dev.holdfast.api.Socket;
 import dev.holdfast.api.Context;
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
@@ -10,6 +7,9 @@ import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
+import dev.holdfast.api.Socket;
+import dev.holdfast.api.SocketMessage;
+import dev.holdfast.api.Sockets;
 import dev.holdfast.api.Timers;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,17 +2,17 @@ package dev.holdfast.chat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.chat.Room.Input;
 import dev.holdfast.chat.Room.Activity;
-import dev.holdfast.chat.Room.Notice;
-import dev.holdfast.testkit.TestSocket;
-import java.util.List;
+import dev.holdfast.chat.Room.Input;
 import dev.holdfast.chat.Room.Line;
+import dev.holdfast.chat.Room.Notice;
 import dev.holdfast.chat.Room.Saying;
 import dev.holdfast.chat.Room.Screen;
 import dev.holdfast.testkit.TestCluster;
+import dev.holdfast.testkit.TestSocket;
 import dev.holdfast.testkit.Watcher;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

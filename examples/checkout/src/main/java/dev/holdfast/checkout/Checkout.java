@@ -1,10 +1,11 @@
 package dev.holdfast.checkout;
 
+import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
-import java.nio.file.Path;
 import java.net.URI;
-import dev.holdfast.api.Application;
+import java.nio.file.Path;
+
 /** Takes card payments at a provider with Stripe's API, and hears of refunds by its webhook. */
 public final class Checkout implements Application {
   @Override

@@ -4,12 +4,13 @@ import dev.holdfast.api.CallRequest;
 import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Context;
-import java.time.Duration;
 import dev.holdfast.api.HttpCaller;
 import dev.holdfast.api.Message;
-import java.util.Optional;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
+import java.time.Duration;
+import java.util.Optional;
+
 /** One order. Its card is authorized, that is saved, and only then is the money captured. */
 final class Order {
   record Payment(long cents, String card) {
@@ -48,7 +49,8 @@ final class Order {
     this.self = self;
     state = self.cell("state", State.class);
     intent = self.cell("intent", Intent.class);
-    authorizations = self.httpCaller("authorized", "provider", PendingReply.class, this::authorized);
+    authorizations =
+        self.httpCaller("authorized", "provider", PendingReply.class, this::authorized);
     captures = self.httpCaller("captured", "provider", PendingReply.class, this::captured);
     self.on(REFUND, this::refunded);
   }
@@ -77,7 +79,8 @@ final class Order {
       Intent authorized = answer.body(Intent.class);
       intent.set(authorized);
       state.set(State.CAPTURING); // saved before the call below can leave
-      captures.start(CallRequest.post("/v1/payment_intents/" + authorized.id() + "/capture"), buyer);
+      captures.start(
+          CallRequest.post("/v1/payment_intents/" + authorized.id() + "/capture"), buyer);
     } else {
       decline(buyer); // An authorization that is never captured takes no money.
     }

@@ -1,18 +1,20 @@
 package dev.holdfast.checkout;
 
-import java.nio.file.Files;
-import java.util.HexFormat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import java.time.Instant;
-import java.util.regex.Matcher;
-import java.security.MessageDigest;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import java.security.GeneralSecurityException;
+
 /** Checks a header of the form {@code t=SECONDS,v1=HMAC}, which may list several signatures. */
 final class Signatures {
   private static final String ALGORITHM = "HmacSHA256";

@@ -1,11 +1,12 @@
 package dev.holdfast.checkout;
 
 import dev.holdfast.api.Context;
-import java.util.Map;
-import java.nio.file.Path;
 import dev.holdfast.api.Reply;
-import dev.holdfast.api.Sender;
 import dev.holdfast.api.Request;
+import dev.holdfast.api.Sender;
+import java.nio.file.Path;
+import java.util.Map;
+
 /** Takes the provider's events, and passes a refund on to its order. */
 final class Webhook {
   record Event(String type, Data data) {}

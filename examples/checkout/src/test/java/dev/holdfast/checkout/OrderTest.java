@@ -1,18 +1,20 @@
 package dev.holdfast.checkout;
 
-import dev.holdfast.testkit.Answer;
-import java.time.Duration;
-import dev.holdfast.testkit.Exchange;
-import java.util.Optional;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import dev.holdfast.testkit.Service;
-import org.junit.jupiter.api.Test;
-import dev.holdfast.testkit.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.holdfast.checkout.Order.Intent;
 import dev.holdfast.checkout.Order.Payment;
 import dev.holdfast.checkout.Order.State;
 import dev.holdfast.checkout.Order.Status;
+import dev.holdfast.testkit.Answer;
+import dev.holdfast.testkit.Exchange;
+import dev.holdfast.testkit.Service;
+import dev.holdfast.testkit.TestCluster;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
 class OrderTest {
   @RegisterExtension final TestCluster cluster = TestCluster.of(new Checkout());
 
@@ -21,7 +23,8 @@ class OrderTest {
     cluster.service("provider").answer(OrderTest::decide);
 
     for (int i = 0; i < 40; i++) {
-      Exchange payment = cluster.start("POST", "/orders/o" + i + "/payment", new Payment(500, "visa"));
+      Exchange payment =
+          cluster.start("POST", "/orders/o" + i + "/payment", new Payment(500, "visa"));
       cluster.advance(Duration.ofNanos(i * 500_000L));
       cluster.crashOwner();
 

@@ -1,12 +1,13 @@
 package dev.holdfast.documents;
 
 import dev.holdfast.api.Context;
-import java.util.Map;
+import dev.holdfast.api.Counter;
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.Socket;
 import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
-import dev.holdfast.api.Socket;
-import dev.holdfast.api.Counter;
+import java.util.Map;
+
 /**
  * One shared document of up to 1 MiB. Yjs's updates merge in any order, so this stores and relays
  * them without reading them, and trusts its editors to send good ones.

@@ -1,7 +1,8 @@
 package dev.holdfast.documents;
 
-import dev.holdfast.api.Definition;
 import dev.holdfast.api.Application;
+import dev.holdfast.api.Definition;
+
 /** A server for Yjs: {@code new WebsocketProvider("ws://NODE/documents", id, doc)}. */
 public final class Documents implements Application {
   @Override

@@ -1,25 +1,27 @@
 package dev.holdfast.forum;
 
+import static java.util.stream.Collectors.joining;
+
+import dev.holdfast.api.Call;
+import dev.holdfast.api.CallRequest;
+import dev.holdfast.api.CallResult;
+import dev.holdfast.api.Cancellation;
+import dev.holdfast.api.Context;
+import dev.holdfast.api.Counter;
+import dev.holdfast.api.HttpCaller;
+import dev.holdfast.api.OrderedMap;
+import dev.holdfast.api.PendingReply;
+import dev.holdfast.api.Reply;
+import dev.holdfast.api.Request;
+import dev.holdfast.api.Socket;
+import dev.holdfast.api.SocketMessage;
+import dev.holdfast.api.Sockets;
+import dev.holdfast.api.Timers;
+import dev.holdfast.forum.Line.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import dev.holdfast.api.Timers;
-import dev.holdfast.api.Sockets;
-import dev.holdfast.api.SocketMessage;
-import dev.holdfast.api.Socket;
-import dev.holdfast.api.Request;
-import dev.holdfast.api.Reply;
-import dev.holdfast.api.PendingReply;
-import dev.holdfast.api.OrderedMap;
-import dev.holdfast.api.HttpCaller;
-import dev.holdfast.api.Counter;
-import dev.holdfast.api.Context;
-import dev.holdfast.api.Cancellation;
-import dev.holdfast.api.CallResult;
-import dev.holdfast.api.CallRequest;
-import dev.holdfast.api.Call;
-import static java.util.stream.Collectors.joining;
-import dev.holdfast.forum.Line.Kind;
+
 /** Logs each turn that writes, and sends every line to all of its sockets. */
 final class Forum {
   private static final int PAGE_LINES = 5000;
@@ -77,13 +79,17 @@ final class Forum {
 
   Reply log(Request request) {
     long after = request.query("after", 0, 0, Long.MAX_VALUE);
-    return text(lines.after(after, PAGE_LINES).stream().map(Map.Entry::getValue).collect(joining("\n")));
+    return text(
+        lines.after(after, PAGE_LINES).stream()
+            .map(Map.Entry::getValue)
+            .collect(joining(Line.SEPARATOR)));
   }
 
   private void heard(Socket socket, SocketMessage message) {
     String name = names.get(socket.id()).orElseThrow();
     switch (message.text()) {
-      case Words.GLANCE -> members.send(socket, new Line(length.get(), Kind.GLANCED, name, "").toString());
+      case Words.GLANCE ->
+          members.send(socket, new Line(length.get(), Kind.GLANCED, name, "").toString());
       case Words.KICK -> members.close(socket, 4000, "As asked.");
       default -> append(Kind.SAID, name, message.text());
     }
@@ -107,7 +113,9 @@ final class Forum {
   private void giveUp(String name) {
     OpenCall open = calls.get(name).orElseThrow();
     Cancellation result = self.cancel(open.call());
-    end(new Question(name, open.asker()), result == Cancellation.NO_EFFECT ? Words.NOT_DONE : Words.UNKNOWN);
+    end(
+        new Question(name, open.asker()),
+        result == Cancellation.NO_EFFECT ? Words.NOT_DONE : Words.UNKNOWN);
   }
 
   private void end(Question question, String outcome) {

@@ -1,12 +1,13 @@
 package dev.holdfast.forum;
 
+import dev.holdfast.forum.Line.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import dev.holdfast.forum.Line.Kind;
+import java.util.stream.Stream;
+
 /**
  * Compares what outsiders saw of one forum with its final log. Each method says what is wrong, if
  * anything. The simulator and {@code holdfast check} share it.
@@ -23,7 +24,9 @@ public final class ForumAudit {
 
   /** Returns a socket that has not been closed, or a question whose call has not ended. */
   public Optional<Line> unfinished() {
-    return log.stream().filter(line -> endsOf(line).isPresent() && endsOf(line).get() == 0).findFirst();
+    return log.stream()
+        .filter(line -> endsOf(line).isPresent() && endsOf(line).get() == 0)
+        .findFirst();
   }
 
   /** Each socket is closed once, and each question is asked and ended once. */
@@ -44,15 +47,19 @@ public final class ForumAudit {
    * @param said how many sayings it sent
    * @param lastedThrough if it stayed open until all was quiet, the log's length then, or else 0
    */
-  public Optional<String> faultInSocket(String name, int said, List<Line> heard, long lastedThrough) {
+  public Optional<String> faultInSocket(
+      String name, int said, List<Line> heard, long lastedThrough) {
     long last = 0;
     for (Line line : heard) {
       boolean isGlance = line.kind() == Kind.GLANCED;
-      if (line.number() > log.size() || !(isGlance || line.equals(log.get((int) line.number() - 1)))) {
+      if (line.number() > log.size()
+          || !(isGlance || line.equals(log.get((int) line.number() - 1)))) {
         return Optional.of(name + " heard " + line + ", which the log does not have");
       }
       boolean isOwnOpening = line.kind() == Kind.OPENED && line.name().equals(name);
-      if (isGlance ? line.number() != last : last == 0 ? !isOwnOpening : line.number() != last + 1) {
+      if (isGlance
+          ? line.number() != last
+          : last == 0 ? !isOwnOpening : line.number() != last + 1) {
         return Optional.of(name + " heard " + line + " after line " + last);
       }
       last = line.number();
@@ -61,7 +68,8 @@ public final class ForumAudit {
     boolean isClosed = false;
     for (Line line : linesOf(name)) {
       isClosed = line.kind() == Kind.CLOSED || (isClosed && line.kind() != Kind.OPENED);
-      if (line.kind() == Kind.SAID && (isClosed || !line.detail().equals(Integer.toString(++logged)))) {
+      if (line.kind() == Kind.SAID
+          && (isClosed || !line.detail().equals(Integer.toString(++logged)))) {
         return Optional.of("the log has " + line + " out of its turn");
       }
     }
@@ -78,14 +86,18 @@ public final class ForumAudit {
     List<Line> lines = linesOf(name);
     boolean isRight =
         lines.size() == 2
-            && answer.equals(lines.getLast().kind() == Kind.REPLIED ? lines.getLast().detail() : Words.LATE);
-    return isRight ? Optional.empty() : Optional.of(name + " was told \"" + answer + "\" of " + lines);
+            && answer.equals(
+                lines.getLast().kind() == Kind.REPLIED ? lines.getLast().detail() : Words.LATE);
+    return isRight
+        ? Optional.empty()
+        : Optional.of(name + " was told \"" + answer + "\" of " + lines);
   }
 
   /** A call on which the oracle acted is logged, and its author was not told that it had failed. */
   public Optional<String> faultInEffect(String name) {
     List<Line> lines = linesOf(name);
-    boolean isRight = lines.size() == 2 && List.of(Words.DONE, Words.UNKNOWN).contains(lines.getLast().detail());
+    boolean isRight =
+        lines.size() == 2 && List.of(Words.DONE, Words.UNKNOWN).contains(lines.getLast().detail());
     return isRight ? Optional.empty() : Optional.of("the oracle acted on " + name + " of " + lines);
   }
 
@@ -94,7 +106,9 @@ public final class ForumAudit {
     Stream<Line> same = linesOf(line.name()).stream();
     return switch (line.kind()) {
       case OPENED ->
-          Optional.of(same.filter(it -> it.kind() == Kind.CLOSED && it.detail().equals(line.detail())).count());
+          Optional.of(
+              same.filter(it -> it.kind() == Kind.CLOSED && it.detail().equals(line.detail()))
+                  .count());
       case ASKED -> Optional.of(same.count() - 1);
       default -> Optional.empty();
     };

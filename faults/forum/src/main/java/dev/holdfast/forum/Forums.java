@@ -24,5 +24,6 @@ public final class Forums implements Application {
         .post("/forums/{id}/questions/{name}", Forum::ask)
         .post("/forums/{id}/marks/{name}", Forum::mark)
         .get("/forums/{id}/log", Forum::log);
+    app.type("echo", Echo::new).socket("/echoes/{id}", (echo, _) -> echo.join());
   }
 }

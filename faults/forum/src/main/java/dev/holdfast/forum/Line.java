@@ -1,11 +1,17 @@
 package dev.holdfast.forum;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * One entry of a forum's log, which has a line for every turn that writes.
  *
  * @param name that of the socket or the question, which its client has chosen
  */
 public record Line(long number, Kind kind, String name, String detail) {
+  /** It is no line feed, which a check's record cannot hold. */
+  public static final String SEPARATOR = ";";
+
   /** What happened. */
   public enum Kind {
     OPENED,
@@ -29,6 +35,13 @@ public record Line(long number, Kind kind, String name, String detail) {
       throw new IllegalArgumentException("not a line: " + text);
     }
     return new Line(Long.parseLong(words[0]), Kind.valueOf(words[1]), words[2], words[3]);
+  }
+
+  /** Reads lines that were joined by {@link #SEPARATOR}. */
+  public static List<Line> parseAll(String text) {
+    return text.isEmpty()
+        ? List.of()
+        : Stream.of(text.split(SEPARATOR, -1)).map(Line::parse).toList();
   }
 
   @Override

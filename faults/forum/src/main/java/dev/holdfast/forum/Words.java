@@ -25,6 +25,11 @@ public final class Words {
         .formatted(forum, name, millis(random), millis(random), millis(random));
   }
 
+  /** Returns whether the oracle declines a question for good, and so never acts on it. */
+  public static boolean isDeclined(String name) {
+    return name.endsWith("7");
+  }
+
   private static int millis(RandomGenerator random) {
     return random.nextInt(1, random.nextInt(4) == 0 ? 50 : 5000);
   }

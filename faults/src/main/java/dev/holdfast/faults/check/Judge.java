@@ -65,6 +65,10 @@ public final class Judge {
     new NotebookJudge(shutTimes, upgrades, findings).judge(season);
   }
 
+  public void judgeForums(List<Event> season) {
+    new ForumJudge(findings).judge(season);
+  }
+
   /** The judging of one season. */
   private final class Trial {
     private final Map<String, Dossier> dossiers = new HashMap<>();

@@ -21,6 +21,9 @@ public enum Promise {
   VALUES("a value reads back as it was written, across takeovers and an upgrade"),
   UNKNOWN_FIELDS("no saved component is lost or moved, whichever jar writes the value next"),
   VIEWS("a watcher's view is true and fresh, and is neither withdrawn nor the old code's"),
+  SOCKETS("a socket's writes and what they send happen once and in order, as does its close"),
+  WAITING_REPLIES(
+      "every repeat gets one final reply, and no call that took effect is said to fail"),
   CONTRACT("answers have the statuses and the shapes of the contract"),
   SERVICE("service returns after each fault, and processes stop only when they must");
 

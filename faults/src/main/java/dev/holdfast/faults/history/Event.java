@@ -83,6 +83,24 @@ public sealed interface Event {
   record Update(long start, long end, String client, String notebook, long watcher, String message)
       implements Event {}
 
+  /**
+   * The whole life of one socket to a forum.
+   *
+   * @param said how many sayings it sent
+   * @param lastedThrough if it stayed open until all was quiet, the log's length then, or else 0
+   * @param heard its messages, with semicolons between
+   */
+  record Conversation(
+      long start,
+      long end,
+      String node,
+      String forum,
+      String name,
+      int said,
+      long lastedThrough,
+      String heard)
+      implements Event {}
+
   /** The time from which no node ran the application's first jar any more. */
   record Upgraded(long start) implements Event {}
 

@@ -20,6 +20,9 @@ public record History(Path folder) {
   /** The one season of a run of Notebooks, whose listings cover all its objects at once. */
   public static final String NOTEBOOKS = "notebooks";
 
+  /** The one season of a run of Forums. */
+  public static final String FORUMS = "forums";
+
   static final String SUFFIX = ".tsv.gz";
 
   /** Returns the file of faults. It is plain text, so that faults from outside can be added. */
@@ -45,6 +48,10 @@ public record History(Path folder) {
 
   public boolean isOfNotebooks() {
     return Files.exists(folder.resolve(NOTEBOOKS + SUFFIX));
+  }
+
+  public boolean isOfForums() {
+    return Files.exists(folder.resolve(FORUMS + SUFFIX));
   }
 
   public static List<Event> read(Path season) {

@@ -8,24 +8,34 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.net.URI;
 import java.util.function.Consumer;
 
-/** One WebSocket connection to a show's seat map. */
+/** One WebSocket connection, usually to a show's seat map. */
 public final class Watcher implements AutoCloseable {
   private final Channel channel;
 
   /** Starts to connect to a client's node. The listener is given each message, on an I/O thread. */
   public Watcher(Client of, String show, Consumer<byte[]> listener) {
+    this(of, listener, "/shows/" + show + "/watch");
+  }
+
+  /** The same, for any path. */
+  public static Watcher at(Client of, String path, Consumer<byte[]> listener) {
+    return new Watcher(of, listener, path);
+  }
+
+  private Watcher(Client of, Consumer<byte[]> listener, String path) {
     URI node = of.address();
     var config =
         WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri("ws://" + node.getAuthority() + "/shows/" + show + "/watch")
+            .webSocketUri("ws://" + node.getAuthority() + path)
             .customHeaders(of.trust().headers())
             .maxFramePayloadLength(Loops.MESSAGE_BYTES_MAX)
             .handshakeTimeoutMillis(Client.PATIENCE.toMillis())
@@ -61,6 +71,11 @@ public final class Watcher implements AutoCloseable {
     channel.writeAndFlush(new PingWebSocketFrame());
   }
 
+  /** Sends a message. The handshake must be over. */
+  public void send(String text) {
+    channel.writeAndFlush(new TextWebSocketFrame(text));
+  }
+
   /** Stops or resumes reading, to play a slow browser. */
   public void setReading(boolean reading) {
     channel.config().setAutoRead(reading);
@@ -72,7 +87,7 @@ public final class Watcher implements AutoCloseable {
     channel.close().awaitUninterruptibly();
   }
 
-  private static final class Reader extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
+  private static final class Reader extends SimpleChannelInboundHandler<WebSocketFrame> {
     private final Consumer<byte[]> listener;
 
     Reader(Consumer<byte[]> listener) {
@@ -80,7 +95,7 @@ public final class Watcher implements AutoCloseable {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame frame) {
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
       listener.accept(ByteBufUtil.getBytes(frame.content()));
     }
 

@@ -3,6 +3,7 @@ package dev.holdfast.faults.report;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.check.Violation;
 import dev.holdfast.faults.history.Event;
+import dev.holdfast.faults.history.Event.Conversation;
 import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
@@ -82,6 +83,9 @@ final class Explainer {
           case Update it ->
               " watcher %d began with %s; at %s it got %s"
                   .formatted(it.watcher(), it.client(), timeOfDay(it.end()), shorten(it.message()));
+          case Conversation it ->
+              " to %s %s had a socket to %s through %s"
+                  .formatted(timeOfDay(it.end()), it.name(), it.forum(), it.node());
           case RollingBack _ -> " a rollback began";
           case Upgraded _ -> " the last node was upgraded";
           case Fault it ->

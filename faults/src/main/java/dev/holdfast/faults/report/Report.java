@@ -36,6 +36,8 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
         .forEach(season -> {
           if (history.isOfNotebooks()) {
             judge.judgeNotebooks(season);
+          } else if (history.isOfForums()) {
+            judge.judgeForums(season);
           } else {
             judge.judge(season);
           }
@@ -74,7 +76,9 @@ public record Report(long operations, int faults, Map<Promise, Long> broken, Str
     """
         .formatted(
             history.folder(),
-            history.isOfNotebooks() ? tally.ofNotebooks() : tally.ofLarkfield(),
+            history.isOfNotebooks()
+                ? tally.ofNotebooks()
+                : history.isOfForums() ? tally.ofForums() : tally.ofLarkfield(),
             tally.payments,
             tally.pushes,
             faults.size(),

@@ -3,6 +3,7 @@ package dev.holdfast.faults.report;
 import dev.holdfast.faults.Json;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.history.Event;
+import dev.holdfast.faults.history.Event.Conversation;
 import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.history.Event.Invocation;
 import dev.holdfast.faults.history.Event.Payment;
@@ -11,6 +12,7 @@ import dev.holdfast.faults.history.Event.Update;
 import dev.holdfast.faults.history.Operation;
 import dev.holdfast.faults.history.Outcome;
 import dev.holdfast.faults.http.Answer;
+import dev.holdfast.forum.Line;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +37,7 @@ final class Tally {
   long unknownOutcomes;
   long payments;
   long pushes;
+  long sockets;
 
   /** Only a record of Notebooks has these. */
   final Map<Outcome, Long> outcomes = new EnumMap<>(Outcome.class);
@@ -52,6 +55,10 @@ final class Tally {
         case Payment _ -> payments++;
         case Invocation invocation -> add(invocation);
         case Push _, Update _ -> pushes++;
+        case Conversation socket -> {
+          sockets++;
+          pushes += Line.parseAll(socket.heard()).size();
+        }
         default -> {}
       }
     }
@@ -60,6 +67,11 @@ final class Tally {
   String ofLarkfield() {
     return "%,d operations in %,d attempts: %,d holds granted, %,d outcomes unknown"
         .formatted(operations, attempts, holds, unknownOutcomes);
+  }
+
+  String ofForums() {
+    return "%,d operations in %,d attempts, and %,d sockets"
+        .formatted(operations, attempts, sockets);
   }
 
   String ofNotebooks() {

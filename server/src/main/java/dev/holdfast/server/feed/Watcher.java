@@ -16,6 +16,7 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
@@ -244,12 +245,15 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    boolean mayHaveContent = owesFirstFrame || frame instanceof PongWebSocketFrame;
     owesFirstFrame = false;
     owesPong = false;
     if (frame instanceof PingWebSocketFrame) {
       unansweredPing = ByteBufUtil.getBytes(frame.content());
     } else if (frame instanceof CloseWebSocketFrame) {
       close(WebSocketCloseStatus.NORMAL_CLOSURE);
+    } else if (frame.content().isReadable() && !mayHaveContent) {
+      close(WebSocketCloseStatus.INVALID_MESSAGE_TYPE); // Its sender must not think it was heard.
     }
   }
 

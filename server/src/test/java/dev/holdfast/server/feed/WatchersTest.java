@@ -351,6 +351,17 @@ class WatchersTest {
   }
 
   @Test
+  void aWatcherThatSendsAMessageIsToldThatNobodyReadsIt() throws Exception {
+    start();
+    Client client = watching();
+
+    client.send(0x80 | Frames.TEXT, 0x82, 0, 0, 0, 0, 'h', 'i');
+
+    client.read(Frames.CLOSE);
+    await().until(() -> watchers.connected() == 0);
+  }
+
+  @Test
   void aClientThatAnnouncesAHugeFrameIsDisconnected() throws Exception {
     start();
     Client client = watching();

@@ -42,7 +42,9 @@ public enum Promise {
   MESSAGES_OUTLIVE_A_LOSS,
   /** A socket's writes, and what they send, happen once and in order. Its close is handled once. */
   SOCKETS,
-  /** Every repeat gets one final reply, and a call that took effect is never said to have failed. */
+  /**
+   * Every repeat gets one final reply, and a call that took effect is never said to have failed.
+   */
   WAITING_REPLIES,
   /** No node fails a check of its own, throws, or breaks the contract of a port. */
   NODES_STAY_SOUND,

@@ -1,0 +1,2 @@
+/** {@code bench sockets}: many two-way WebSockets on one object. */
+package dev.holdfast.bench.sockets;

@@ -1,0 +1,2 @@
+/** The outside parties of a cluster that runs Forums. */
+package dev.holdfast.faults.load.forums;

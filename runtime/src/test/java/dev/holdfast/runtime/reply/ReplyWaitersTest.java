@@ -1,0 +1,39 @@
+package dev.holdfast.runtime.reply;
+
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.api.PendingReply;
+import dev.holdfast.runtime.port.Response;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.holdfast.runtime.rig.Rig;
+class ReplyWaitersTest {
+  private static final byte[] BODY = new byte[1 << 20];
+
+  private final ReplyWaiters waiters = new Rig().a.shards.replyWaiters();
+  private final List<Response> answers = new ArrayList<>();
+
+  @Test
+  void oneObjectsCrowdIsToldToRepeatAndLeavesRoomForOthers() {
+    List<Runnable> crowd = IntStream.range(0, 100).mapToObj(i -> add("hot", i)).toList();
+    assertThat(answers).hasSizeBetween(80, 90).containsOnly(Interim.TRY_AGAIN);
+    answers.clear();
+
+    var _ = add("quiet", 0);
+    assertThat(answers).isEmpty();
+
+    crowd.getFirst().run();
+    crowd.get(1).run();
+    crowd.get(1).run();
+    var _ = add("hot", 100);
+    assertThat(answers).as("two have given up, and the next has their room").hasSize(2);
+  }
+
+  private Runnable add(String id, int number) {
+    var request = new ObjectRequest(new ObjectAddress("thing", id), "POST", "/", BODY, "k", true);
+    return waiters.add(request, Interim.of(new PendingReply("r" + number)), answers::add);
+  }
+}

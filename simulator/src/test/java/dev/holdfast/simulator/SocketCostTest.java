@@ -1,0 +1,99 @@
+package dev.holdfast.simulator;
+
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import dev.holdfast.runtime.app.Blueprint;
+import java.util.function.Consumer;
+import dev.holdfast.simulator.core.Dice;
+import java.util.stream.IntStream;
+import dev.holdfast.simulator.world.Machine;
+import java.util.Map;
+import dev.holdfast.simulator.world.NodeProcess;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import dev.holdfast.forum.Forums;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.simulator.world.Cluster;
+/** Counts what sockets write, and what they leave behind. */
+class SocketCostTest {
+  private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
+  private static final ObjectAddress FORUM = new ObjectAddress(Forums.TYPE, "f");
+
+  private final Scheduler scheduler = new Scheduler();
+  private final Cluster cluster =
+      new Cluster(
+          dev.holdfast.simulator.world.Layout.ordinary(1),
+          scheduler,
+          new Dice(1),
+          new Story(scheduler, null, false),
+          FORUMS,
+          (_, _) -> {});
+
+  @Test
+  void turnsThatWriteNothingAddNothingToTheLog() {
+    ForumMember member = join();
+    long before = durablePosition();
+
+    for (int i = 0; i < 1000; i++) {
+      member.glance();
+      scheduler.runFor(millis(2));
+    }
+    scheduler.runFor(millis(100));
+
+    assertThat(member.heard).hasSize(1 + 1000);
+    assertThat(durablePosition()).isEqualTo(before);
+  }
+
+  @Test
+  void whatHasBeenDeliveredIsDeletedAndTheLastSocketLeavesOneRow() {
+    ForumMember member = join();
+    IntStream.range(0, 1000).forEach(_ -> member.say());
+    scheduler.runFor(seconds(1));
+    assertThat(socketRows()).isGreaterThan(1000);
+
+    scheduler.runFor(seconds(10));
+    assertThat(socketRows()).as("the summary, a session and a socket").isEqualTo(3);
+
+    member.leave();
+    scheduler.runFor(seconds(30));
+    long atRest = durablePosition();
+    scheduler.runFor(seconds(30));
+    assertThat(socketRows()).isEqualTo(1);
+    assertThat(durablePosition()).isEqualTo(atRest);
+  }
+
+  private ForumMember join() {
+    cluster.machines().forEach(Machine::start);
+    assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(60))).isTrue();
+    var route = (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", new byte[0], null);
+    var member = new ForumMember("f", "m", cluster.machines().getFirst().node().orElseThrow(), route);
+    scheduler.runFor(seconds(1));
+    return member;
+  }
+
+  private long durablePosition() {
+    return this.<Long>askOwner((host, answer) -> answer.accept(host.tenure().durable()));
+  }
+
+  private int socketRows() {
+    Key prefix = Layout.qualify(FORUM, Layout.SOCKETS);
+    return this.<Integer>askOwner((host, answer) ->
+        host.read(store -> store.scan(prefix, prefix.end(), 10_000).list().size(), answer));
+  }
+
+  private <T> T askOwner(BiConsumer<ObjectHost, Consumer<T>> question) {
+    var answers = new ArrayList<T>();
+    NodeProcess owner = cluster.claimantOf(0).flatMap(Machine::node).orElseThrow();
+    owner.post(node -> question.accept(node.shards().tenantOf(FORUM).orElseThrow().objects(), answers::add));
+    assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(1))).isTrue();
+    return answers.getFirst();
+  }
+}
