@@ -1,27 +1,29 @@
 package dev.holdfast.simulator;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import dev.holdfast.runtime.app.Blueprint;
-import java.util.function.Consumer;
-import dev.holdfast.simulator.core.Dice;
-import java.util.stream.IntStream;
-import dev.holdfast.simulator.world.Machine;
-import java.util.Map;
-import dev.holdfast.simulator.world.NodeProcess;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.turn.ObjectHost;
-import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.simulator.core.Scheduler;
-import dev.holdfast.simulator.core.Story;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.holdfast.forum.Forums;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Counts what sockets write, and what they leave behind. */
 class SocketCostTest {
   private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
@@ -73,8 +75,10 @@ class SocketCostTest {
   private ForumMember join() {
     cluster.machines().forEach(Machine::start);
     assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(60))).isTrue();
-    var route = (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", new byte[0], null);
-    var member = new ForumMember("f", "m", cluster.machines().getFirst().node().orElseThrow(), route);
+    var route =
+        (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", new byte[0], null);
+    var member =
+        new ForumMember("f", "m", cluster.machines().getFirst().node().orElseThrow(), route);
     scheduler.runFor(seconds(1));
     return member;
   }
@@ -92,7 +96,8 @@ class SocketCostTest {
   private <T> T askOwner(BiConsumer<ObjectHost, Consumer<T>> question) {
     var answers = new ArrayList<T>();
     NodeProcess owner = cluster.claimantOf(0).flatMap(Machine::node).orElseThrow();
-    owner.post(node -> question.accept(node.shards().tenantOf(FORUM).orElseThrow().objects(), answers::add));
+    owner.post(node ->
+        question.accept(node.shards().tenantOf(FORUM).orElseThrow().objects(), answers::add));
     assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(1))).isTrue();
     return answers.getFirst();
   }

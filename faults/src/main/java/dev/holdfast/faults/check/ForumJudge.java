@@ -1,6 +1,5 @@
 package dev.holdfast.faults.check;
 
-import java.util.Objects;
 import dev.holdfast.faults.Json;
 import dev.holdfast.faults.history.Event;
 import dev.holdfast.faults.history.Event.Conversation;
@@ -12,6 +11,7 @@ import dev.holdfast.forum.Line;
 import dev.holdfast.forum.Words;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,8 +32,8 @@ record ForumJudge(Findings findings) {
     }
     var audits = new HashMap<String, ForumAudit>();
     logs.forEach((forum, log) -> audits.put(forum, new ForumAudit(List.copyOf(log.values()))));
-    audits.forEach(
-        (forum, audit) -> report(Promise.SOCKETS, audit.faultInLog(), Objects.requireNonNull(lastPages.get(forum))));
+    audits.forEach((forum, audit) ->
+        report(Promise.SOCKETS, audit.faultInLog(), Objects.requireNonNull(lastPages.get(forum))));
     Function<String, ForumAudit> auditOf =
         forum -> audits.getOrDefault(forum, new ForumAudit(List.of()));
     record.forEach(event -> findings.reading(event, () -> judge(event, auditOf)));

@@ -1,15 +1,17 @@
 package dev.holdfast.runtime.reply;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.PendingReply;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.api.PendingReply;
 import dev.holdfast.runtime.port.Response;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.rig.Rig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 class ReplyWaitersTest {
   private static final byte[] BODY = new byte[1 << 20];
 
