@@ -197,7 +197,7 @@ public final class Layout {
     long word = key.word(0);
     int nameLength = (int) (word >>> (Long.SIZE - 3 * Byte.SIZE)) & 0xFF;
     int bytes = key.startsWith(MAPS) ? Math.min(Long.BYTES, 3 + nameLength) : 2;
-    return (int) ((word >>> (Long.SIZE - Byte.SIZE * bytes)) * KeyHash.ODD >>> Integer.SIZE);
+    return (int) (((word >>> (Long.SIZE - Byte.SIZE * bytes)) * KeyHash.ODD) >>> Integer.SIZE);
   }
 
   private static Key space(int tag) {

@@ -269,7 +269,7 @@ final class RowLog {
   }
 
   private byte[] chunkOf(int record) {
-    return chunks[record >>> OFFSET_BITS & (chunks.length - 1)];
+    return chunks[(record >>> OFFSET_BITS) & (chunks.length - 1)];
   }
 
   private static int offsetOf(int record) {
