@@ -48,7 +48,7 @@ public final class HugePages {
           pages += Kernel.collapse(page, BYTES) ? 1 : 0;
         }
       }
-      log.debug("{} MiB are in huge pages", pages * BYTES >> 20);
+      log.debug("{} MiB are in huge pages", (pages * BYTES) >> 20);
     } catch (IOException notLinux) {
       log.debug("Cannot list this process's memory", notLinux);
     }
