@@ -54,6 +54,12 @@ public record Settings(
           1 << 30,
           64 << 20);
 
+  /** A node that stands still for this long can be taken for dead. */
+  public long stallNanos() {
+    // The heartbeats of a node that rests are a third of a silence apart.
+    return silenceNanos * 2 / 3;
+  }
+
   /** How long a node that has stalled is given no more work, the first time. */
   public long probationNanos() {
     return repairGraceNanos / 3;

@@ -19,6 +19,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work costs time here, and a sale takes about half of its owner's. Buyers come at a steady rate
@@ -77,6 +79,22 @@ class BacklogStoriesTest extends Stories {
 
     assertCalmWithin(0);
     assertNobodyWasRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void aBusyOwnerOutlastsAStallAndIsReplacedInHalfASecond(int millisIntoAHeartbeat) {
+    sellFor(millis(millisIntoAHeartbeat));
+    a.pause();
+    sellFor(millis(370));
+    a.resume();
+    sellFor(millis(630));
+    assertThat(owner()).isSameAs(a);
+
+    a.pause();
+    sellFor(millis(530));
+
+    assertThat(owner()).isNotSameAs(a);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.Event;
+import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMetadata;
@@ -44,6 +45,7 @@ final class FailureDetector {
   private final SortedMap<NodeId, HeardDoubt> doubts = new TreeMap<>();
 
   private long heardAt;
+  private long appendAt = Long.MIN_VALUE / 2;
   private boolean heard;
   private long laggingUntil = Long.MIN_VALUE;
   private boolean doubting;
@@ -70,6 +72,10 @@ final class FailureDetector {
     heard = true;
     heardAt = host.now();
     stopDoubting();
+  }
+
+  void onAppend() {
+    appendAt = host.now();
   }
 
   void stopDoubting() {
@@ -161,7 +167,7 @@ final class FailureDetector {
   /** Heartbeats wait behind a long frame, and would on the next owner's link too. */
   private boolean ownerIsSilent() {
     long silenceNanos = host.settings.silenceNanos();
-    if (!host.hasPassed(silenceNanos, heardAt)) {
+    if (!host.hasPassed(allowedSilenceNanos(), heardAt)) {
       return false;
     }
     Peer owner = replica.record().owner();
@@ -172,6 +178,17 @@ final class FailureDetector {
     }
     boolean patient = host.hasLagged() || !host.hasPassed(FRAME_PATIENCE * silenceNanos, heardAt);
     return !(patient && owner != null && host.isReceiving(owner.node()));
+  }
+
+  /**
+   * A full silence allows for the heartbeats that a resting node leaves out. An owner that has just
+   * shipped entries leaves out none, so it is forgiven the same stall and doubted sooner.
+   */
+  private long allowedSilenceNanos() {
+    Settings settings = host.settings;
+    return heardAt - appendAt <= settings.heartbeatNanos()
+        ? Math.min(settings.silenceNanos(), settings.stallNanos() + settings.heartbeatNanos())
+        : settings.silenceNanos();
   }
 
   /**

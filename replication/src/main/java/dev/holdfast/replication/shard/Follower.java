@@ -110,6 +110,7 @@ final class Follower implements Role {
       host.copies.foldSoon();
       return; // The owner will offer these again.
     }
+    watch.onAppend();
     replica.onOwnerProven();
     accept(previous.position(), append.entries());
     copy.advanceDurable(Math.min(append.durable(), matched));
