@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While it trusts an owner it sends errands there, in order. On any sign that one will not be
  * answered it goes into <em>doubt</em>: it holds them all and sends only inquiries, until some node
- * says that it serves the shard. Then it sends every unanswered errand there, once.
+ * says that it serves the shard. Then it sends every unanswered errand there, once. If the same
+ * owner has only turned some back, it sends just those, or a backlog would be run twice.
  */
 final class Route {
   static final int LARGE_BYTES = 8 << 10;
@@ -55,6 +56,9 @@ final class Route {
   private long inquiredAtNanos;
   private long heardAtNanos;
   private boolean heard; // from the owner, since the last tick
+
+  /** Whether the errands in {@link #sent} that were not turned back may never be answered. */
+  private boolean mayHaveLostSome;
 
   /** Null while in doubt. */
   private @Nullable NodeId owner;
@@ -100,6 +104,7 @@ final class Route {
     }
     if (outcome == Miss.NOT_OWNER || outcome == Miss.UNKNOWN) {
       invocation.outstanding = outcome == Miss.UNKNOWN;
+      mayHaveLostSome |= outcome == Miss.UNKNOWN;
       doubt();
     } else {
       sent.remove(attempt);
@@ -114,13 +119,15 @@ final class Route {
     if (claimedEpoch > epoch) {
       epoch = claimedEpoch;
       throttle.lift();
+      mayHaveLostSome = true;
       doubt();
     }
   }
 
   /** Errands to {@code node}, or their answers, may have been lost. */
   void onLoss(NodeId node) {
-    if (node.equals(owner) && !sent.isEmpty()) {
+    if ((owner == null || node.equals(owner)) && !sent.isEmpty()) {
+      mayHaveLostSome = true;
       doubt();
     }
   }
@@ -130,12 +137,11 @@ final class Route {
     if (servedEpoch > epoch || (servedEpoch == epoch && servedEpoch != 0 && owner == null)) {
       if (servedEpoch > epoch) {
         throttle.lift();
+        mayHaveLostSome = true;
       }
       epoch = servedEpoch;
       owner = node;
-      while (!sent.isEmpty()) {
-        unsent.addFirst(sent.pollLastEntry().getValue());
-      }
+      takeBackUnanswerable();
       send(forwarder.nanos());
     } else if (servedEpoch == epoch && node.equals(owner)) {
       heard = true;
@@ -210,6 +216,17 @@ final class Route {
 
   private @Nullable PendingInvocation oldest() {
     return sent.isEmpty() ? unsent.peek() : sent.firstEntry().getValue();
+  }
+
+  private void takeBackUnanswerable() {
+    for (var latest = sent.sequencedValues().reversed().iterator(); latest.hasNext(); ) {
+      PendingInvocation invocation = latest.next();
+      if (mayHaveLostSome || !invocation.outstanding) {
+        latest.remove();
+        unsent.addFirst(invocation);
+      }
+    }
+    mayHaveLostSome = false;
   }
 
   private void doubt() {
