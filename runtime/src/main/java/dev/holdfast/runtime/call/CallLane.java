@@ -177,7 +177,7 @@ final class CallLane implements Runner, Guarded {
     if (handedOver != null) {
       return handedOver;
     }
-    byte[] ready = lane.table(Lane.Table.READY).get(number.toKey());
+    byte[] ready = outbox.readyRow(number);
     if (ready != null) {
       return readyCall(number, ready);
     }
@@ -273,7 +273,7 @@ final class CallLane implements Runner, Guarded {
   void putBack(List<PendingCall> calls) {
     for (PendingCall call : calls) {
       if (awaits(call)) {
-        outbox.putBack(call);
+        outbox.putBack(call, call.stored().encode());
         urgent.onFailed(call.number(), outbox.backoff(), turn.wallMillis());
       }
     }

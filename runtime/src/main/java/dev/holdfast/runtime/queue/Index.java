@@ -1,5 +1,8 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.runtime.state.Storage;
+import dev.holdfast.runtime.state.ObjectState;
+import java.util.Objects;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -40,6 +43,7 @@ public final class Index {
   private final Books books;
   private final Key prefix;
   private Taken taken = NONE_TAKEN;
+  private @Nullable UnlistedRows unlisted;
   private long size;
 
   /** Every row below this is taken. It means nothing while all rows are. */
@@ -90,16 +94,12 @@ public final class Index {
 
   /** Returns the value of a key, or null. */
   public byte @Nullable [] get(Key key) {
-    return size == 0 ? null : books.storage().get(prefix.raw(key.bytes()));
+    return size == 0 ? null : forReading().get(prefix.raw(key.bytes()));
   }
 
   /** Adds a row under a key that has none. */
   public void add(Key key, byte[] value) {
-    if (isUnused) {
-      isUnused = false;
-      books.storage().knownEmpty(prefix);
-    }
-    resize(size + 1, hasUntaken() ? cursor.min(key) : key);
+    grow(key);
     replace(key, value);
   }
 
@@ -209,6 +209,40 @@ public final class Index {
     move(size, hasUntaken() ? cursor.min(key) : key);
   }
 
+  /** As {@link #add}, for a new item that is about to be taken. See {@link UnlistedRows}. */
+  void addUnlisted(ObjectState state, ItemNumber number, byte[] value) {
+    if (unlisted == null) {
+      unlisted = new UnlistedRows(state, prefix, number.tenure());
+    }
+    grow(number.toKey());
+    unlisted.add(number, value);
+  }
+
+  void removeUnlisted(ItemNumber number) {
+    resize(size - 1, cursor);
+    Objects.requireNonNull(unlisted).remove(number);
+  }
+
+  /** Makes an ordinary row of one that an earlier turn added unlisted. */
+  void list(ItemNumber number, byte[] value) {
+    Objects.requireNonNull(unlisted).list(number, value);
+  }
+
+  private void grow(Key key) {
+    if (isUnused) {
+      isUnused = false;
+      books.storage().knownEmpty(prefix);
+    }
+    resize(size + 1, hasUntaken() ? cursor.min(key) : key);
+  }
+
+  private Storage forReading() {
+    if (unlisted != null) {
+      unlisted.beforeRead();
+    }
+    return books.storage();
+  }
+
   void clear() {
     while (taken instanceof TakenKeys && !taken.isEmpty()) {
       forget(taken.first());
@@ -262,9 +296,7 @@ public final class Index {
   /** Asking for no more rows than there are spares the tombstones behind the last. */
   private List<Row> rowsIn(Key from, Key to, int limit) {
     Rows found =
-        books
-            .storage()
-            .scan(prefix.raw(from.bytes()), prefix.raw(to.bytes()), Math.clamp(size, 1, limit));
+        forReading().scan(prefix.raw(from.bytes()), prefix.raw(to.bytes()), Math.clamp(size, 1, limit));
     var rows = new ArrayList<Row>();
     for (var row : found.list()) {
       byte[] key = row.getKey().bytes();

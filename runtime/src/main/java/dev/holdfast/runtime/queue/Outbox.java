@@ -31,6 +31,9 @@ public final class Outbox<T extends Outbox.Item> {
 
   private static final int SLACK_BYTES_MAX = 128 << 10;
 
+  /** An unlisted row may be written twice in its turn, which must still fit into an entry. */
+  private static final int UNLISTED_BYTES_MAX = 4 << 10;
+
   /** An item in memory. */
   public abstract static class Item {
     private final ItemNumber number;
@@ -38,6 +41,7 @@ public final class Outbox<T extends Outbox.Item> {
     private final boolean isAside;
     private final boolean isBacklog;
     private boolean isHandedOver;
+    private boolean isUnlisted;
 
     // Where its outbox keeps it while it is handed over.
     HandedOver<?>.@Nullable Ring ring;
@@ -94,7 +98,14 @@ public final class Outbox<T extends Outbox.Item> {
   /** What this turn has added, and may hand over itself. */
   private final List<T> added = new ArrayList<>();
 
-  private final Runnable forgetAllAdded = added::clear;
+  /** The row of the first of those, if it is unlisted and has yet to be handed over. */
+  private byte @Nullable [] unlistedValue;
+
+  private final Runnable forgetAllAdded =
+      () -> {
+        added.clear();
+        unlistedValue = null;
+      };
 
   /** Opens the outbox of a lane. {@code sink} gets what is handed over, once the gate allows. */
   public Outbox(ObjectQueues queues, Lane lane, Outlet outlet, Sink<T> sink) {
@@ -136,7 +147,18 @@ public final class Outbox<T extends Outbox.Item> {
       books.onUndo(forgetAllAdded);
     }
     added.add(item);
-    ready.add(item.number().toKey(), value);
+    if (added.size() > 1 || ready.hasUntaken() || item.isBacklog() || value.length > UNLISTED_BYTES_MAX) {
+      ready.add(item.number().toKey(), value);
+    } else {
+      unlistedValue = value;
+      ready.addUnlisted(queues.turn().state(), item.number(), value);
+    }
+  }
+
+  /** Returns the row of a ready item that is not handed over, or null. */
+  public byte @Nullable [] readyRow(ItemNumber number) {
+    listAdded();
+    return ready.get(number.toKey());
   }
 
   /** Keeps an item that this turn may have added, and is about to remove, from being sent. */
@@ -161,6 +183,7 @@ public final class Outbox<T extends Outbox.Item> {
         i++) {
       sender.accept(added.get(i));
     }
+    listAdded();
     added.clear();
   }
 
@@ -231,6 +254,10 @@ public final class Outbox<T extends Outbox.Item> {
   /** Sends an item through the gate to the outlet, whether that has room or not. */
   public void handOver(T item) {
     Invariant.check(!item.isHandedOver(), "an item was handed over twice");
+    if (unlistedValue != null && added.getFirst().number().equals(item.number())) {
+      ((Item) item).isUnlisted = true;
+      unlistedValue = null;
+    }
     books.onUndo(() -> release(item));
     hold(item);
     queues.turn().emit(sink, item, item.weightBytes());
@@ -259,7 +286,10 @@ public final class Outbox<T extends Outbox.Item> {
   }
 
   /** Gives back the room of a ready item that is handed over, and has it read again. */
-  public void putBack(T item) {
+  public void putBack(T item, byte[] value) {
+    if (((Item) item).isUnlisted) {
+      ready.list(item.number(), value);
+    }
     ready.beforeUntaking(item.number().toKey());
     takeBack(item);
   }
@@ -279,11 +309,19 @@ public final class Outbox<T extends Outbox.Item> {
     } else {
       takeBack(item.number());
     }
-    Key key = item.number().toKey();
-    if (item.isAside()) {
-      aside.remove(group.raw(key.bytes()));
+    if (((Item) item).isUnlisted) {
+      ready.removeUnlisted(item.number());
+    } else if (item.isAside()) {
+      aside.remove(group.then(item.number().toKey()));
     } else {
-      ready.remove(key);
+      ready.remove(item.number().toKey());
+    }
+  }
+
+  private void listAdded() {
+    if (unlistedValue != null) {
+      ready.replace(added.getFirst().number().toKey(), unlistedValue);
+      unlistedValue = null;
     }
   }
 

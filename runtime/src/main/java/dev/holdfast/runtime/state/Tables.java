@@ -134,6 +134,10 @@ final class Tables {
     }
   }
 
+  boolean isStored(long stamp) {
+    return stamp < applied;
+  }
+
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
     Table table = find(key);

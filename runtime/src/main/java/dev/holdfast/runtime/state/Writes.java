@@ -23,6 +23,9 @@ final class Writes {
   private final Section section;
   private final TurnRows rows = new TurnRows();
 
+  /** The writes that only the log gets. */
+  private final TurnRows logged = new TurnRows();
+
   /** The prefixes under which all committed rows are deleted. The {@link #rows} came later. */
   private List<Key> cleared = List.of();
 
@@ -57,7 +60,7 @@ final class Writes {
   }
 
   boolean isEmpty() {
-    return rows.isEmpty() && cleared.isEmpty();
+    return rows.isEmpty() && logged.isEmpty() && cleared.isEmpty();
   }
 
   /** Returns a view of the single writes from {@code from} up to but not {@code to}. */
@@ -119,6 +122,11 @@ final class Writes {
     endChange();
   }
 
+  void log(Key key, byte @Nullable [] value) {
+    bytes += section.sizeOf(key, value);
+    var _ = logged.put(key, value);
+  }
+
   /** Writes to a free key. If only this turn has freed it, the write cannot be saved without it. */
   void putCopy(Key key, byte[] value) {
     boolean wasFree = rows.get(key) == RowSet.UNKNOWN;
@@ -174,6 +182,7 @@ final class Writes {
 
   /** Puts the writes into the tables and the open section. */
   void commit() {
+    logged.forEach(section::put);
     for (Key prefix : cleared) {
       tables.clear(prefix, section.stamp());
       section.clear(prefix);
@@ -184,6 +193,7 @@ final class Writes {
   /** Forgets the writes. */
   void reset() {
     rows.clear();
+    logged.clear();
     cleared = List.of();
     unfinished = 0;
     bytes = 0;
