@@ -59,6 +59,10 @@ final class Call {
     return CallHeaders.toSend(attempt, secrets);
   }
 
+  long nanosSinceSent() {
+    return System.nanoTime() - timedFromNanos;
+  }
+
   long deadlineNanos() {
     return timedFromNanos + attempt.destination().timeout().toNanos();
   }

@@ -11,7 +11,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * waking for each would cost more than reading it, so with many calls under way the thread lingers.
  */
 final class CallThread {
-  private static final long LINGER_NANOS_MAX = Duration.ofMillis(2).toNanos();
+  // It lingers for this part of the time that its quickest service takes, within these bounds.
+  private static final int LINGER_PART = 40;
+  private static final long LINGER_NANOS_MIN = Duration.ofMillis(2).toNanos();
+  private static final long LINGER_NANOS_MAX = Duration.ofMillis(6).toNanos();
 
   /** Lingering over a few calls would lower the rate of a destination that allows only a few. */
   private static final int CALLS_PER_REQUEST = 16;
@@ -21,11 +24,19 @@ final class CallThread {
   private final List<Pool> pools = new CopyOnWriteArrayList<>();
 
   CallThread() {
-    loop.linger(new Linger(LINGER_NANOS_MAX, () -> callsUnderWay() / CALLS_PER_REQUEST));
+    loop.linger(new Linger(this::lingerNanos, () -> callsUnderWay() / CALLS_PER_REQUEST));
   }
 
   void add(Pool pool) {
     pools.add(pool);
+  }
+
+  private long lingerNanos() {
+    long nanos = LINGER_NANOS_MAX;
+    for (Pool pool : pools) {
+      nanos = pool.callsSent() == 0 ? nanos : Math.min(nanos, pool.answerNanos() / LINGER_PART);
+    }
+    return Math.max(nanos, LINGER_NANOS_MIN);
   }
 
   private int callsUnderWay() {

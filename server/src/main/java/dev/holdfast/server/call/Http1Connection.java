@@ -1,6 +1,6 @@
 package dev.holdfast.server.call;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import dev.holdfast.api.Headers;
@@ -94,7 +94,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
                 : "")
             + "\r\n\r\n";
     ByteBuf request = channel.alloc().ioBuffer(head.length() + attempt.body().length);
-    request.writeCharSequence(head, US_ASCII);
+    request.writeBytes(head.getBytes(ISO_8859_1));
     channel.write(request.writeBytes(attempt.body()), channel.voidPromise());
   }
 

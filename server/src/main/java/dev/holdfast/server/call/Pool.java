@@ -41,6 +41,8 @@ final class Pool {
 
   private static final long LAST_LOOK_NANOS = Duration.ofMillis(5).toNanos();
 
+  private static final int ANSWERS_AVERAGED = 64;
+
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
   private static final int DIALS_MAX = 128;
 
@@ -68,6 +70,7 @@ final class Pool {
   private final Set<Connection> open = new LinkedHashSet<>();
   private List<Call> ended = new ArrayList<>();
   private volatile int callsSent;
+  private long answerNanos;
   private int dialing;
   private int expectedCapacity;
   private int wanted;
@@ -110,6 +113,11 @@ final class Pool {
     return callsSent;
   }
 
+  /** Returns a moving average of the time that its service takes to answer. */
+  long answerNanos() {
+    return answerNanos;
+  }
+
   private void take(List<Call> calls) {
     long now = System.nanoTime();
     for (Call call : calls) {
@@ -127,6 +135,7 @@ final class Pool {
     sent.remove(call);
     InetAddress address = call.address();
     if (address != null && call.wasServed()) {
+      answerNanos += (call.nanosSinceSent() - answerNanos) / ANSWERS_AVERAGED;
       failover.onAnswer(address);
       call.avoided().ifPresent(failing -> move(failing, address));
     } else if (address != null && call.avoided().isEmpty()) {

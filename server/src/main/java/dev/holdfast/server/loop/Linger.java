@@ -1,5 +1,6 @@
 package dev.holdfast.server.loop;
 
+import java.util.function.LongSupplier;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 
@@ -21,14 +22,19 @@ public final class Linger {
   /** Linux lets a sleeper oversleep by this much, so a shorter nap cannot be had. */
   private static final long TIMER_SLACK_NANOS = 50_000;
 
-  private final long nanosMax;
+  private final LongSupplier longestNanos;
   private final IntSupplier requestsInHand;
   private double meanRequests;
   private volatile long nanos;
 
   /** {@code requestsInHand} is asked on the loop, after each burst. */
   public Linger(long nanosMax, IntSupplier requestsInHand) {
-    this.nanosMax = nanosMax;
+    this(() -> nanosMax, requestsInHand);
+  }
+
+  /** For a time whose most changes, and is asked on the loop too. */
+  public Linger(LongSupplier longestNanos, IntSupplier requestsInHand) {
+    this.longestNanos = longestNanos;
     this.requestsInHand = requestsInHand;
   }
 
@@ -39,6 +45,7 @@ public final class Linger {
 
   /** Sleeps for what is left of the time, after a burst that took {@code burstNanos}. */
   void after(long burstNanos) {
+    long nanosMax = longestNanos.getAsLong();
     if (nanosMax > 0) {
       int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL);
       meanRequests += (requests - meanRequests) / BURSTS_AVERAGED;
