@@ -40,6 +40,7 @@ were only weighed, or tried and thrown away.
 - [Garbage in the hot turn](garbage-in-the-hot-turn.md): why trimming it gained nothing.
 - [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md).
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
+- [What the queues cost a busy object](what-the-queues-cost.md), and [recovering from a service's outage](recovering-from-an-outage.md).
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
 - [An API for all of HTTP](the-http-api.md): headers, forms and real calls, and the plan for sockets and replies that wait.
 - [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on.

@@ -34,6 +34,6 @@ Not yet tried: touching all of a commit's buckets first so that their misses ove
 
 ## Open questions
 
-- Two scaled sales on a crowded machine had five paid holds that were still held 1.0 to 1.8 s after their time, with no recorded cause of doubt. One was overloaded, and one had a profiler attached. That is not diagnosed.
+- Two scaled sales on a crowded machine had five paid holds that were still held 1.0 to 1.8 s after their time, with no recorded cause of doubt. One was overloaded, and one had a profiler attached. [One way for that to happen](bugs/an-arriving-answer-was-doubted.md) is fixed.
 - Two others reported early expiries, one of them also expiries after a timely 200, while the machine's wall clock was being stepped forward by 162 s. Timers go by the wall clock, so that is as designed. One was repeated with a steady clock, and passed.
 - `./holdfast simulate --losses --seed 438` failed to make progress at e23e6b44, one seed of 1,300. A voter's snapshot kept starting over. [The archive cured that](failing-at-peak.md#seed-438).

@@ -54,7 +54,7 @@ Timers wait behind answers (A1), and requests behind late timers (A3).
 | the whole outlet's room at once | 6,327 ms | 0 | 19.7 s | 7,880 |
 | a window that follows the object's mailbox (`BacklogWindow`) | 556 ms | 1,725 | 20.4 s | 6,710 |
 
-The window ends the stall, and no more. The show stays overloaded while it works off 160,000 charges beside the sale, and buyers' repeats add to that. **This is still open.**
+The window ends the stall, and no more. The show stays overloaded while it works off 160,000 charges beside the sale, and buyers' repeats add to that. [That was taken up later](recovering-from-an-outage.md).
 An attempt that hangs leaves the window within a second and a half, or a few hundred slow repeats would starve all retries. That was added after these runs.
 The engine's benchmark could not show any of it, since its simulated time stands still while the worker runs.
 

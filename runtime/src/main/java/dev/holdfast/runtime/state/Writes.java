@@ -122,6 +122,10 @@ final class Writes {
     endChange();
   }
 
+  boolean hasLogged(Key key) {
+    return logged.get(key) != RowSet.UNKNOWN;
+  }
+
   void log(Key key, byte @Nullable [] value) {
     bytes += section.sizeOf(key, value);
     var _ = logged.put(key, value);
