@@ -23,7 +23,7 @@ These are µs for each granted hold, from profiles of the hot thread on three re
 | finding the lane | a declaration and a caller keep theirs | 0.27 | 0 |
 | all code in the package `queue` | | 6.5 | 3.3 |
 
-UNLISTED
+Keeping the rows in hand out of the tables came later, and spares three of the seven writes their sorted pages.
 
 **The seal may be the loop's.** It seals a batch whose next turn blocks, while that turn is changing the books. So the wake row is made of committed copies, which change only under the batch's lock.
 
