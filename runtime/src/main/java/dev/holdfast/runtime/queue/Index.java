@@ -1,16 +1,16 @@
 package dev.holdfast.runtime.queue;
 
-import dev.holdfast.runtime.state.Storage;
-import dev.holdfast.runtime.state.ObjectState;
-import java.util.Objects;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.Rows;
+import dev.holdfast.runtime.state.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -296,7 +296,8 @@ public final class Index {
   /** Asking for no more rows than there are spares the tombstones behind the last. */
   private List<Row> rowsIn(Key from, Key to, int limit) {
     Rows found =
-        forReading().scan(prefix.raw(from.bytes()), prefix.raw(to.bytes()), Math.clamp(size, 1, limit));
+        forReading()
+            .scan(prefix.raw(from.bytes()), prefix.raw(to.bytes()), Math.clamp(size, 1, limit));
     var rows = new ArrayList<Row>();
     for (var row : found.list()) {
       byte[] key = row.getKey().bytes();

@@ -147,7 +147,10 @@ public final class Outbox<T extends Outbox.Item> {
       books.onUndo(forgetAllAdded);
     }
     added.add(item);
-    if (added.size() > 1 || ready.hasUntaken() || item.isBacklog() || value.length > UNLISTED_BYTES_MAX) {
+    if (added.size() > 1
+        || ready.hasUntaken()
+        || item.isBacklog()
+        || value.length > UNLISTED_BYTES_MAX) {
       ready.add(item.number().toKey(), value);
     } else {
       unlistedValue = value;

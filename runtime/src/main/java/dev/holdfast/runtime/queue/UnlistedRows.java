@@ -1,12 +1,12 @@
 package dev.holdfast.runtime.queue;
 
-import java.util.Arrays;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
+import java.util.Arrays;
 
 /**
- * The ready rows of an outbox that go to the log alone, and not into the object's tables. Such
- * an item is in hand from its first turn to its last, and nobody reads its row. See
+ * The ready rows of an outbox that go to the log alone, and not into the object's tables. Such an
+ * item is in hand from its first turn to its last, and nobody reads its row. See
  * journal/what-the-queues-cost.md.
  *
  * <p>The tables may lack a row that is in hand, since reading skips those anyway. But a read must

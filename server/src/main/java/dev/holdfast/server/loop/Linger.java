@@ -1,8 +1,8 @@
 package dev.holdfast.server.loop;
 
-import java.util.function.LongSupplier;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * The least time from the start of one burst of a {@link Loop} to the start of the next. A wake-up
