@@ -1,5 +1,6 @@
 package dev.holdfast.bench.sockets;
 
+import java.util.TreeMap;
 import dev.holdfast.bench.cluster.Node;
 import dev.holdfast.bench.cluster.OwnCluster;
 import dev.holdfast.bench.wire.Web;
@@ -135,6 +136,9 @@ public final class SocketsCommand implements Callable<Integer> {
   private int report(List<Talkers.Result> results) {
     var micros = new Histogram(3);
     results.forEach(it -> micros.add(it.micros()));
+    var worstMillis = new TreeMap<Long, Long>();
+    results.forEach(it -> it.worstMicrosBySecond().forEach((second, worst) -> worstMillis.merge(second, worst / 1000, Math::max)));
+    System.out.println("The longest wait of each second, in ms: " + worstMillis.values());
     long wrong = results.stream().mapToLong(Talkers.Result::wrong).sum();
     long unanswered = results.stream().mapToLong(Talkers.Result::unanswered).sum();
     long closed = results.stream().mapToLong(Talkers.Result::closed).sum();

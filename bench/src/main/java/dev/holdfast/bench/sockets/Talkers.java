@@ -1,5 +1,7 @@
 package dev.holdfast.bench.sockets;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -42,13 +44,14 @@ final class Talkers {
   private final List<Talker> talkers = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom();
   private final Histogram micros = new Histogram(3);
+  private final Map<Long, Long> worstMicrosBySecond = new HashMap<>();
   private long timedFromNanos;
   private long sent;
   private long echoed;
   private long wrong;
 
   /** What the thread has seen. Only messages after the warm-up are timed, but all are checked. */
-  record Result(Histogram micros, long wrong, long unanswered, long closed) {}
+  record Result(Histogram micros, Map<Long, Long> worstMicrosBySecond, long wrong, long unanswered, long closed) {}
 
   Talkers(EventLoop loop, List<URI> nodes, int count, int writePercent) {
     this.loop = loop;
@@ -99,7 +102,7 @@ final class Talkers {
 
   private Result result() {
     long closed = talkers.stream().filter(it -> !it.channel.isOpen()).count();
-    return new Result(micros.copy(), wrong, sent - echoed, closed);
+    return new Result(micros.copy(), Map.copyOf(worstMicrosBySecond), wrong, sent - echoed, closed);
   }
 
   private final class Talker extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
@@ -152,7 +155,9 @@ final class Talkers {
       heard = number;
       echoed++;
       if (dueNanos - timedFromNanos >= 0) {
-        micros.recordValue((System.nanoTime() - dueNanos) / 1000);
+        long waitedMicros = (System.nanoTime() - dueNanos) / 1000;
+        micros.recordValue(waitedMicros);
+        worstMicrosBySecond.merge((dueNanos - timedFromNanos) / 1_000_000_000, waitedMicros, Math::max);
       }
     }
 
