@@ -5,7 +5,7 @@
 A checkout against a Stripe-like provider worked only through a proxy written in Node. A call could send no token and no form,
 a webhook's signature could not be checked, and a request could not wait to answer "paid". A permanent 400 was sent 273 times
 in 12 minutes, and HAProxy's default health check got 405. This entry designs all four parts together, so that they share their words.
-Parts 3 and 4 are a design only: nothing of them is built.
+Parts 3 and 4 are shown as first designed. [Replies that wait](replies-that-wait.md) and [two-way sockets](two-way-sockets.md) say what was built.
 
 ## The examples
 
@@ -32,13 +32,13 @@ void charged(Order order, CallResult result) {
 }
 self.cancel(call); // NO_EFFECT, MAY_HAVE_TAKEN_EFFECT or TOO_LATE
 
-// 3. A reply that waits (not built).
+// 3. A reply that waits (the first design).
 PendingReply buyer = request.defer(ofSeconds(30), Reply.problem(408, "undecided", "Ask again.")); // a stored value, like Call
 charges.start(charge, new Order(cents, buyer));
 return buyer;
 self.reply(order.buyer(), Reply.ok(paid)); // in a later turn; false if the deadline's reply came first
 
-// 4. Two-way sockets (not built).
+// 4. Two-way sockets (the first design).
 .socket("/rooms/{id}/live", "guests").withHeaders("Cookie")
 guests = self.sockets("guests", this::opened, this::heard, this::left); // opened(Socket, Request) may return a refusal
 guests.send(socket, bytes); guests.sendToAll(text); guests.close(socket, 1008, "Be kind.");
