@@ -1,0 +1,102 @@
+package dev.holdfast.simulator;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.port.CallTransport;
+import java.util.function.Consumer;
+import dev.holdfast.simulator.disk.DataFolder;
+import dev.holdfast.simulator.core.Dice;
+import java.util.List;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.simulator.world.Machine;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.simulator.core.Story;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import dev.holdfast.forum.Forums;
+import dev.holdfast.forum.Line;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Layout;
+/** What happens to sockets and waiting replies in cases that a storm seldom or never brings. */
+class ForumStoriesTest {
+  private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
+  private static final byte[] NO_BODY = {};
+
+  private final Scheduler scheduler = new Scheduler();
+  private final List<Consumer<CallTransport.Outcome>> attempts = new ArrayList<>();
+  private final Cluster cluster =
+      new Cluster(
+          Layout.ordinary(1).withShape(4, 3, 1),
+          scheduler,
+          new Dice(1),
+          new Story(scheduler, null, false),
+          FORUMS,
+          (_, done) -> attempts.add(done));
+
+  @BeforeEach
+  void start() {
+    cluster.machines().forEach(Machine::start);
+    assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(60))).isTrue();
+  }
+
+  @Test
+  void aClockThatStepsBackBeforeADeadlineBringsNoSecondAnswer() {
+    String question = "/forums/f/questions/q?reply=100&call=60000&cancel=60000";
+    assertThat(post(question)).isEqualTo("late");
+
+    cluster.machines().forEach(machine -> machine.setClockError(-10_000));
+    attempts.getLast().accept(new CallTransport.Answered(200, NO_BODY));
+    scheduler.runFor(millis(200));
+
+    assertThat(post(question)).isEqualTo("late");
+  }
+
+  @Test
+  void anAcceptedLossClosesASocketWhoseWritesItHasTakenBack() {
+    ShardMetadata record = cluster.coordinator().record(0);
+    List<Machine> voters = record.electors().stream().map(cluster::machine).toList();
+    Machine entry = cluster.machines().stream().filter(it -> !voters.contains(it)).findAny().orElseThrow();
+    var route = (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", NO_BODY, null);
+    var member = new ForumMember("f", "m", entry.node().orElseThrow(), route);
+    scheduler.runFor(seconds(1));
+    List<DataFolder> images = voters.stream().map(it -> it.folder().image()).toList();
+    member.say();
+    scheduler.runFor(seconds(1));
+
+    voters.forEach(Machine::cutPower);
+    voters.forEach(it -> it.restoreDisk(images.get(voters.indexOf(it))));
+    scheduler.runFor(seconds(1));
+    List<ReplicaId> disks = voters.stream().map(Machine::replica).toList();
+    cluster.coordinator().overrule(cluster.coordinator().record(0).acceptingLoss(disks, LogPoint.ORIGIN));
+    voters.forEach(Machine::start);
+    member.say();
+    scheduler.runFor(seconds(10));
+
+    assertThat(member.isOpen()).isFalse();
+    assertThat(Line.parseAll(send("GET", "/forums/f/log", null)))
+        .extracting(Line::kind)
+        .containsExactly(Line.Kind.OPENED, Line.Kind.CLOSED);
+  }
+
+  private String post(String path) {
+    return send("POST", path, "key");
+  }
+
+  private String send(String method, String path, @Nullable String key) {
+    var answers = new ArrayList<Response>();
+    var routed = (Routed.ToObject) FORUMS.router().route(method, path, NO_BODY, key);
+    cluster.machines().getFirst().node().orElseThrow().post(node -> node.submit(routed.request(), answers::add));
+    assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(60))).isTrue();
+    return new String(answers.getFirst().body(), UTF_8);
+  }
+}
