@@ -1,32 +1,34 @@
 package dev.holdfast.simulator;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.port.CallTransport;
-import java.util.function.Consumer;
-import dev.holdfast.simulator.disk.DataFolder;
-import dev.holdfast.simulator.core.Dice;
-import java.util.List;
-import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.simulator.world.Machine;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.simulator.core.Scheduler;
-import dev.holdfast.replication.cluster.ShardMetadata;
-import dev.holdfast.simulator.core.Story;
-import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.holdfast.forum.Forums;
 import dev.holdfast.forum.Line;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.CallTransport;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** What happens to sockets and waiting replies in cases that a storm seldom or never brings. */
 class ForumStoriesTest {
   private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
@@ -65,7 +67,8 @@ class ForumStoriesTest {
   void anAcceptedLossClosesASocketWhoseWritesItHasTakenBack() {
     ShardMetadata record = cluster.coordinator().record(0);
     List<Machine> voters = record.electors().stream().map(cluster::machine).toList();
-    Machine entry = cluster.machines().stream().filter(it -> !voters.contains(it)).findAny().orElseThrow();
+    Machine entry =
+        cluster.machines().stream().filter(it -> !voters.contains(it)).findAny().orElseThrow();
     var route = (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", NO_BODY, null);
     var member = new ForumMember("f", "m", entry.node().orElseThrow(), route);
     scheduler.runFor(seconds(1));
@@ -77,7 +80,9 @@ class ForumStoriesTest {
     voters.forEach(it -> it.restoreDisk(images.get(voters.indexOf(it))));
     scheduler.runFor(seconds(1));
     List<ReplicaId> disks = voters.stream().map(Machine::replica).toList();
-    cluster.coordinator().overrule(cluster.coordinator().record(0).acceptingLoss(disks, LogPoint.ORIGIN));
+    cluster
+        .coordinator()
+        .overrule(cluster.coordinator().record(0).acceptingLoss(disks, LogPoint.ORIGIN));
     voters.forEach(Machine::start);
     member.say();
     scheduler.runFor(seconds(10));
@@ -95,7 +100,12 @@ class ForumStoriesTest {
   private String send(String method, String path, @Nullable String key) {
     var answers = new ArrayList<Response>();
     var routed = (Routed.ToObject) FORUMS.router().route(method, path, NO_BODY, key);
-    cluster.machines().getFirst().node().orElseThrow().post(node -> node.submit(routed.request(), answers::add));
+    cluster
+        .machines()
+        .getFirst()
+        .node()
+        .orElseThrow()
+        .post(node -> node.submit(routed.request(), answers::add));
     assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(60))).isTrue();
     return new String(answers.getFirst().body(), UTF_8);
   }

@@ -1,6 +1,5 @@
 package dev.holdfast.bench.sockets;
 
-import java.util.TreeMap;
 import dev.holdfast.bench.cluster.Node;
 import dev.holdfast.bench.cluster.OwnCluster;
 import dev.holdfast.bench.wire.Web;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -137,7 +137,9 @@ public final class SocketsCommand implements Callable<Integer> {
     var micros = new Histogram(3);
     results.forEach(it -> micros.add(it.micros()));
     var worstMillis = new TreeMap<Long, Long>();
-    results.forEach(it -> it.worstMicrosBySecond().forEach((second, worst) -> worstMillis.merge(second, worst / 1000, Math::max)));
+    results.forEach(it ->
+        it.worstMicrosBySecond()
+            .forEach((second, worst) -> worstMillis.merge(second, worst / 1000, Math::max)));
     System.out.println("The longest wait of each second, in ms: " + worstMillis.values());
     long wrong = results.stream().mapToLong(Talkers.Result::wrong).sum();
     long unanswered = results.stream().mapToLong(Talkers.Result::unanswered).sum();

@@ -1,7 +1,5 @@
 package dev.holdfast.bench.sockets;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,7 +19,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +51,12 @@ final class Talkers {
   private long wrong;
 
   /** What the thread has seen. Only messages after the warm-up are timed, but all are checked. */
-  record Result(Histogram micros, Map<Long, Long> worstMicrosBySecond, long wrong, long unanswered, long closed) {}
+  record Result(
+      Histogram micros,
+      Map<Long, Long> worstMicrosBySecond,
+      long wrong,
+      long unanswered,
+      long closed) {}
 
   Talkers(EventLoop loop, List<URI> nodes, int count, int writePercent) {
     this.loop = loop;
@@ -157,7 +162,8 @@ final class Talkers {
       if (dueNanos - timedFromNanos >= 0) {
         long waitedMicros = (System.nanoTime() - dueNanos) / 1000;
         micros.recordValue(waitedMicros);
-        worstMicrosBySecond.merge((dueNanos - timedFromNanos) / 1_000_000_000, waitedMicros, Math::max);
+        worstMicrosBySecond.merge(
+            (dueNanos - timedFromNanos) / 1_000_000_000, waitedMicros, Math::max);
       }
     }
 
