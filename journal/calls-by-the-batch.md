@@ -1,6 +1,6 @@
 # Calls by the batch, and one request for each attempt
 
-**Decision.** The calls' threads linger for up to 2 ms, and a second thread is used only beyond 1,024 calls under way. An attempt is always exactly one request.
+**Decision.** The calls' threads linger for a fortieth of the time that their service takes, between 2 and 6 ms, and a second thread is used only beyond 1,024 calls under way. An attempt is always exactly one request.
 A new connection proves itself before it gets a call, if the service may be full.
 
 ## What a call costs
@@ -21,6 +21,10 @@ That profile also showed Netty taking stack traces to find leaks, at over 3%, an
 Opening some 5,000 connections delayed the first second's calls by 13 to 170 ms at the p99, in four runs, with either design.
 
 **Lingering needs a crowd.** A destination that allows 16 calls at once and answers in a millisecond would lose most of its rate to naps. So there is none below 32 calls under way, and the whole from 128.
+
+**A slow service allows a longer nap.** The linger was 2 ms for all. In a profile of the sale, the four nodes that make 600 calls a second each took 37% of the calls' CPU, since each wake-up found about one call.
+With up to 6 ms, a sale of 600 holds a second had 606 wake-ups a second for 793, and 0.09 cores for 0.10. Its charges came 24 ms after their holds at the median, for 22. That was one pair, side by side on a crowded machine, and the full sale was not timed.
+Over HTTP/1.1, over half of a call is the kernel's, and the rest is flat.
 
 ## A service's cap on connections
 

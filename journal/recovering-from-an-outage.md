@@ -15,6 +15,9 @@ And 146,000 holds had expired, of which the outage itself explains at most 120,0
 
 `OutageRecoveryTest` has all three. We found the third only because that test's backlog did not drain.
 
+**The gain on real nodes is not known.** One run followed, with an outage of 10 s and a profiler attached, on cores that could not carry the sale's start either. Buyers' p99 was 86 to 426 ms for six seconds after the outage, and then 15 to 30, with every answer right.
+That is worse than before, and may be the faster drain taking the cores. A quiet machine must settle it. If it holds there, `BacklogWindow` should shrink sooner.
+
 In the outage, each expiry also read its call from the store, to learn that it was in no doubt: 5 of the hot thread's 69 µs a hold in the seconds after. A lane now knows the highest call that has a doubt.
 
 **Tried on paper:** counting the calls that had waited as backlog, where they were. The backlog's part of the room would then grow until none was left for new calls.

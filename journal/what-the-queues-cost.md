@@ -23,7 +23,9 @@ These are µs for each granted hold, from profiles of the hot thread on three re
 | finding the lane | a declaration and a caller keep theirs | 0.27 | 0 |
 | all code in the package `queue` | | 6.5 | 3.3 |
 
-Keeping the rows in hand out of the tables came later, and spares three of the seven writes their sorted pages.
+Keeping the rows in hand out of the tables came later, and spares three of the seven writes their sorted pages. Those took about 1.5 µs in the profile before. The gain was not timed.
+
+**The aim of a third is missed.** Before that last change, calls, timers and messages took about 12 of the 29.5 µs of a profile at 20,000 holds a second, with their rows and their JSON. The largest parts were the two lookups of a timer by its name (1.8) and committing their rows (about 3).
 
 **The seal may be the loop's.** It seals a batch whose next turn blocks, while that turn is changing the books. So the wake row is made of committed copies, which change only under the batch's lock.
 
