@@ -1,5 +1,6 @@
 package dev.holdfast.runtime;
 
+import org.jspecify.annotations.Nullable;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -113,6 +114,11 @@ public final class Node {
       return () -> {};
     }
     return desk.submit(request, done);
+  }
+
+  /** For any thread: returns a 429 if the request is part of a crowd that is shed, or else null. */
+  public @Nullable Response shed(ObjectRequest request) {
+    return desk.shed(request);
   }
 
   /** Lets a client watch a feed through this node, wherever its object is. */

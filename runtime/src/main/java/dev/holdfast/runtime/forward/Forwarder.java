@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.forward;
 
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -48,7 +49,7 @@ public final class Forwarder {
   private final ArrayDeque<Route> throttled = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
-  private final Returners returners = new Returners();
+  private final Shedder shedder = new Shedder();
   private Consumer<NodeId> heardIndirectly = _ -> {};
   private long[] demand = {};
   private long attempts;
@@ -86,7 +87,7 @@ public final class Forwarder {
     int shard = errand.object().shard(map);
     long now = ports.clock().nanos();
     Route route = routeTo(shard, now);
-    countDemand(shard, errand);
+    addDemand(shard, errand instanceof Invocation.Request(var it) && it.readOnly() ? 0 : 1);
     if (!hasRoomIn(route, errand)) {
       done.accept(new Outcome.Refused(Refusal.NODE_FULL));
       return () -> {};
@@ -94,6 +95,11 @@ public final class Forwarder {
     var invocation = new PendingInvocation(errand, done, now);
     route.add(invocation);
     return () -> route.cancel(invocation);
+  }
+
+  /** For any thread: returns whether a client's request is to be refused without being carried. */
+  public boolean sheds(ObjectRequest request) {
+    return shedder.refuses(request);
   }
 
   /** Takes a frame of either of its protocols. A malformed one has no effect. */
@@ -154,6 +160,7 @@ public final class Forwarder {
    * became of them. An owner that is swamped gets little done, so its own count would mislead.
    */
   public SortedMap<Integer, Long> takeDemand() {
+    shedder.takeRefusedWrites((object, writes) -> addDemand(object.shard(map), writes));
     var taken = new TreeMap<Integer, Long>();
     for (int shard = 0; shard < demand.length; shard++) {
       if (demand[shard] > 0) {
@@ -217,8 +224,8 @@ public final class Forwarder {
     throttled.add(route);
   }
 
-  Returners returners() {
-    return returners;
+  Shedder shedder() {
+    return shedder;
   }
 
   long nanos() {
@@ -285,11 +292,11 @@ public final class Forwarder {
     }
   }
 
-  private void countDemand(int shard, Invocation errand) {
+  private void addDemand(int shard, int writes) {
     if (shard >= demand.length) {
       demand = Arrays.copyOf(demand, map.shardCount());
     }
-    demand[shard] += errand instanceof Invocation.Request(var it) && it.readOnly() ? 0 : 1;
+    demand[shard] += writes;
   }
 
   private Route routeTo(int shard, long nowNanos) {

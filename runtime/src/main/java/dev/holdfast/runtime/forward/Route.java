@@ -70,7 +70,7 @@ final class Route {
       long deadlineNanos,
       long nowNanos) {
     this.deadlineNanos = deadlineNanos;
-    throttle = new Throttle(deadlineNanos, forwarder.returners(), unsent::add, this::finish);
+    throttle = new Throttle(deadlineNanos, forwarder.shedder(), unsent::add, this::finish);
     reviewedAtNanos = nowNanos;
     this.shard = shard;
     this.forwarder = forwarder;

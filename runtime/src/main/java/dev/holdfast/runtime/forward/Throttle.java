@@ -39,7 +39,9 @@ final class Throttle {
   /** One arrival in so many may pass without a place, to find out whether the owner has room. */
   private static final int ARRIVALS_PER_TRIAL = 32;
 
-  private static final double REFUSALS_PER_ANSWER = 2;
+  /** For clients that cannot be told apart. Those that are known to return get half as many. */
+  private static final double REFUSALS_PER_ANSWER = 3;
+
   private static final int SAVED_REFUSALS_MAX = 256;
 
   /** A refused client that tries a node at random is seldom recognised, so it stands for many. */
@@ -61,7 +63,7 @@ final class Throttle {
 
   private final Map<ObjectAddress, Window> windows = new LinkedHashMap<>();
   private final long deadlineNanos;
-  private final Returners returners;
+  private final Shedder shedder;
   private final Consumer<PendingInvocation> onward;
   private final BiConsumer<PendingInvocation, Outcome> finish;
 
@@ -71,11 +73,11 @@ final class Throttle {
    */
   Throttle(
       long deadlineNanos,
-      Returners returners,
+      Shedder shedder,
       Consumer<PendingInvocation> onward,
       BiConsumer<PendingInvocation, Outcome> finish) {
     this.deadlineNanos = deadlineNanos;
-    this.returners = returners;
+    this.shedder = shedder;
     this.onward = onward;
     this.finish = finish;
   }
@@ -99,7 +101,7 @@ final class Throttle {
     boolean refused = outcome instanceof Refused(Refusal reason) && showsOverload(reason);
     if (refused) {
       open(invocation.object, nowNanos);
-      remember(invocation);
+      shedder.onRefused(invocation.clientsKey());
     }
     Window window = windowOf(invocation);
     if (window == null) {
@@ -118,21 +120,27 @@ final class Throttle {
   /** Gives an object a window, unless it has one. */
   void open(ObjectAddress object, long nowNanos) {
     if (windows.size() < WINDOWS_MAX) {
-      windows.computeIfAbsent(object, _ -> new Window(nowNanos)).neededAtNanos = nowNanos;
+      windows.computeIfAbsent(object, _ -> new Window(shedder.open(object), nowNanos)).neededAtNanos = nowNanos;
     }
   }
 
   /** Passes on or ends those that need wait no longer, and forgets the windows that are over. */
   void drain(long nowNanos) {
     if (!windows.isEmpty()) {
-      List.copyOf(windows.values()).forEach(window -> window.drain(nowNanos));
-      windows.values().removeIf(window -> window.isOver(nowNanos));
+      for (ObjectAddress object : List.copyOf(windows.keySet())) {
+        Window window = windows.get(object);
+        if (window != null && window.drain(nowNanos)) {
+          windows.remove(object);
+          shedder.close(object);
+        }
+      }
     }
   }
 
   /** A verdict lapses with its owner, which may have been paused and not overloaded at all. */
   void lift() {
     windows.values().forEach(window -> window.waiting.forEach(onward));
+    windows.keySet().forEach(shedder::close);
     windows.clear();
   }
 
@@ -145,16 +153,10 @@ final class Throttle {
     return reason != Refusal.BACKLOGGED && reason != Refusal.CANCELLED;
   }
 
-  private void remember(PendingInvocation refused) {
-    String key = refused.clientsKey();
-    if (key != null) {
-      returners.onRefused(key);
-    }
-  }
-
   /** One object's limit, and the invocations that wait for a place within it. */
   final class Window {
     private final ArrayDeque<PendingInvocation> waiting = new ArrayDeque<>();
+    private final Shedder.Quota quota;
     private double places = FIRST_WIDTH;
     private int inFlight;
     private double trials;
@@ -169,18 +171,22 @@ final class Throttle {
     private long passedAtNanos;
     private long neededAtNanos;
 
-    private Window(long nowNanos) {
+    private Window(Shedder.Quota quota, long nowNanos) {
+      this.quota = quota;
       refusesUntilNanos = nowNanos;
       passedAtNanos = nowNanos;
     }
 
     private void add(PendingInvocation invocation) {
       waiting.add(invocation);
-      trials = Math.min(trials + 1.0 / ARRIVALS_PER_TRIAL, FIRST_WIDTH);
-      String key = invocation.clientsKey();
-      if (key != null && returners.wasRefused(key)) {
+      onArrivals(1);
+      if (shedder.wasRefused(invocation.clientsKey())) {
         rationed = Math.min(rationed + RATIONED_PER_RETURN, waiting.size() + SAVED_REFUSALS_MAX);
       }
+    }
+
+    private void onArrivals(double count) {
+      trials = Math.min(trials + count / ARRIVALS_PER_TRIAL, FIRST_WIDTH);
     }
 
     private void onRefused(long nowNanos) {
@@ -196,7 +202,18 @@ final class Throttle {
       earned = Math.min(earned + REFUSALS_PER_ANSWER, SAVED_REFUSALS_MAX);
     }
 
-    private void drain(long nowNanos) {
+    /** Returns whether the window is over. */
+    private boolean drain(long nowNanos) {
+      onArrivals(quota.refused.getAndSet(0));
+      earned = Math.max(0, earned - quota.refusedKeyless.getAndSet(0));
+      letGo(nowNanos);
+      // Half, since more are on their way to the loop. One, or nobody would be there to probe with.
+      boolean sheds = isRefusing(nowNanos) && rationed == 0 && earned >= 1;
+      quota.wanted.set(sheds ? (int) width() / 2 + 1 - waiting.size() : Integer.MAX_VALUE);
+      return waiting.isEmpty() && nowNanos - neededAtNanos >= MEMORY_NANOS;
+    }
+
+    private void letGo(long nowNanos) {
       // Whoever is told an outcome may offer another invocation at once.
       for (int left = waiting.size(); left > 0; left--) {
         PendingInvocation oldest = waiting.element();
@@ -236,19 +253,19 @@ final class Throttle {
     private boolean mayRefuse(PendingInvocation oldest, long nowNanos) {
       return isRefusing(nowNanos)
           && (nowNanos - oldest.startedAtNanos >= WAIT_FOR_REFUSAL_NANOS_MAX
-              || (waiting.size() > width() && (earned >= 1 || !isRationed(oldest))));
+              || (waiting.size() > width() && earned >= costOfRefusing(oldest)));
     }
 
     private void refuse(PendingInvocation invocation) {
-      earned = Math.max(0, earned - (isRationed(invocation) ? 1 : 0));
+      earned = Math.max(0, earned - costOfRefusing(invocation));
       rationed = Math.max(0, rationed - 1);
-      remember(invocation);
+      shedder.onRefused(invocation.clientsKey());
       finish.accept(invocation, new Refused(Refusal.THROTTLED));
     }
 
     /** Without a key of its client's, nobody can tell whether it is a return. */
-    private boolean isRationed(PendingInvocation invocation) {
-      return rationed > 0 || invocation.clientsKey() == null;
+    private int costOfRefusing(PendingInvocation invocation) {
+      return rationed > 0 ? 2 : invocation.clientsKey() == null ? 1 : 0;
     }
 
     private double width() {
@@ -257,10 +274,6 @@ final class Throttle {
 
     private boolean isRefusing(long nowNanos) {
       return nowNanos - refusesUntilNanos < 0;
-    }
-
-    private boolean isOver(long nowNanos) {
-      return waiting.isEmpty() && nowNanos - neededAtNanos >= MEMORY_NANOS;
     }
   }
 }

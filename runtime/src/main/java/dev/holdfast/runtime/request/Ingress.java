@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.request;
 
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Invocation;
@@ -67,6 +69,11 @@ public final class Ingress {
       cancelled = true;
       cancel.run();
     }
+  }
+
+  /** For any thread: returns the refusal of a request that is not worth submitting, or null. */
+  public @Nullable Response shed(ObjectRequest request) {
+    return forwarder.sheds(request) ? responseTo(new Outcome.Refused(Refusal.THROTTLED)) : null;
   }
 
   private Response responseTo(Outcome outcome) {

@@ -26,10 +26,12 @@ class ThrottleTest {
   private long now;
   private int buyers;
   private boolean buyersReturn;
+  private boolean shedsEarly;
+  private final Shedder shedder = new Shedder();
   private final Throttle throttle =
       new Throttle(
           1000 * TICK_NANOS,
-          new Returners(),
+          shedder,
           invocation -> {
             waiting--;
             sent.add(invocation);
@@ -94,6 +96,27 @@ class ThrottleTest {
     play(50, 3000, 300);
 
     assertThat(waiting).isLessThanOrEqualTo(360);
+  }
+
+  @Test
+  void mostOfACrowdIsRefusedBeforeItReachesTheLoopAndTheOwnerStaysFed() {
+    shedsEarly = true;
+    play(100, 1000, 300, 10);
+    endedHere.clear();
+
+    assertThat(play(1, 1000, 300, 10)).isBetween(301, 360);
+    assertThat(endedHere).hasSizeLessThan(70);
+    assertThat(shedder.refuses(requestTo(new ObjectAddress("show", "quiet")))).isFalse();
+    throttle.lift();
+    assertThat(shedder.refuses(requestTo(HOT))).isFalse();
+  }
+
+  @Test
+  void nobodyIsRefusedEarlyForAnOwnerThatIsOnlySilent() {
+    throttle.open(HOT, now);
+    pass(1000);
+
+    assertThat(shedder.refuses(requestTo(HOT))).isFalse();
   }
 
   /** Each of them has less than one request with the owner, so a window of one would not do. */
@@ -161,9 +184,16 @@ class ThrottleTest {
 
   /** Returns how many requests reached the owner in the last of so many ticks. */
   private int play(int ticks, int offered, int capacity) {
+    return play(ticks, offered, capacity, 1);
+  }
+
+  private int play(int ticks, int offered, int capacity, int burstsPerTick) {
     int reached = 0;
     for (int tick = 0; tick < ticks; tick++) {
-      pass(offered);
+      for (int burst = 1; burst < burstsPerTick; burst++) {
+        arrive(offered / burstsPerTick);
+      }
+      pass(offered / burstsPerTick);
       reached = sent.size();
       for (int i = 0; i < reached; i++) {
         throttle.onOutcome(
@@ -176,6 +206,10 @@ class ThrottleTest {
 
   private void pass(int offered) {
     now += TICK_NANOS;
+    arrive(offered);
+  }
+
+  private void arrive(int offered) {
     for (int i = 0; i < offered; i++) {
       offer(HOT);
     }
@@ -183,9 +217,15 @@ class ThrottleTest {
   }
 
   private void offer(ObjectAddress object) {
+    ObjectRequest request = requestTo(object);
+    if (!shedsEarly || !shedder.refuses(request)) {
+      waiting++;
+      throttle.offer(new PendingInvocation(new Invocation.Request(request), _ -> {}, now));
+    }
+  }
+
+  private ObjectRequest requestTo(ObjectAddress object) {
     String key = "buyer-" + (buyersReturn ? buyers++ % 1000 : buyers++);
-    var request = new ObjectRequest(object, "POST", "/", new byte[0], key, true);
-    waiting++;
-    throttle.offer(new PendingInvocation(new Invocation.Request(request), _ -> {}, now));
+    return new ObjectRequest(object, "POST", "/", new byte[0], key, true);
   }
 }

@@ -29,9 +29,11 @@ final class Crew implements LoadGauge {
     reviewedAtNanos = nowNanos;
   }
 
-  /** Which thread should serve the server's {@code serial}th connection. */
+  /** Which thread serves the {@code serial}th connection. Few move when a thread stops work. */
   int threadFor(int serial) {
-    return Math.floorMod(serial, atWork);
+    int working = atWork;
+    int own = Math.floorMod(serial, threads);
+    return own < working ? own : Math.floorMod(serial / threads, working);
   }
 
   /** How many cores the threads took between the last two reviews. */

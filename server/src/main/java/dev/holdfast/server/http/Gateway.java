@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import java.util.function.Function;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
@@ -39,6 +40,7 @@ public final class Gateway implements Service {
   private final @Nullable Authentication authentication;
   private final Doorstep doorstep;
   private final Atlas atlas;
+  private final Function<ObjectRequest, @Nullable Response> shedder;
   private final BiConsumer<Exchange, Routed.Upgrade> watchers;
   private final Courier<Trip> outward;
   private final Courier<Trip> homeward;
@@ -46,6 +48,7 @@ public final class Gateway implements Service {
   private int trips;
 
   /**
+   * @param shedder may refuse a request on this thread, before the node sees it
    * @param node takes a request on {@code nodeLoop}, and answers it there, once. It returns what to
    *     run there if the client gives up.
    * @param watchers answers or upgrades a request for a WebSocket
@@ -57,6 +60,7 @@ public final class Gateway implements Service {
       Blueprint application,
       Doorstep doorstep,
       Atlas atlas,
+      Function<ObjectRequest, @Nullable Response> shedder,
       BiFunction<ObjectRequest, Consumer<Response>, Runnable> node,
       BiConsumer<Exchange, Routed.Upgrade> watchers,
       long tripBytesMax) {
@@ -70,6 +74,7 @@ public final class Gateway implements Service {
             .orElse(null);
     this.doorstep = doorstep;
     this.atlas = atlas;
+    this.shedder = shedder;
     this.watchers = watchers;
     outward =
         new Courier<>(
@@ -143,7 +148,10 @@ public final class Gateway implements Service {
   }
 
   private void submit(Exchange exchange, ObjectRequest request) {
-    if (budget.takeRequest(request)) {
+    Response refusal = shedder.apply(request);
+    if (refusal != null) {
+      exchange.respond(refusal);
+    } else if (budget.takeRequest(request)) {
       trips++;
       var trip = new Trip(exchange, request);
       exchange.whenClientCloses(trip::onClientClosed);

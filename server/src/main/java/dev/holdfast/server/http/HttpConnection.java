@@ -1,5 +1,6 @@
 package dev.holdfast.server.http;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import io.netty.channel.Channel;
@@ -371,6 +372,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void write(Exchange exchange, Answer answer) {
     waitedNanos = 0;
     answers++;
+    if (answer.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {
+      thread.onRefusal();
+    }
     long bytes = (long) exchange.weightBytes() + answer.sizeBytes();
     socket
         .write(exchange, answer, lastRequestRead && line.isEmpty())

@@ -83,6 +83,10 @@ final class HttpThread {
     }
   }
 
+  void onRefusal() {
+    gauge.onRefusal();
+  }
+
   boolean hasTimeToRead() {
     return gauge.hasTimeToRead(loop.burstNanos());
   }

@@ -21,6 +21,9 @@ interface LoadGauge {
 
   void report(Load load, long nowNanos);
 
+  /** The thread has answered a request with 429. */
+  default void onRefusal() {}
+
   /** If not, the connection takes what it has brought to another thread. */
   default boolean hasTimeToRead(long burstNanos) {
     return true;

@@ -25,6 +25,9 @@ final class LoopRoom implements LoadGauge {
   /** So little is worth a try, however busy the loop looks. */
   private static final double SLIGHT_CORES = 0.1;
 
+  /** So many between two reports are a surge, which would fill the loop before that showed. */
+  private static final int REFUSALS_MAX = 200;
+
   private final DoubleSupplier clientsCores;
   private volatile boolean full;
   private long changedAtNanos;
@@ -33,6 +36,7 @@ final class LoopRoom implements LoadGauge {
   private int lateReports;
 
   private boolean ranOutOfTime;
+  private int refusals;
 
   /** Doubles whenever the loop is full again at once, so that connections seldom move in vain. */
   private long awayNanos;
@@ -48,9 +52,14 @@ final class LoopRoom implements LoadGauge {
   }
 
   @Override
+  public void onRefusal() {
+    refusals++;
+  }
+
+  @Override
   public boolean hasTimeToRead(long burstNanos) {
     ranOutOfTime |= burstNanos >= READING_NANOS_MAX;
-    return !full && burstNanos < READING_NANOS_MAX;
+    return !full && refusals <= REFUSALS_MAX && burstNanos < READING_NANOS_MAX;
   }
 
   @Override
@@ -67,6 +76,7 @@ final class LoopRoom implements LoadGauge {
       full = true;
       changedAtNanos = nowNanos;
     }
+    refusals = 0;
   }
 
   private boolean wouldFit(Load load) {
@@ -77,6 +87,7 @@ final class LoopRoom implements LoadGauge {
   private boolean fills(Load load) {
     return load.outOfMemory()
         || lateReports >= 2
+        || refusals > REFUSALS_MAX
         || (load.share() > FULL_SHARE && load.cpuNanos() > load.bursts() * FULL_BURST_NANOS);
   }
 }

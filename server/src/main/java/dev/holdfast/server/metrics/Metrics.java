@@ -129,7 +129,7 @@ public final class Metrics implements RuntimeMetrics {
 
   @Override
   public void refused(Refusal reason) {
-    RuntimeMetrics.super.refused(reason);
+    counts.incrementAndGet(Count.OVERLOADED_REQUESTS.ordinal());
     refusals.incrementAndGet(reason.ordinal());
   }
 

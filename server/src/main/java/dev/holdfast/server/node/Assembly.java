@@ -214,6 +214,7 @@ final class Assembly {
                   blueprint,
                   doorstep,
                   atlas,
+                  node::shed,
                   node::submit,
                   twoWay::upgrade,
                   tripBytesMax);

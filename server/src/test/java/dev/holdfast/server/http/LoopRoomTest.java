@@ -44,6 +44,17 @@ class LoopRoomTest {
   }
 
   @Test
+  void aSurgeThatIsBeingRefusedLeavesAtOnce() {
+    for (int refusal = 0; refusal < 201; refusal++) {
+      assertThat(room.hasTimeToRead(0)).isTrue();
+      room.onRefusal();
+    }
+
+    assertThat(room.hasTimeToRead(0)).isFalse();
+    assertThat(isFullAfter(SHORT_BURSTS)).isTrue();
+  }
+
+  @Test
   void aLoopThatKeepsRunningOutOfTimeIsFullHoweverLittleOfACoreItGets() {
     var starved = new Load(REPORT_NANOS / 10, REPORT_NANOS, 1, false);
 
