@@ -17,8 +17,8 @@ import dev.holdfast.runtime.port.Limits;
  * not by the least. The wait at the gate does not count: turning requests away would not make a
  * disk any faster.
  *
- * <p>A new owner is given a request's deadline to catch up. It may be cold, and most of what it
- * inherits may be waiting for a connection, where it cannot see that queue drain.
+ * <p>A new owner that inherits a queue is given a request's deadline to catch up. It may be cold,
+ * and most of that queue may be waiting for a connection, where it cannot see that queue drain.
  */
 public final class CoDel {
   /** A crowd is never held to fewer. Twice as many that wait a little are a slow host's doing. */
@@ -29,6 +29,9 @@ public final class CoDel {
 
   /** A worker that is this busy is what its queue waits for, and that queue harms nobody else. */
   private static final double WORKER_FULL = 0.75;
+
+  /** A queue that begins later than this after a change of owner was not left by it. */
+  private static final int INHERITING_INTERVALS = 3;
 
   private static final int SPANS_PER_INTERVAL = 4;
 
@@ -54,6 +57,7 @@ public final class CoDel {
   /** How many spans in a row were above the target. One whose wait was short counts for less. */
   private double lateSpans;
 
+  private boolean inherited;
   private boolean dropping;
   private long droppedAtNanos;
 
@@ -125,7 +129,9 @@ public final class CoDel {
     double lateness = (mean - crowdLength) / (fullLength - crowdLength);
     lateSpans = late ? lateSpans + Math.min(1, lateness) : 0;
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
-    if (isLate() && !draining && nowNanos - ownedSinceNanos >= limits.deadlineNanos()) {
+    long ownedNanos = nowNanos - ownedSinceNanos;
+    inherited |= late && ownedNanos < INHERITING_INTERVALS * limits.burstNanos();
+    if (isLate() && !draining && (!inherited || ownedNanos >= limits.deadlineNanos())) {
       dropping = true;
       droppedAtNanos = nowNanos;
     }

@@ -69,6 +69,13 @@ class CoDelTest {
   }
 
   @Test
+  void aCrowdThatComesWellAfterAQuietHandoverIsShedLikeAnyOther() {
+    play(4000, 0, 4000, _ -> 7);
+
+    assertThat(firstRefusalMillis).isBetween(1000, 1100);
+  }
+
+  @Test
   void notEvenANewOwnerAdmitsWhatWouldWaitPastTheDeadline() {
     play(0, 14_000, UNLIMITED, _ -> 1);
 

@@ -33,6 +33,12 @@ public final class HttpServer implements AutoCloseable {
   private static final RecvByteBufAllocator READ_BUFFERS =
       new AdaptiveRecvByteBufAllocator(64, 2 << 10, 16 << 10).maxMessagesPerRead(16);
 
+  /**
+   * Nothing is passed on or answered before a burst ends. In a surge thousands of sockets are ready
+   * at once, and an overloaded object would stand idle while they were read.
+   */
+  private static final int SOCKETS_PER_BURST_MAX = 64;
+
   private static final Duration DRAIN_POLL = Duration.ofMillis(10);
   private static final Duration LAST_ANSWERS_PATIENCE = Duration.ofMillis(500);
 
@@ -87,7 +93,7 @@ public final class HttpServer implements AutoCloseable {
             new HttpThread(
                 loop, limits, new MemoryBudget(bytesEach), services, gauge, this::homeOf);
     for (int i = 0; i < threadCount; i++) {
-      threads.add(threadOn.apply(new Loop(name), crew));
+      threads.add(threadOn.apply(new Loop(name, SOCKETS_PER_BURST_MAX), crew));
     }
     threadsAndShared.addAll(threads);
     shared = sharedLoop == null ? null : threadOn.apply(sharedLoop, room);

@@ -1,5 +1,6 @@
 package dev.holdfast.server.loop;
 
+import io.netty.channel.IoHandlerFactory;
 import dev.holdfast.host.log.Halt;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
@@ -41,6 +42,15 @@ public final class Loop implements Executor, AutoCloseable {
   private long burstBeganAtNanos;
 
   public Loop(String name) {
+    this(name, Transport.io());
+  }
+
+  /** Makes a loop that flushes after so many sockets, however many more are ready. */
+  public Loop(String name, int socketsPerBurstMax) {
+    this(name, Transport.io(socketsPerBurstMax));
+  }
+
+  private Loop(String name, IoHandlerFactory io) {
     this.name = name;
     var threads = new DefaultThreadFactory(name, true);
     RejectedExecutionHandler never = (_, _) -> {};
@@ -53,7 +63,7 @@ public final class Loop implements Executor, AutoCloseable {
                       Precedence.carryRequests();
                       body.run();
                     }),
-            Transport.io(),
+            io,
             Integer.MAX_VALUE,
             never,
             TASK_QUANTUM_MILLIS) {

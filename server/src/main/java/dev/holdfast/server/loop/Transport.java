@@ -1,5 +1,6 @@
 package dev.holdfast.server.loop;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -68,5 +69,12 @@ public final class Transport {
 
   static IoHandlerFactory io() {
     return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /** NIO has no such limit, and takes all that are ready. */
+  static IoHandlerFactory io(int socketsPerPollMax) {
+    return EPOLL
+        ? EpollIoHandler.newFactory(socketsPerPollMax, DefaultSelectStrategyFactory.INSTANCE)
+        : io();
   }
 }
