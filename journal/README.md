@@ -110,6 +110,7 @@ were only weighed, or tried and thrown away.
 - [What a crowd of watchers costs](what-a-crowd-costs.md) and [calls by the batch](calls-by-the-batch.md).
 - [Generated codecs](generated-codecs.md), [objects that are used once](objects-that-are-used-once.md) and [a fuller rehearsal](a-fuller-rehearsal.md).
 - [One rule for overload](one-rule-for-overload.md), and [throttling a crowd](throttling-a-crowd.md) where it comes in.
+- [Ending an overload](ending-an-overload.md) when its cause ends, and [gathering a crowd's requests](gathering-requests.md) in a fleet.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.

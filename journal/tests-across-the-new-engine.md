@@ -59,6 +59,13 @@ Four classes about calls were also run as they were at 2a26d295.
 | `InheritedCallsTest.aTimerWaitsWhileOnlyTheRateHoldsItsCallBack` | It wanted the charge answered last of four, and then the expiry. A plain timer's own call now goes ahead. It wants each of the four answers once, and the expiry after all of them. The workload and times are the same |
 | `InheritedCallsTest.aBacklogThatNobodyHasSentMakesNoTimerASecondLate` | It wanted a timer to fire past 2,900 inherited calls, which rule A2 forbids. Its heir has the same backlog, rate and 900 ms, for a read, a timer that guards nothing and the charge's answer. The expiry must follow the last answer within 30 ms |
 
+## Changed later, in the work on overload
+
+| test | what changed, and why |
+|---|---|
+| `CoDelTest` and `ThrottleTest`, three each | They were expected to fail, and now assert their old limits. The two that wanted exactly 512 want at most 512, since the allowance is now 256 to 512 |
+| `ThrottleTest`, all | Every request had the key "key", which the throttle now takes for one client that keeps returning. Each has a key of its own, but for the two tests of such clients, where a thousand keys go round. No limit moved |
+
 ## Gone with their mechanism
 
 `OverlayTest`, `VersionTableTest` and `WritesTest` have heirs in `TablesTest`, `PaceTest` in `LingerTest`, and `ReadBackTest` in `WakingTest`. `ListerTest` was rewritten for the directory, with 100 deleted objects for 100,000, and an exact count of rows.

@@ -53,4 +53,4 @@ The simulator's clients now hang up on every third attempt, so its checks cover 
 ## What is left
 
 - Replies that wait on purpose will look like a silent owner. The owner will have to acknowledge them, or they will fill their object's window.
-- Entry nodes do not yet count an object's heat for the balancer, nor gather a hot object's requests through a few nodes.
+- Later entries change [when a crowd is refused](ending-an-overload.md), and [gather it](gathering-requests.md) through a few nodes.
