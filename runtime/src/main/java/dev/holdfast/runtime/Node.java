@@ -1,6 +1,5 @@
 package dev.holdfast.runtime;
 
-import org.jspecify.annotations.Nullable;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -35,6 +34,7 @@ import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.runtime.socket.SocketSessions;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole node but for its I/O: replication, and the runtime on top of it. The server and the

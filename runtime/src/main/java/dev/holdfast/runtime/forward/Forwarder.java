@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.forward;
 
-import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -9,6 +8,7 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.forward.Channel.Reading;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;

@@ -120,7 +120,9 @@ final class Throttle {
   /** Gives an object a window, unless it has one. */
   void open(ObjectAddress object, long nowNanos) {
     if (windows.size() < WINDOWS_MAX) {
-      windows.computeIfAbsent(object, _ -> new Window(shedder.open(object), nowNanos)).neededAtNanos = nowNanos;
+      windows.computeIfAbsent(object, _ -> new Window(shedder.open(object), nowNanos))
+              .neededAtNanos =
+          nowNanos;
     }
   }
 

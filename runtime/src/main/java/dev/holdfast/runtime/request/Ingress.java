@@ -1,18 +1,18 @@
 package dev.holdfast.runtime.request;
 
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.reply.Interim;
 import dev.holdfast.runtime.reply.ReplyWaiters;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the requests of this node's own clients, and makes them safe to forward more than once. */
 public final class Ingress {

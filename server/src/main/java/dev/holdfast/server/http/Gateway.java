@@ -1,6 +1,5 @@
 package dev.holdfast.server.http;
 
-import java.util.function.Function;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package dev.holdfast.server.loop;
 
-import io.netty.channel.IoHandlerFactory;
 import dev.holdfast.host.log.Halt;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandler;

@@ -244,7 +244,9 @@ class GatewayTest {
         (it, answer) -> run(blueprint, it, answer);
     try (var node = new Loop("node")) {
       return ask(
-          loop -> new Gateway(loop, node, blueprint, doorstep, atlas, _ -> null, owner, (_, _) -> {}, 1 << 20),
+          loop ->
+              new Gateway(
+                  loop, node, blueprint, doorstep, atlas, _ -> null, owner, (_, _) -> {}, 1 << 20),
           request,
           headers);
     }
