@@ -22,6 +22,7 @@ final class DeferredWrites {
   private final int[] scratch = new int[COUNT_MAX];
   private int count;
   private int done;
+  private long lastStamp;
   private long applied;
 
   static boolean takes(byte @Nullable [] value) {
@@ -32,12 +33,21 @@ final class DeferredWrites {
     return count == 0;
   }
 
+  /** Returns whether the store has all of these writes.  */
+  boolean areStored(long applied) {
+    return lastStamp < applied;
+  }
+
   /** Takes what {@link RowSet#put} does, and returns whether there is room for another. */
+  @SuppressWarnings("ReferenceEquality")
   boolean add(Key key, byte @Nullable [] value, long stamp, long applied) {
     this.applied = applied;
+    // A cell has one key for all its writes.
+    count -= count > done && keys[count - 1] == key ? 1 : 0;
     keys[count] = key;
     values[count] = value;
     stamps[count] = stamp;
+    lastStamp = stamp;
     return ++count < COUNT_MAX;
   }
 

@@ -24,7 +24,8 @@ final class Floors {
   /** The keys whose removal in the present turn is to raise their map's floor. */
   private final List<Key> chosen = new ArrayList<>();
 
-  private boolean mayHaveAny;
+  /** The prefix of each map that has a floor, or had one in a turn that was undone. */
+  private final List<Key> floored = new ArrayList<>();
 
   Floors(Tables tables, Writes written, KeyHash hash) {
     this.tables = tables;
@@ -37,7 +38,7 @@ final class Floors {
     for (var row : tables.scan(Layout.FLOORS, Layout.FLOORS.end(), Integer.MAX_VALUE).list()) {
       Key map = new Key(row.getKey().bytesAfter(Layout.FLOORS));
       tables.knownEmpty(map, map.raw(row.getValue()));
-      mayHaveAny = true;
+      floored.add(map);
     }
   }
 
@@ -47,9 +48,11 @@ final class Floors {
       if (hash.of(key) % REMOVALS_PER_RAISE == 0 && tables.holds(key)) {
         chosen.add(key);
       }
-    } else if (mayHaveAny) {
-      Key map = Layout.tableOf(key);
-      Key floor = floorOf(map);
+      return;
+    }
+    for (int i = 0; i < floored.size(); i++) {
+      Key map = floored.get(i);
+      Key floor = key.startsWith(map) ? floorOf(map) : null;
       if (floor != null && key.isBelow(floor)) {
         write(map, key);
       }
@@ -76,12 +79,14 @@ final class Floors {
   }
 
   private @Nullable Key floorOf(Key map) {
-    byte[] floor = written.get(Layout.FLOORS.raw(map.bytes()));
+    byte[] floor = written.get(Layout.FLOORS.then(map));
     return floor == null ? null : map.raw(floor);
   }
 
   private void write(Key map, Key floor) {
-    mayHaveAny = true;
-    written.put(Layout.FLOORS.raw(map.bytes()), floor.bytesAfter(map));
+    if (!floored.contains(map)) {
+      floored.add(map);
+    }
+    written.put(Layout.FLOORS.then(map), floor.bytesAfter(map));
   }
 }

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * What an object has in memory of the keys under one prefix. Its rows start out sorted. They are
  * hashed once the table is written all over and not scanned, and sorted for good if it is after
  * all.
+ *
+ * <p>A table that is long written and never read is not worth keeping. Its writes are then set
+ * aside until the store has them, and a read finds only those that it has not.
  */
 final class Table {
   private static final int SCATTERED_PUTS_UNTIL_HASHED = 1024;
@@ -17,6 +21,11 @@ final class Table {
 
   /** A table that has had fewer is in the processor's cache, or too small to pay for the room. */
   private static final int PUTS_UNTIL_DEFERRED = 256;
+
+  private static final int UNREAD_PUTS_MAX = 1 << 15;
+
+  /** The next read pays for these batches, which takes about a millisecond. */
+  private static final int SET_ASIDE_MAX = 128;
 
   private static final int EMPTY_BYTES = 176;
   private static final int BOUNDS_BYTES = 144;
@@ -38,6 +47,13 @@ final class Table {
   private final KeyHash hash;
   private RowSet rows;
   private @Nullable DeferredWrites deferred;
+
+  /** Batches of writes that came after all the rows and before the deferred ones, oldest first. */
+  private @Nullable ArrayDeque<DeferredWrites> setAside;
+
+  /** Since the last read. */
+  private long unreadPuts;
+
   private int puts;
   private boolean needsOrder;
   private long weighedBytes;
@@ -59,7 +75,8 @@ final class Table {
 
   /** Returns the rows, once the deferred writes are among them. */
   RowSet rows() {
-    if (deferred != null && !deferred.isEmpty()) {
+    if (deferred != null && hasDeferredWrites()) {
+      applySetAside(0);
       hashIfScattered();
       deferred.applyTo(rows);
     }
@@ -67,19 +84,37 @@ final class Table {
   }
 
   boolean hasDeferredWrites() {
-    return deferred != null && !deferred.isEmpty();
+    return deferred != null && (!deferred.isEmpty() || setAside != null);
+  }
+
+  void noteRead() {
+    unreadPuts = 0;
+  }
+
+  /**
+   * Drops the writes that were set aside and that the store has by now. If there are any, it returns
+   * true, and has dropped the rows too: they are older still, and may be out of date.
+   */
+  boolean dropUnread(long applied) {
+    if (setAside == null || !setAside.element().areStored(applied)) {
+      return false;
+    }
+    setAside.removeIf(batch -> batch.areStored(applied));
+    setAside = setAside.isEmpty() ? null : setAside;
+    rows = new SortedRows(Stem.of(prefix));
+    return true;
   }
 
   long weightBytes() {
     return EMPTY_BYTES
         + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
         + (deferred == null ? 0 : DeferredWrites.WEIGHT_BYTES)
+        + (setAside == null ? 0 : setAside.size() * DeferredWrites.WEIGHT_BYTES)
         + rows.weightBytes();
   }
 
   /** Returns by how much its weight has changed since this was last asked. */
   long reweigh() {
-    var _ = rows();
     long before = weighedBytes;
     weighedBytes = weightBytes();
     return weighedBytes - before;
@@ -100,11 +135,19 @@ final class Table {
     if (deferred == null && ++puts == PUTS_UNTIL_DEFERRED) {
       deferred = new DeferredWrites();
     }
+    unreadPuts++;
     if (deferred == null || stamp == Section.STORED || !DeferredWrites.takes(value)) {
       hashIfScattered();
       rows().put(key, value, stamp, applied);
     } else if (deferred.add(key, value, stamp, applied)) {
       return 0;
+    } else if (unreadPuts <= UNREAD_PUTS_MAX) {
+      var _ = rows();
+    } else {
+      setAside = setAside == null ? new ArrayDeque<>() : setAside;
+      setAside.add(deferred);
+      deferred = new DeferredWrites();
+      applySetAside(SET_ASIDE_MAX);
     }
     return reweigh();
   }
@@ -126,6 +169,18 @@ final class Table {
 
   private static boolean isCommon(Key prefix) {
     return prefix.length() <= 2;
+  }
+
+  private void applySetAside(int left) {
+    while (setAside != null && setAside.size() > left) {
+      hashIfScattered();
+      setAside.element().applyTo(rows);
+      if (setAside.size() == 1) {
+        setAside = null;
+      } else {
+        setAside.remove();
+      }
+    }
   }
 
   private void hashIfScattered() {

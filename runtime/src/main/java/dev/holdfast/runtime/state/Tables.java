@@ -182,6 +182,13 @@ final class Tables {
   void put(Key key, byte @Nullable [] value, long stamp) {
     lastWrite = stamp;
     Table table = tableOf(key);
+    if (table.dropUnread(applied)) {
+      known.remove(table.prefix, table.end);
+      filters.remove(table.filter);
+      table.filter = null;
+      table.hasEvicted = true;
+      rowBytes += table.reweigh();
+    }
     // A request key is seldom read again, so it is worth no room once the store has it.
     int full = Layout.isRequestKey(key) ? rowsOf(table).fullPartOf(key, applied) : -1;
     if (full >= 0) {
@@ -232,7 +239,9 @@ final class Tables {
   }
 
   private RowSet rowsOf(Table table) {
+    table.noteRead();
     if (table.hasDeferredWrites()) {
+      var _ = table.rows();
       rowBytes += table.reweigh();
     }
     return table.rows();

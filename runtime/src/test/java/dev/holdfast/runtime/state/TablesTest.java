@@ -147,6 +147,36 @@ class TablesTest {
     turn(() -> scan(NAMES, NAMES.end(), 1_000, model));
   }
 
+  @RepeatedTest(6)
+  void aTableThatIsLongUnreadLeavesMemoryAndThenReadsRight(RepetitionInfo repetition) {
+    var random = new Random(repetition.getCurrentRepetition());
+    int turnsPerFold = List.of(1, 50, 1_000).get(repetition.getCurrentRepetition() % 3);
+    cacheBytes = 1 << 30;
+    var model = new TreeMap<Key, byte[]>();
+    for (int round = 0; round < 3; round++) {
+      for (int left = 6_000 + random.nextInt(500); left > 0; left--) {
+        turn(() -> {
+          for (int i = 0; i < 10; i++) {
+            Key key = LANES.number(random.nextInt(8_000));
+            var value = new byte[random.nextInt(200)];
+            random.nextBytes(value);
+            state.write(key, model.compute(key, (_, _) -> value.length < 20 ? null : value));
+          }
+        });
+        if (random.nextInt(turnsPerFold) == 0) {
+          applyAll();
+        }
+      }
+      assertThat(state.weightBytes()).isLessThan(turnsPerFold == 1 ? 16 << 10 : 4 << 20);
+
+      for (int n = 0; n < 8_000; n += 1 + round) {
+        Key key = LANES.number(n);
+        turn(() -> assertThat(state.get(key)).isEqualTo(model.get(key)));
+      }
+      turn(() -> scan(LANES, LANES.end(), 3_000, model));
+    }
+  }
+
   @Test
   void aQueueThatIsLoadedForEachTurnStepsOverFewOfItsRemovals() {
     push(0);
