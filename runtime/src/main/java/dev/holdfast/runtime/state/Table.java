@@ -42,6 +42,9 @@ final class Table {
   /** Whether a row with a value has ever been left to the store. */
   boolean hasEvicted;
 
+  /** The stamp of its latest write. */
+  long lastWrite;
+
   @Nullable TableFilter filter;
 
   private final KeyHash hash;

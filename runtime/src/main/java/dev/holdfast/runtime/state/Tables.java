@@ -28,6 +28,7 @@ final class Tables {
   private static final int MISSES_UNTIL_FILTER = 16;
   private static final long FILTERS_BYTES_MAX = 136 << 20;
   private static final int INNER_RANGES_MAX = 64;
+  private static final int SCANS_PER_KEPT = 8;
   private static final int HINT_BITS = 7;
 
   private final ObjectStore store;
@@ -52,6 +53,7 @@ final class Tables {
   private long lastClear = Section.STORED;
 
   private long lastWrite;
+  private long scansOfEvicted;
 
   /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
   @SuppressWarnings("UnusedVariable")
@@ -152,6 +154,9 @@ final class Tables {
       Key bound = known.nextBound(next).min(to);
       if (known.contains(next)) {
         next = scanKnown(next, bound, rows);
+      } else if (passesBy(next, to)) {
+        store.scan(next, to, rows::add);
+        break;
       } else {
         boolean goesOn = known.isBound(next);
         var _ = read(next, bound, read -> rows.wouldBeFullWith(read) && (!goesOn || isAmple(read)));
@@ -182,6 +187,7 @@ final class Tables {
   void put(Key key, byte @Nullable [] value, long stamp) {
     lastWrite = stamp;
     Table table = tableOf(key);
+    table.lastWrite = Math.max(table.lastWrite, stamp);
     if (table.dropUnread(applied)) {
       known.remove(table.prefix, table.end);
       filters.remove(table.filter);
@@ -214,6 +220,23 @@ final class Tables {
 
   long weightBytes() {
     return rowBytes + filterBytes();
+  }
+
+  /**
+   * Returns whether a scan is to read the store and keep nothing. In a table that has outgrown the
+   * cache, most scans would only push out each other's rows. One in a few is kept, so that a range
+   * which is read often still gets in. So is any at the front of a queue.
+   */
+  private boolean passesBy(Key from, Key to) {
+    Table table = find(from);
+    return table != null
+        && table.hasEvicted
+        && rowBytes > rowBytesMax / 2
+        && Math.max(table.lastWrite, lastClear) < applied
+        && table.prefix.isBelow(from)
+        && !table.end.isBelow(to)
+        && !known.isBound(from)
+        && hash.of(from.number(++scansOfEvicted)) % SCANS_PER_KEPT != 0;
   }
 
   /** Adds the rows of a known range, and returns where the scan is to go on. */

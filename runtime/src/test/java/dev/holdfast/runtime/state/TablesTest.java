@@ -178,6 +178,23 @@ class TablesTest {
   }
 
   @Test
+  void aLongScanOfAHugeMapSeldomPushesOutARangeThatIsReadOften() {
+    LongStream.range(0, 50_000).forEach(this::push);
+    var random = new Random(1);
+    int reread = 0;
+    for (int n = 0; n < 200; n++) {
+      turn(() -> state.scan(QUEUE.number(10_000 + random.nextInt(30_000)), QUEUE.end(), 3_000));
+      store.scannedFrom.clear();
+      for (int i = 0; i < 20; i++) {
+        turn(() -> assertThat(state.scan(QUEUE.number(7), QUEUE.end(), 5).list()).hasSize(5));
+      }
+      reread += store.scannedFrom.isEmpty() ? 0 : 1;
+    }
+
+    assertThat(reread).isLessThan(70);
+  }
+
+  @Test
   void aQueueThatIsLoadedForEachTurnStepsOverFewOfItsRemovals() {
     push(0);
     for (long n = 0; n < 5_000; n++) {
