@@ -29,6 +29,8 @@ final class Tables {
   private static final long FILTERS_BYTES_MAX = 136 << 20;
   private static final int INNER_RANGES_MAX = 64;
   private static final int SCANS_PER_KEPT = 8;
+  private static final int FEW_REQUEST_KEYS = 48;
+  private static final int FEW_REQUEST_KEYS_BYTES = 8 << 10;
   private static final int HINT_BITS = 7;
 
   private final ObjectStore store;
@@ -118,6 +120,12 @@ final class Tables {
     if ((table.filter != null && table.filter.rulesOut(key)) || known.contains(key)) {
       table.misses++;
       return null;
+    }
+    if (table.misses == 1 && Layout.isRequestKey(key) && lastClear < applied) {
+      // An object that is used twice will be again, and most have so few keys that one read has all.
+      table.misses++;
+      var _ = read(table.prefix, table.end, read -> read.list().size() >= FEW_REQUEST_KEYS || read.bytes() >= FEW_REQUEST_KEYS_BYTES);
+      return get(key);
     }
     return read(table, key);
   }

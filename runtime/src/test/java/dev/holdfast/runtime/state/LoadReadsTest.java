@@ -83,6 +83,18 @@ class LoadReadsTest {
   }
 
   @Test
+  void aQuietObjectAsksTheStoreAboutRequestKeysOnlyTwice() {
+    IntStream.range(0, 20).forEach(_ -> rig.turn("x", x -> x.count.next()));
+    load();
+    rig.store.scannedFrom.clear();
+
+    IntStream.range(0, 30).forEach(_ -> rig.turn("x", x -> x.count.next()));
+
+    assertThat(gets).hasSize(1);
+    assertThat(rig.store.scannedFrom).hasSize(1);
+  }
+
+  @Test
   void aBusyNewObjectNeverReadsForItsEntriesTimersAndCalls() {
     rig.service = call -> call.answer(200, "ok");
     rig.turn("x", LoadReadsTest::fill);
