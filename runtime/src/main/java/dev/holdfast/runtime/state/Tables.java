@@ -163,8 +163,8 @@ final class Tables {
       if (known.contains(next)) {
         next = scanKnown(next, bound, rows);
       } else if (passesBy(next, to)) {
-        store.scan(next, to, rows::add);
-        break;
+        store.scan(next, bound, rows::add);
+        next = bound;
       } else {
         boolean goesOn = known.isBound(next);
         var _ = read(next, bound, read -> rows.wouldBeFullWith(read) && (!goesOn || isAmple(read)));
