@@ -3,8 +3,9 @@ package dev.holdfast.runtime.state;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A busy {@link Table}'s latest writes, which wait until it is read or there are some dozens. One
- * at a time, each would wait for memory two or three times. Together they wait about as often.
+ * A busy {@link Table}'s latest writes, which wait until it is scanned or there are some dozens. One
+ * at a time, each would wait for memory two or three times. Together they wait about as often, and
+ * their code is fetched once.
  */
 final class DeferredWrites {
   /** The keys and values are still in the processor's cache after this many turns. */
@@ -19,6 +20,7 @@ final class DeferredWrites {
   private final Key[] keys = new Key[COUNT_MAX];
   private final byte[] @Nullable [] values = new byte[COUNT_MAX][];
   private final long[] stamps = new long[COUNT_MAX];
+  private final int[] fingerprints = new int[COUNT_MAX];
   private final int[] scratch = new int[COUNT_MAX];
   private int count;
   private int done;
@@ -27,6 +29,10 @@ final class DeferredWrites {
 
   static boolean takes(byte @Nullable [] value) {
     return value == null || value.length <= VALUE_BYTES_MAX;
+  }
+
+  boolean isFull() {
+    return count == COUNT_MAX;
   }
 
   boolean isEmpty() {
@@ -38,17 +44,30 @@ final class DeferredWrites {
     return lastStamp < applied;
   }
 
-  /** Takes what {@link RowSet#put} does, and returns whether there is room for another. */
+  /** Does what {@link RowSet#get} does. */
+  byte @Nullable [] get(Key key) {
+    int fingerprint = key.fingerprint();
+    for (int i = count - 1; i >= done; i--) {
+      if (fingerprints[i] == fingerprint && keys[i].equals(key)) {
+        return values[i];
+      }
+    }
+    return RowSet.UNKNOWN;
+  }
+
+  /** Takes what {@link RowSet#put} does. It must not be full. */
   @SuppressWarnings("ReferenceEquality")
-  boolean add(Key key, byte @Nullable [] value, long stamp, long applied) {
+  void add(Key key, byte @Nullable [] value, long stamp, long applied) {
+    int fingerprint = key.fingerprint();
     this.applied = applied;
     // A cell has one key for all its writes.
     count -= count > done && keys[count - 1] == key ? 1 : 0;
     keys[count] = key;
+    fingerprints[count] = fingerprint;
     values[count] = value;
     stamps[count] = stamp;
     lastStamp = stamp;
-    return ++count < COUNT_MAX;
+    count++;
   }
 
   /** A put in which the stack overflowed is made again the next time. */

@@ -207,6 +207,18 @@ public final class Key implements Comparable<Key> {
         : wordOf(bytes, offset);
   }
 
+  /**
+   * Returns a hash that costs one multiplication, and whose high bits are the best. Clients could
+   * make their keys collide, so it is only for searches that are short anyway.
+   */
+  int fingerprint() {
+    long mixed = firstWord + Long.rotateLeft(secondWord, 29);
+    if (length > WORDS_BYTES) {
+      mixed += (long) WORDS.get(bytes, length - Long.BYTES);
+    }
+    return (int) (((mixed ^ (mixed >>> Integer.SIZE)) * KeyHash.ODD) >>> Integer.SIZE);
+  }
+
   /** Returns eight bytes from two words that have zeros on both sides. */
   private static long wordAt(long first, long second, int offset) {
     return shifted(first, offset) | shifted(second, offset - Long.BYTES);

@@ -18,6 +18,7 @@ final class Section {
 
   private static final int ROWS_KEPT_MAX = 1024;
   private static final int ROWS_MIN = 8;
+  private static final int PROBES_MAX = 8;
   private static final Key[] NO_KEYS = {};
   private static final byte[] @Nullable [] NO_VALUES = {};
   private static final int[] NO_SLOTS = {};
@@ -27,11 +28,13 @@ final class Section {
   private static final byte[] CLEARED = {};
 
   private final byte[] label;
-  private final KeyHash hash;
   private Key[] keys = NO_KEYS;
   private byte[] @Nullable [] values = NO_VALUES;
 
-  /** A hash table that is at most half full. A slot is a key's place plus {@link #base}. */
+  /**
+   * A hash table that is at most a quarter full. A slot is a key's place plus {@link #base}. Keys
+   * that collide too often push each other out, and are then only logged more than once.
+   */
   private int[] slots = NO_SLOTS;
 
   /** Any lower slot is free, so a seal frees them all by raising this. */
@@ -47,9 +50,8 @@ final class Section {
   private long sealed;
   private int bytes;
 
-  Section(byte[] label, KeyHash hash) {
+  Section(byte[] label) {
     this.label = label;
-    this.hash = hash;
   }
 
   /** Returns the least stamp of what follows the first {@code sections}. */
@@ -128,20 +130,24 @@ final class Section {
     if (count == keys.length) {
       keys = Arrays.copyOf(keys, Math.max(ROWS_MIN, 2 * count));
       values = Arrays.copyOf(values, keys.length);
-      slots = new int[2 * keys.length];
+      slots = new int[4 * keys.length];
       for (int place = replacedFrom; place < count; place++) {
         slots[slotOf(keys[place])] = base + place;
       }
     }
   }
 
-  /** Returns the key's slot, or else the free one where it belongs. */
+  /** Returns the key's slot, or else one that is now free for it. */
   private int slotOf(Key key) {
     int mask = slots.length - 1;
-    int slot = (int) hash.of(key) & mask;
-    while (slots[slot] >= base && !keys[slots[slot] - base].equals(key)) {
-      slot = (slot + 1) & mask;
+    int slot = key.fingerprint() >>> Integer.numberOfLeadingZeros(mask);
+    for (int left = PROBES_MAX; left > 0; left--, slot = (slot + 1) & mask) {
+      if (slots[slot] < base || keys[slots[slot] - base].equals(key)) {
+        return slot;
+      }
     }
+    slot = (slot - 1) & mask;
+    slots[slot] = 0;
     return slot;
   }
 

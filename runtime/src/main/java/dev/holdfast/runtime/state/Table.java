@@ -86,26 +86,36 @@ final class Table {
     return rows;
   }
 
+  /** Returns whether asking for the {@link #rows} now would cut no batch of writes short. */
+  boolean isBetweenBatches() {
+    return deferred == null || deferred.isEmpty() || deferred.isFull();
+  }
+
   boolean hasDeferredWrites() {
     return deferred != null && (!deferred.isEmpty() || setAside != null);
+  }
+
+  /** Does what {@link RowSet#get} does. */
+  byte @Nullable [] get(Key key) {
+    noteRead();
+    applySetAside(0);
+    byte[] value = deferred == null ? RowSet.UNKNOWN : deferred.get(key);
+    return value == RowSet.UNKNOWN ? rows.get(key) : value;
   }
 
   void noteRead() {
     unreadPuts = 0;
   }
 
-  /**
-   * Drops the writes that were set aside and that the store has by now. If there are any, it returns
-   * true, and has dropped the rows too: they are older still, and may be out of date.
-   */
-  boolean dropUnread(long applied) {
-    if (setAside == null || !setAside.element().areStored(applied)) {
-      return false;
-    }
-    setAside.removeIf(batch -> batch.areStored(applied));
-    setAside = setAside.isEmpty() ? null : setAside;
+  /** Returns whether the store has a batch that was set aside, and so all the rows too. */
+  boolean hasStoredUnread(long applied) {
+    return setAside != null && setAside.element().areStored(applied);
+  }
+
+  /** Drops that batch, and the rows, which it may have put out of date. */
+  void dropUnread() {
     rows = new SortedRows(Stem.of(prefix));
-    return true;
+    removeSetAside();
   }
 
   long weightBytes() {
@@ -142,16 +152,23 @@ final class Table {
     if (deferred == null || stamp == Section.STORED || !DeferredWrites.takes(value)) {
       hashIfScattered();
       rows().put(key, value, stamp, applied);
-    } else if (deferred.add(key, value, stamp, applied)) {
+      return reweigh();
+    }
+    if (!deferred.isFull()) {
+      deferred.add(key, value, stamp, applied);
       return 0;
-    } else if (unreadPuts <= UNREAD_PUTS_MAX) {
+    }
+    if (unreadPuts <= UNREAD_PUTS_MAX) {
       var _ = rows();
     } else {
-      setAside = setAside == null ? new ArrayDeque<>() : setAside;
-      setAside.add(deferred);
-      deferred = new DeferredWrites();
+      var batches = setAside == null ? new ArrayDeque<DeferredWrites>(SET_ASIDE_MAX + 1) : setAside;
+      var next = new DeferredWrites();
+      batches.add(deferred);
+      setAside = batches;
+      deferred = next;
       applySetAside(SET_ASIDE_MAX);
     }
+    deferred.add(key, value, stamp, applied);
     return reweigh();
   }
 
@@ -178,11 +195,15 @@ final class Table {
     while (setAside != null && setAside.size() > left) {
       hashIfScattered();
       setAside.element().applyTo(rows);
-      if (setAside.size() == 1) {
-        setAside = null;
-      } else {
-        setAside.remove();
-      }
+      removeSetAside();
+    }
+  }
+
+  private void removeSetAside() {
+    if (setAside != null && setAside.size() > 1) {
+      setAside.remove();
+    } else {
+      setAside = null;
     }
   }
 

@@ -113,7 +113,7 @@ final class Tables {
     if (table == null) {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
-    byte[] value = rowsOf(table).get(key);
+    byte[] value = table.get(key);
     if (value != RowSet.UNKNOWN) {
       return value;
     }
@@ -151,7 +151,7 @@ final class Tables {
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
     Table table = find(key);
-    byte[] value = table == null ? null : rowsOf(table).get(key);
+    byte[] value = table == null ? null : table.get(key);
     return value != null && value != RowSet.UNKNOWN;
   }
 
@@ -196,17 +196,18 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     table.lastWrite = Math.max(table.lastWrite, stamp);
-    if (table.dropUnread(applied)) {
+    while (table.hasStoredUnread(applied)) {
+      // The rows go last, as they do in an eviction.
       known.remove(table.prefix, table.end);
       filters.remove(table.filter);
       table.filter = null;
       table.hasEvicted = true;
+      table.dropUnread();
       rowBytes += table.reweigh();
     }
     // A request key is seldom read again, so it is worth no room once the store has it.
-    int full = Layout.isRequestKey(key) ? rowsOf(table).fullPartOf(key, applied) : -1;
-    if (full >= 0) {
-      evict(table, full);
+    if (Layout.isRequestKey(key) && table.isBetweenBatches()) {
+      evictFullParts(table, key);
     }
     put(table, key, value, stamp);
   }
@@ -348,6 +349,16 @@ final class Tables {
     }
     retryAtApplied = applied + Math.max(1, (lastWrite - applied) / 8);
     retryAtBytes = rowBytes + rowBytes / 8;
+  }
+
+  /** A batch of deferred writes may have filled two. */
+  private void evictFullParts(Table table, Key key) {
+    for (int left = 2; left > 0; left--) {
+      int full = rowsOf(table).fullPartOf(key, applied);
+      if (full >= 0) {
+        evict(table, full);
+      }
+    }
   }
 
   private void evictNext(Table table) {

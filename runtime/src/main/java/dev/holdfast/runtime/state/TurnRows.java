@@ -134,7 +134,6 @@ final class TurnRows {
   }
 
   private static long bitOf(Key key) {
-    long mixed = (key.word(0) + Long.rotateLeft(key.word(Long.BYTES), 29)) * KeyHash.ODD;
-    return 1L << (mixed >>> (Long.SIZE - 6));
+    return 1L << (key.fingerprint() >>> (Integer.SIZE - 6));
   }
 }
