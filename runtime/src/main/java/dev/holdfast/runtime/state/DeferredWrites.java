@@ -3,9 +3,9 @@ package dev.holdfast.runtime.state;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A busy {@link Table}'s latest writes, which wait until it is scanned or there are some dozens. One
- * at a time, each would wait for memory two or three times. Together they wait about as often, and
- * their code is fetched once.
+ * A busy {@link Table}'s latest writes, which wait until it is scanned or there are some dozens.
+ * One at a time, each would wait for memory two or three times. Together they wait about as often,
+ * and their code is fetched once.
  */
 final class DeferredWrites {
   /** The keys and values are still in the processor's cache after this many turns. */
@@ -39,7 +39,7 @@ final class DeferredWrites {
     return count == 0;
   }
 
-  /** Returns whether the store has all of these writes.  */
+  /** Returns whether the store has all of these writes. */
   boolean areStored(long applied) {
     return lastStamp < applied;
   }

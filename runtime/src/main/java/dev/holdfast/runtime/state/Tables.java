@@ -122,9 +122,15 @@ final class Tables {
       return null;
     }
     if (table.misses == 1 && Layout.isRequestKey(key) && lastClear < applied) {
-      // An object that is used twice will be again, and most have so few keys that one read has all.
+      // An object that is used twice will be again, and most have so few keys that one read has
+      // all.
       table.misses++;
-      var _ = read(table.prefix, table.end, read -> read.list().size() >= FEW_REQUEST_KEYS || read.bytes() >= FEW_REQUEST_KEYS_BYTES);
+      var _ =
+          read(
+              table.prefix,
+              table.end,
+              read ->
+                  read.list().size() >= FEW_REQUEST_KEYS || read.bytes() >= FEW_REQUEST_KEYS_BYTES);
       return get(key);
     }
     return read(table, key);
