@@ -13,6 +13,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.node.NativeLibraries;
 import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
+import dev.holdfast.server.process.MemoryKeeper;
 import dev.holdfast.server.process.HeapBudget;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -174,6 +175,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = config();
+    MemoryKeeper.start();
     NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
     if (application.hasSecrets()) {
       new SecretWatcher(config.settings(), application::settingsWithSecrets, node::changeSettings)
