@@ -2,6 +2,54 @@
 
 A takeover took 0.2 s at a light load. This entry is about what it costs in the middle of a sale on [the new engine](the-object-engine.md), and what the other faults cost.
 
+## Where a takeover's time went
+
+Three or four nodes on 16 shared cores, 10,000 holds a second, and one run for each column. The steps come from a trace of the new owner, in ms.
+
+| | at first | with [huge pages](huge-pages.md) | with the keeper |
+|---|---|---|---|
+| from the kill to the closed link | about 250 | about 100 | 2 to 23, timed apart |
+| the claim, at the coordinator | | 13 to 17 | 17 |
+| fence, barrier and fold | | 6 to 15 | 11 |
+| the shard's head | | 6 | 5 |
+| the show's first batch | 70 | 45 to 76 | 75 |
+| the longest stall, as buyers saw it | 381 | 211 to 242 | 193 |
+
+We had expected the coordinator, the repeats of calls or the entry nodes to matter. None did: the stall is the kernel and the load.
+
+### The kernel
+
+Huge pages left 330 MB of a node in small ones, mostly `malloc`'s. Three kills then took 312, 187 and 86 ms to close a socket, and the last thread's kernel stack was in `exit_mmap` all that time.
+
+| option | verdict |
+|---|---|
+| Doubt a hot owner after 100 ms without an append. | Not built. Hosts stall for that long, and each false takeover costs more than the stall. |
+| A thread with descriptors of its own holds a connection to each peer. | Not built. It would exit before the last thread, but needs a second connection, or a port. |
+| **A child process shares the memory, and exits after the node** (`MemoryKeeper`). | Kept: 2, 19 and 23 ms. |
+
+We had [rejected that](takeover.md#where-the-time-goes-after-a-failure) for fear of an orphan that holds gigabytes. But the child only reads a pipe that the node holds, so it cannot outlast it.
+Even stopping it does not keep it: our first test tried that, and the kernel woke it as an orphan. The price is sixty lines of calls to the C library, and a second process that shows the node's memory in `ps`. A machine that fails gains nothing.
+
+### The silence
+
+An owner was doubted 600 ms after its last heartbeat, which allows for the heartbeats that a resting node leaves out. One that is shipping entries leaves out none, so it is now doubted after 500 ms, and is forgiven the same 400 ms stall as one that rests.
+A pause stalled the sale for 658 ms before and 539 after, in one run each, with a faster engine in the second.
+
+### The load
+
+Of 86 ms in one profile, 46 read the show's 15,625 pages of seats, and 14 its calls and timers. No part of the scan stands out: RocksDB's iterator is 16 ms, and merging the write-back's runs 12.
+Warming RocksDB's cache during the silence would gain under 10. The real cure is a follower that keeps a hot object's rows in memory, which costs every follower the commit of every row. We did not build it.
+
+### Afterwards
+
+For about a second the new owner compiles on three or four cores. Some 30 methods meet a branch that the rehearsal never took, mostly of large tables and of calls that wait for a connection. It also dials thousands of connections, and reads the inherited request keys into a filter, at about 1 µs each.
+None of that is on the show's thread but the misses of that filter, which were a quarter of a request's turn.
+
+## A backlog that ran twice
+
+`BacklogStoriesTest` found this within an hour of being written. When a majority came back, the owner granted nothing for 1.4 s, as far as buyers could tell. It had turned back the first few requests of a waking node, and admitted the rest.
+That node then sent all of them again, and dropped the answers to the first attempts. If the same owner goes on and nothing may have been lost, a node now repeats only what was turned back (`Route`).
+
 ## Seed 438
 
 `simulate --losses --seed 438` made no progress at e23e6b44. A voter was killed, and its snapshot began 76 times in two minutes. That seed folds every 288 ms, and keeps 16 kB for replicas that lag,

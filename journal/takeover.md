@@ -150,7 +150,7 @@ The compilers and the reconnecting watchers still fill most of the machine.
 
 **What is left**, from one profiled run, which is slower than the rest: 77 ms until the kernel has freed the memory, about 15 for the doubt, the claim, the
 fence and the barrier, and about 85 in the show's first turn, which scans its 15,625 pages of seats. No one part of that scan stood out, and we left it.
-Another process could keep the dead one's address space alive, so that its sockets close at once. We did not try that: an orphan that holds
+Another process could keep the dead one's address space alive, so that its sockets close at once. We did not try that [until later](failing-at-peak.md#the-kernel): an orphan that holds
 gigabytes is a high price, and a machine that fails closes no sockets anyway. So a follower's death still shows in the p99, through the buyers who were sent to it.
 
 **Forwarders waited for ticks.** One that lost its owner inquired at the next tick, and again every 10 ms or more. Now it does so at
