@@ -34,7 +34,8 @@ public final class MemoryKeeper {
 
   private final MethodHandle pipe2 = link("pipe2", JAVA_INT, ADDRESS, JAVA_INT);
   private final MethodHandle fdopen = link("fdopen", ADDRESS, JAVA_INT, ADDRESS);
-  private final MethodHandle setvbuf = link("setvbuf", JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG);
+  private final MethodHandle setvbuf =
+      link("setvbuf", JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_LONG);
   private final MethodHandle closeRange =
       link("close_range", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
   private final MethodHandle clone = link("clone", JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, ADDRESS);
