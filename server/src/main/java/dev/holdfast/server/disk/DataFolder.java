@@ -48,6 +48,7 @@ public final class DataFolder implements AutoCloseable {
   private static final String RUN_NOTE = "last-run";
   private static final String SET_ASIDE = "set-aside";
   private static final int IDENTITY_BYTES_MAX = 4096;
+  private static final long ROOMY_BYTES = 4L << 30;
 
   private final Path folder;
   private final FolderLock lock;
@@ -211,6 +212,16 @@ public final class DataFolder implements AutoCloseable {
     Invariant.check(log == null, "a run has one log");
     log = new SegmentedLog(new LogId(run, salt), segments, loop, stopNode);
     return log;
+  }
+
+  /**
+   * Has the log's files made ahead of a rush, in which making them would hold up the syncs. A disk
+   * with little room is spared.
+   */
+  public void prepareForRush() {
+    if (Headroom.freeBytesOf(folder).getAsLong() >= ROOMY_BYTES) {
+      segments.stockUp();
+    }
   }
 
   /** Stops the threads and lets go of the folder. It saves nothing that a crash would lose. */

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Writes and syncs one run's log, a batch of records at a time. One thread uses it. */
 final class LogWriter implements AutoCloseable {
@@ -21,6 +23,7 @@ final class LogWriter implements AutoCloseable {
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES);
   private final ByteBuffer header = ByteBuffer.allocate(RecordHeader.BYTES);
+  private @Nullable Set<OpenOption> options;
   private FileChannel file;
 
   /** Where in the file the buffer's contents belong. It is the start of a page. */
@@ -88,18 +91,27 @@ final class LogWriter implements AutoCloseable {
     return next;
   }
 
+  private FileChannel open(Path file) throws IOException {
+    if (options == null) {
+      options = optionsFor(file);
+    }
+    return FileChannel.open(file, options);
+  }
+
   /** Past the page cache, which costs a fifth of a sync's CPU, if the file system allows it. */
-  private static FileChannel open(Path file) throws IOException {
+  private static Set<OpenOption> optionsFor(Path file) {
     try {
       if (PAGE_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
         // By name, since the option is the JDK's own and no part of the standard.
-        var options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
-        return FileChannel.open(file, WRITE, (OpenOption) options.getField("DIRECT").get(null));
+        var extended = Class.forName("com.sun.nio.file.ExtendedOpenOption");
+        var direct = Set.of(WRITE, (OpenOption) extended.getField("DIRECT").get(null));
+        FileChannel.open(file, direct).close();
+        return direct;
       }
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException refused) {
       // The same writes work through the cache, and any real trouble shows there too.
     }
-    return FileChannel.open(file, WRITE);
+    return Set.of(WRITE);
   }
 
   private void sync() throws IOException {

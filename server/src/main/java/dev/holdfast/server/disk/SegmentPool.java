@@ -33,6 +33,7 @@ final class SegmentPool implements AutoCloseable {
   private final Deque<Path> spares = new ArrayDeque<>();
   private final Deque<Path> unwanted = new ArrayDeque<>();
   private long firstIndexInUse;
+  private int filesWanted;
   private boolean closed;
 
   /**
@@ -78,6 +79,12 @@ final class SegmentPool implements AutoCloseable {
     for (; firstIndexInUse < index && inUse.size() > 1; firstIndexInUse++) {
       recycle(inUse.remove());
     }
+    notifyAll();
+  }
+
+  /** Makes all the files that steady writing goes round, so that a rush need make none. */
+  synchronized void stockUp() {
+    filesWanted = SPARES_KEPT_MAX;
     notifyAll();
   }
 
@@ -128,7 +135,8 @@ final class SegmentPool implements AutoCloseable {
   }
 
   private int sparesWanted() {
-    return Math.clamp(firstIndexInUse + inUse.size(), 1, SPARES_WANTED_MAX);
+    int forItsPace = Math.clamp(firstIndexInUse + inUse.size(), 1, SPARES_WANTED_MAX);
+    return Math.max(forItsPace, filesWanted - inUse.size());
   }
 
   private synchronized @Nullable Path nextUnwanted() {

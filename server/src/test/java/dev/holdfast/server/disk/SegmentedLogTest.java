@@ -213,6 +213,24 @@ class SegmentedLogTest {
   }
 
   @Test
+  void aLogThatIsPreparedForARushMakesNoFileInIt() throws IOException {
+    try (var run = new Run(data, 1)) {
+      run.folder.prepareForRush();
+      await().ignoreExceptions().until(() -> Damage.files(data, Segment.SUFFIX).size() == SegmentPool.SPARES_KEPT_MAX);
+      var files = Damage.files(data, Segment.SUFFIX);
+
+      for (int round = 0; round < 3; round++) {
+        for (int i = 0; i < SegmentPool.SPARES_KEPT_MAX / 2; i++) {
+          run.write(FILLS_A_SEGMENT);
+        }
+        run.checkpoint();
+      }
+
+      assertThat(Damage.files(data, Segment.SUFFIX)).containsExactlyInAnyOrderElementsOf(files);
+    }
+  }
+
+  @Test
   void theFilesOfABurstAreGivenBack() throws IOException {
     try (var run = new Run(data, 1)) {
       for (int i = 0; i < SegmentPool.SPARES_KEPT_MAX + 20; i++) {
