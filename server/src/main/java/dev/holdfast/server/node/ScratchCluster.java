@@ -46,6 +46,12 @@ final class ScratchCluster {
   private static final long CHECKPOINT_BYTES = 1 << 20;
 
   private static final long CACHE_BYTES = 2 << 20;
+  private static final long UNFOLDED_BYTES_MAX = 4 << 20;
+
+  /** It sets the balancer's pace, whose first message would otherwise come in a real rush. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final long RUSH_WRITES_PER_SECOND = 20_000;
 
   /** Long enough for most clients to queue up, and far too short for a takeover. */
   private static final long STALL_NANOS = Duration.ofMillis(15).toNanos();
@@ -86,6 +92,14 @@ final class ScratchCluster {
   void stallOne() {
     Assembly node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     node.loop().execute(() -> LockSupport.parkNanos(STALL_NANOS));
+  }
+
+  /** Announces a rush on one shard, so that the balancer moves others out of its way. */
+  void expectRush() {
+    Assembly last = nodes.getLast();
+    var replicator = Objects.requireNonNull(engines.get(last)).node().replicator();
+    int shard = ThreadLocalRandom.current().nextInt(NODES);
+    last.loop().execute(() -> replicator.expect(shard, RUSH_WRITES_PER_SECOND, GRACE_NANOS));
   }
 
   /** One node gives its shards away. */
@@ -131,18 +145,18 @@ final class ScratchCluster {
     return new SocketBudget(Math.clamp(spare, 1, HeapBudget.ofThisProcess().connectionsMax()));
   }
 
-  private static Settings withFrequentCheckpoints(Settings real) {
+  private static Settings hastened(Settings real) {
     return new Settings(
         real.heartbeatNanos(),
         real.silenceNanos(),
         real.retryNanos(),
         real.deferenceNanos(),
         real.foldNanos(),
-        real.repairGraceNanos(),
+        GRACE_NANOS,
         real.repairBytesPerSecond(),
         real.batchBytes(),
         real.windowBytes(),
-        real.unfoldedBytesMax(),
+        Math.min(real.unfoldedBytesMax(), UNFOLDED_BYTES_MAX),
         real.retainedBytesMax(),
         CHECKPOINT_BYTES);
   }
@@ -170,7 +184,7 @@ final class ScratchCluster {
         real.web(),
         real.application(),
         Map.of(),
-        withFrequentCheckpoints(real.replication()),
+        hastened(real.replication()),
         withSmallCache(real.limits()),
         real.rehearsal());
   }

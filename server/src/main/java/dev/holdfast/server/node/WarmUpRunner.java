@@ -121,6 +121,7 @@ final class WarmUpRunner {
       List<InetSocketAddress> nodes = cluster.start(sealed);
       try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {
         if (withMishaps) {
+          cluster.expectRush();
           playPart(cluster, endNanos, 2);
           cluster.handOverFirst();
           playPart(cluster, endNanos, 2);

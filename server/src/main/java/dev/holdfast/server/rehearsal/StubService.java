@@ -28,6 +28,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
@@ -41,6 +43,11 @@ public final class StubService implements AutoCloseable {
 
   /** One attempt in so many gets a 500, so that calls are retried as well. */
   private static final int FAIL_ONE_IN = 50;
+
+  /** One in so many is answered too late, so that attempts time out as well. */
+  private static final int LATE_ONE_IN = 500;
+
+  private static final Duration TIMEOUT_MAX = Duration.ofMillis(500);
 
   private static final int BODY_BYTES_MAX = 1 << 20;
 
@@ -87,7 +94,7 @@ public final class StubService implements AutoCloseable {
           real.name(),
           new URI(
               http2 ? "h2c" : "http", null, host, bound.getPort(), password.basePath(), null, null),
-          real.timeout(),
+          Collections.min(List.of(real.timeout(), TIMEOUT_MAX)),
           http2 ? real.concurrency() : Math.min(real.concurrency(), http1CallsMax),
           real.ratePerSecond(),
           real.backlog(),
@@ -111,7 +118,12 @@ public final class StubService implements AutoCloseable {
   }
 
   private void later(Rehearsal.Response answer, Consumer<Rehearsal.Response> reply) {
-    loop.after(ThreadLocalRandom.current().nextLong(DELAY_NANOS_MAX), () -> reply.accept(answer));
+    var random = ThreadLocalRandom.current();
+    long nanos =
+        random.nextInt(LATE_ONE_IN) == 0
+            ? 2 * TIMEOUT_MAX.toNanos()
+            : random.nextLong(DELAY_NANOS_MAX);
+    loop.after(nanos, () -> reply.accept(answer));
   }
 
   private void accept(SocketChannel channel, SocketBudget sockets, boolean http2, Role role) {
