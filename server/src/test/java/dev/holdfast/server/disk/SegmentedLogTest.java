@@ -216,7 +216,9 @@ class SegmentedLogTest {
   void aLogThatIsPreparedForARushMakesNoFileInIt() throws IOException {
     try (var run = new Run(data, 1)) {
       run.folder.prepareForRush();
-      await().ignoreExceptions().until(() -> Damage.files(data, Segment.SUFFIX).size() == SegmentPool.SPARES_KEPT_MAX);
+      await()
+          .ignoreExceptions()
+          .until(() -> Damage.files(data, Segment.SUFFIX).size() == SegmentPool.SPARES_KEPT_MAX);
       var files = Damage.files(data, Segment.SUFFIX);
 
       for (int round = 0; round < 3; round++) {
