@@ -18,7 +18,7 @@ We gave three nodes a core each, and a show that could answer 4,500 a second was
 | Delay each request whose key was refused here before | A client that picks a node at random is refused about 2.5 times among five nodes before one knows it, and 22 times among 300. Not built. |
 | **Let each known return ration the next 20 refusals** | With 5% of returns all are rationed, and a few cost little. There is no switch to get stuck. |
 
-A table of 65,536 hashes remembers the keys. Requests with no key cannot be told apart, and earn three refusals for each answer. One run each of the surge above:
+A table of 65,536 hashes remembers the keys. Requests with no key cannot be told apart, and are always rationed. One run each of the surge above:
 
 | | answers a second in it | buyers' p99 | attempts that timed out | back to normal after |
 |---|---|---|---|---|

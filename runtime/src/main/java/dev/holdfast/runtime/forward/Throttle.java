@@ -39,8 +39,8 @@ final class Throttle {
   /** One arrival in so many may pass without a place, to find out whether the owner has room. */
   private static final int ARRIVALS_PER_TRIAL = 32;
 
-  /** For clients that cannot be told apart. Those that are known to return get half as many. */
-  private static final double REFUSALS_PER_ANSWER = 3;
+  /** Below three times the owner's capacity, nobody waits for a refusal. */
+  private static final double REFUSALS_PER_ANSWER = 2;
 
   private static final int SAVED_REFUSALS_MAX = 256;
 
@@ -267,7 +267,7 @@ final class Throttle {
 
     /** Without a key of its client's, nobody can tell whether it is a return. */
     private int costOfRefusing(PendingInvocation invocation) {
-      return rationed > 0 ? 2 : invocation.clientsKey() == null ? 1 : 0;
+      return rationed > 0 || invocation.clientsKey() == null ? 1 : 0;
     }
 
     private double width() {
