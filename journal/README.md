@@ -123,6 +123,7 @@ were only weighed, or tried and thrown away.
 - [Shedding a crowd](overload.md): refusing at the owner, at the other nodes and at the load balancer, and telling a crowd from a stall.
 - [The observer's share](the-observer.md): two thirds of the slow requests came while the benchmark scraped the nodes.
 - [One heap, one budget](one-heap.md): adding up all the bounds.
+- [An ordinary second](an-ordinary-second.md): a request's time hop by hop, the linger, and what makes a bad second.
 - [Huge pages](huge-pages.md): what a cache miss costs, and why ZGC stays.
 - [What a stranger can make a node hold](what-a-stranger-can-hold.md): connections, replies in transit, threads and descriptors, and whom to close.
 - [What strangers leave behind](what-strangers-leave-behind.md): JSON field names, objects' own fields, pings and log lines.

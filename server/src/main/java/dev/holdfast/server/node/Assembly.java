@@ -78,9 +78,9 @@ final class Assembly {
 
   /**
    * A request meets a lingering loop about six times. Where cores are few, wake-ups are dearer than
-   * that delay. See journal/threads-of-a-request.md.
+   * that delay. See journal/an-ordinary-second.md.
    */
-  private static final long LINGER_NANOS_MAX = Duration.ofMillis(1).toNanos() / Math.min(CORES, 4);
+  private static final long LINGER_NANOS_MAX = Duration.ofMillis(1).toNanos() / Math.min(CORES, 8);
 
   private static final Duration TURN_PATIENCE = Duration.ofSeconds(2);
 
