@@ -72,7 +72,7 @@ public final class SocketsCommand implements Callable<Integer> {
   private int nodes = 3;
 
   @Option(names = "--threads", paramLabel = "N", description = "Of the load generator.")
-  private int threads = 4;
+  private int threads = 6;
 
   @Option(names = "--base-port", paramLabel = "PORT", description = "The cluster's first.")
   private int basePort = 7000;
@@ -141,6 +141,8 @@ public final class SocketsCommand implements Callable<Integer> {
         it.worstMicrosBySecond()
             .forEach((second, worst) -> worstMillis.merge(second, worst / 1000, Math::max)));
     System.out.println("The longest wait of each second, in ms: " + worstMillis.values());
+    long late = results.stream().mapToLong(Talkers.Result::late).sum();
+    System.out.printf(Locale.ROOT, "The generator sent %.2f%% over 3 ms late.%n", 100.0 * late / micros.getTotalCount());
     long wrong = results.stream().mapToLong(Talkers.Result::wrong).sum();
     long unanswered = results.stream().mapToLong(Talkers.Result::unanswered).sum();
     long closed = results.stream().mapToLong(Talkers.Result::closed).sum();

@@ -37,6 +37,9 @@ final class Talkers {
   private static final int HANDSHAKES_AT_ONCE = 200;
   private static final long TICK_MICROS = 250;
 
+  /** A message that leaves later than this shows that the generator is short of CPU. */
+  private static final long LATE_NANOS = 3_000_000;
+
   private final EventLoop loop;
   private final List<URI> nodes;
   private final int count;
@@ -49,6 +52,7 @@ final class Talkers {
   private long sent;
   private long echoed;
   private long wrong;
+  private long late;
 
   /** What the thread has seen. Only messages after the warm-up are timed, but all are checked. */
   record Result(
@@ -56,7 +60,7 @@ final class Talkers {
       Map<Long, Long> worstMicrosBySecond,
       long wrong,
       long unanswered,
-      long closed) {}
+      long closed, long late) {}
 
   Talkers(EventLoop loop, List<URI> nodes, int count, int writePercent) {
     this.loop = loop;
@@ -88,6 +92,7 @@ final class Talkers {
           for (long due;
               (due = beginNanos + (long) (sent * 1e9 / perSecond)) < untilNanos;
               sent++) {
+            late += due >= timedNanos && untilNanos - due > LATE_NANOS ? 1 : 0;
             double draw = random.nextDouble();
             talkers.get((int) (draw * draw * count)).send(due);
           }
@@ -107,7 +112,7 @@ final class Talkers {
 
   private Result result() {
     long closed = talkers.stream().filter(it -> !it.channel.isOpen()).count();
-    return new Result(micros.copy(), Map.copyOf(worstMicrosBySecond), wrong, sent - echoed, closed);
+    return new Result(micros.copy(), Map.copyOf(worstMicrosBySecond), wrong, sent - echoed, closed, late);
   }
 
   private final class Talker extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
