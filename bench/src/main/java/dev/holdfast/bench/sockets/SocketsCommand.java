@@ -142,7 +142,10 @@ public final class SocketsCommand implements Callable<Integer> {
             .forEach((second, worst) -> worstMillis.merge(second, worst / 1000, Math::max)));
     System.out.println("The longest wait of each second, in ms: " + worstMillis.values());
     long late = results.stream().mapToLong(Talkers.Result::late).sum();
-    System.out.printf(Locale.ROOT, "The generator sent %.2f%% over 3 ms late.%n", 100.0 * late / micros.getTotalCount());
+    System.out.printf(
+        Locale.ROOT,
+        "The generator sent %.2f%% over 3 ms late.%n",
+        100.0 * late / micros.getTotalCount());
     long wrong = results.stream().mapToLong(Talkers.Result::wrong).sum();
     long unanswered = results.stream().mapToLong(Talkers.Result::unanswered).sum();
     long closed = results.stream().mapToLong(Talkers.Result::closed).sum();

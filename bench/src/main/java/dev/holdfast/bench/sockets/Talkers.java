@@ -60,7 +60,8 @@ final class Talkers {
       Map<Long, Long> worstMicrosBySecond,
       long wrong,
       long unanswered,
-      long closed, long late) {}
+      long closed,
+      long late) {}
 
   Talkers(EventLoop loop, List<URI> nodes, int count, int writePercent) {
     this.loop = loop;
@@ -112,7 +113,8 @@ final class Talkers {
 
   private Result result() {
     long closed = talkers.stream().filter(it -> !it.channel.isOpen()).count();
-    return new Result(micros.copy(), Map.copyOf(worstMicrosBySecond), wrong, sent - echoed, closed, late);
+    return new Result(
+        micros.copy(), Map.copyOf(worstMicrosBySecond), wrong, sent - echoed, closed, late);
   }
 
   private final class Talker extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
