@@ -84,7 +84,15 @@ Three nodes ran behind Debian's HAProxy and nginx, with a local service that dem
 `Location` and cookie. A call that got 401 was answered once the token's file had been rewritten, and neither token was in any data folder or debug log.
 A 429 with `Retry-After: 60` got one attempt in 20 s.
 
-Not measured: a cold HTTPS provider without HTTP/2, which once gave a p99 of 5 to 22 s at 500 calls a second.
+A cold HTTPS provider without HTTP/2 once gave a p99 of 5 to 22 s at 500 calls a second. It was tried again, once for each row, with Larkfield on three nodes of a busy machine,
+and a provider in Node with an RSA key. The time is from a hold's request to its charge's arrival, over 12 s. No charge was repeated.
+
+| the provider takes | p50 | p99 | connections | no wait is over 45 ms from |
+|---|---|---|---|---|
+| 300 ms | 5 ms | 725 ms | 461 | the third second |
+| 1.5 s | 8 ms | 1,586 ms | 1,545 | the sixth second |
+
+So only the first seconds are slow. The pool opens two or three times the connections that it needs, each with a handshake in the JDK's cold code. That is the likely cause, but it was not profiled.
 
 ## What the calls' changes cost the hot path
 

@@ -41,7 +41,37 @@ Three faults were found on paper, before any test ran:
 - A refused receipt would have left an overloaded object with repeats alone, which use up its room for ever. So a refusal still says how far the object has come, and the loop drops known repeats.
 - A handshake that writes and then refuses had no stored session, so it could have run twice. Any turn that writes now stores its session.
 
-RESULTS
+## What the checks found
+
+Nothing in the runtime: 100 simulated seeds passed at the first attempt, and so did `check --applications forums --tls`, with 29 faults, 537 sockets and 336,566 messages.
+So the judge was tried on four bugs put in by hand, with 12 seeds each. A sweep stops at five failures.
+
+| bug | seeds that failed |
+|---|---|
+| the input's number is not stored | 5 |
+| a new stream leaves out what was missed | 5 |
+| a gap between frames is ignored | 4 |
+| a reply's deadline is not written down | none, so `ForumStoriesTest` now sets a clock back, and fails with that bug |
+
+Two failures were the tests' own. The test kit posted each message from a new source, and the simulated loop reordered them. And the check's record turns line feeds into spaces.
+
+## Speed
+
+**The rate is met, and the p99 is not shown.** Three nodes, the coordinator and a generator of two threads shared 8 cores of a busy machine, with its one disk.
+These are all the runs of `bench sockets`. Each echoed 50,000 messages a second from 10,000 sockets, with none wrong, lost or closed.
+
+| writes | p50, ms | p99, ms | |
+|---|---|---|---|
+| 10% | 4.0; 3.2; 4.5 | 101; 33; 61 | the third had a profiler attached |
+| none | 1.9; 2.2; 2.0 | 27; 13; 25 | the third had ZGC in the generator |
+| all | 6.1 | 927 | the owner was killed half way. The longest wait was 994 ms, and the backlog was gone within four seconds |
+
+A turn takes about 2 µs, so the object's thread works a tenth of the time. An entry node uses 1.2 cores, of which its socket threads take 0.5, mostly in system calls.
+The owner uses 2.2, of which 0.6 is its dedicated thread spinning for work.
+
+The first guess for the tail was the disk, but it stayed without writes. The second was the generator's collector, which explained one pause in a run.
+Then the generator was made to note its own lateness: in most of the intervals with slow echoes, it had itself sent over 3 ms late. It now has six threads, and reports that share.
+It has not been run so, nor on a quiet machine. What the hooks cost `bench sale` was not timed either.
 
 ## What is left
 
