@@ -126,13 +126,13 @@ class CoDelTest {
   @Test
   void wavesOfQuickTurnsAreCutBackWithinThreeSeconds() {
     assertThat(waves(80, WAVE, 25)).isEqualTo(WAVE);
-    assertThat(waves(40, WAVE, 25)).isLessThanOrEqualTo(512);
+    assertThat(waves(40, WAVE, 25)).isEqualTo(512);
   }
 
   @Test
   void aCrowdIsStillHeldBackWhenThatHasMadeItsWavesQuick() {
     waves(15, WAVE, 100);
-    assertThat(waves(1000, WAVE, 8)).isLessThanOrEqualTo(512);
+    assertThat(waves(1000, WAVE, 8)).isEqualTo(512);
   }
 
   @Test

@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThrottleTest {
   private static final ObjectAddress HOT = new ObjectAddress("show", "hot");
@@ -25,6 +28,7 @@ class ThrottleTest {
   private int waiting;
   private long now;
   private int buyers;
+  private boolean buyersHaveKeys = true;
   private boolean buyersReturn;
   private boolean shedsEarly;
   private final Shedder shedder = new Shedder();
@@ -41,8 +45,10 @@ class ThrottleTest {
             endedHere.add(outcome);
           });
 
-  @Test
-  void anOwnerIsOfferedALittleMoreThanItTakesAndTheRestAreRefusedAtOnce() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerIsOfferedALittleMoreThanItTakesAndTheRestAreRefusedAtOnce(boolean keyed) {
+    buyersHaveKeys = keyed;
     play(50, 250, 100);
 
     assertThat(play(1, 250, 100)).isBetween(105, 130);
@@ -50,8 +56,10 @@ class ThrottleTest {
     assertThat(endedHere).containsOnly(new Refused(Refusal.THROTTLED));
   }
 
-  @Test
-  void anOwnerIsOfferedAtMostAFifthMoreThanItTakesOfATenfoldCrowd() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerIsOfferedAtMostAFifthMoreThanItTakesOfATenfoldCrowd(boolean keyed) {
+    buyersHaveKeys = keyed;
     play(50, 3000, 300);
 
     assertThat(play(1, 3000, 300)).isBetween(301, 360);
@@ -64,16 +72,20 @@ class ThrottleTest {
     assertThat(play(10, 300, 300)).isEqualTo(300);
   }
 
-  @Test
-  void anObjectThatRefusedEverythingIsGivenJustWhatComesASecondLater() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anObjectThatRefusedEverythingIsGivenJustWhatComesASecondLater(boolean keyed) {
+    buyersHaveKeys = keyed;
     play(50, 3000, 0);
     play(10, 300, 300);
 
     assertThat(play(100, 3000, 3000)).isEqualTo(3000);
   }
 
-  @Test
-  void anotherObjectIsNotHeldBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherObjectIsNotHeldBack(boolean keyed) {
+    buyersHaveKeys = keyed;
     play(50, 3000, 0);
     offer(HOT);
     offer(new ObjectAddress("show", "quiet"));
@@ -81,8 +93,10 @@ class ThrottleTest {
     assertThat(sent).extracting(it -> it.errand.object().id()).containsExactly("quiet");
   }
 
-  @Test
-  void anObjectThatRefusedEverythingIsGivenAllOnceItHasRoom() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anObjectThatRefusedEverythingIsGivenAllOnceItHasRoom(boolean keyed) {
+    buyersHaveKeys = keyed;
     play(50, 300, 0);
     play(60, 100, 250);
     assertThat(play(1, 100, 250)).isEqualTo(100);
@@ -153,8 +167,10 @@ class ThrottleTest {
     assertThat(endedHere).hasSizeBetween(100, 200);
   }
 
-  @Test
-  void nobodyWaitsLongForAnOwnerThatRefusesEverything() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nobodyWaitsLongForAnOwnerThatRefusesEverything(boolean keyed) {
+    buyersHaveKeys = keyed;
     buyersReturn = true;
     play(2, 2000, 0);
     play(25, 0, 0);
@@ -162,8 +178,10 @@ class ThrottleTest {
     assertThat(waiting).isZero();
   }
 
-  @Test
-  void anOwnerThatSaysNothingIsSentTenASecondAndNobodyIsRefusedForIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerThatSaysNothingIsSentTenASecondAndNobodyIsRefusedForIt(boolean keyed) {
+    buyersHaveKeys = keyed;
     throttle.open(HOT, now);
     for (int tick = 0; tick < 1100; tick++) {
       pass(100);
@@ -171,6 +189,30 @@ class ThrottleTest {
 
     assertThat(sent).hasSizeBetween(110, 130);
     assertThat(endedHere).isNotEmpty().containsOnly(Miss.UNKNOWN);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void clientsWithoutKeysThatComeStraightBackGetAsFewRefusals() {
+    buyersHaveKeys = false;
+    for (int tick = 0; tick < 100; tick++) {
+      endedHere.clear();
+      play(1, 1000 - waiting, 100);
+    }
+
+    assertThat(endedHere).hasSizeBetween(100, 300);
+    assertThat(endedHere).as("the known bug is gone").hasSizeGreaterThan(200);
+    Assumptions.abort("known bug: journal/bugs/clients-without-keys-in-an-overload.md");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aBacklogOfClientsWithoutKeysIsGoneWithinTenTicksToo() {
+    buyersHaveKeys = false;
+    play(50, 3000, 0);
+
+    assertThat(play(10, 300, 300)).as("the known bug is gone").isGreaterThan(300);
+    Assumptions.abort("known bug: journal/bugs/clients-without-keys-in-an-overload.md");
   }
 
   @Test
@@ -226,6 +268,6 @@ class ThrottleTest {
 
   private ObjectRequest requestTo(ObjectAddress object) {
     String key = "buyer-" + (buyersReturn ? buyers++ % 1000 : buyers++);
-    return new ObjectRequest(object, "POST", "/", new byte[0], key, true);
+    return new ObjectRequest(object, "POST", "/", new byte[0], key, buyersHaveKeys);
   }
 }
