@@ -143,7 +143,7 @@ were only weighed, or tried and thrown away.
 
 ## Checking, and what it found
 
-- [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, and twelve limits that are no longer met.
+- [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, which limits were missed, and two reviews of that.
 - [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [The simulator](simulator.md): making sure that it can fail.

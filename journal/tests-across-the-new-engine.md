@@ -64,10 +64,30 @@ Four classes about calls were also run as they were at 2a26d295.
 | test | what changed, and why |
 |---|---|
 | `CoDelTest` and `ThrottleTest`, three each | They were expected to fail, and now assert their old limits. The two that wanted exactly 512 want at most 512, since the allowance is now 256 to 512 |
-| `ThrottleTest`, all | Every request had the key "key", which the throttle now takes for one client that keeps returning. Each has a key of its own, but for the two tests of such clients, where a thousand keys go round. No limit moved |
+| `ThrottleTest`, all | No request had a key of its client's. Each now has one of its own, but for the two tests of such clients, where a thousand keys go round. No limit moved, but see [the second review](#the-second-review) |
 
 ## Gone with their mechanism
 
 `OverlayTest`, `VersionTableTest` and `WritesTest` have heirs in `TablesTest`, `PaceTest` in `LingerTest`, and `ReadBackTest` in `WakingTest`. `ListerTest` was rewritten for the directory, with 100 deleted objects for 100,000, and an exact count of rows.
 
 Three cases have no heir: the millisecond for which `DispatchersTest` had calls gather, the order of timers when a node's windows fill, and a generation that was due after 1,000 deleted ranges, which are now found by binary search.
+
+## The second review
+
+It covers 796b9770 to 23eeb0dd, by the diff and not by the lists above. The reviewer wrote none of the code. **One change had hidden a missed limit. None hid a lost write or a wrong answer.**
+
+| test | the old form on the new code | verdict |
+|---|---|---|
+| `ThrottleTest`, whose requests were given keys | Eight of ten pass | **Weaker.** Clients without keys are rationed by a rule of their own, which nothing tested any more. Seven tests now run both ways, and the two that fail are [expected to](bugs/clients-without-keys-in-an-overload.md) |
+| `CoDelTest`'s two "at most 512" | Both pass | Loosened without need. They want exactly 512 again |
+| `InheritedCallsTest.aTimerWaitsWhileOnlyTheRate...` | Fails: the charge is third of four, and the expiry is still last | Good cause. Nothing promises an order among calls. The new form also counts each answer |
+| `InheritedCallsTest.aBacklogThatNobodyHasSent...` | Still an expected failure | Good cause. It could pass only by breaking A2, as the contract counts every new epoch as doubt. Its heir asserts all that it did. The wait is longer than at 2a26d295, and keeps its row in the known issues |
+| `CoDelTest`'s third, `MailboxTest`, `ManyTimersTest` (two), `FailingNeighboursTest` | | They were expected to fail, and now assert the limits that they had been missing, with the same workloads |
+| `WorkersTest`, the seeding, starvation and slow-link stories | | Cases were only added. The old seeding stories still have no spare node |
+| `BalancingTest`, `HeatTest` | | The same cases through a new interface, and new ones. `HeatTest` takes its weights from `Weights.of` where it had 41 and 2 |
+| `SecurityTest.nothingUsesJavaDeserialization` | | Moved to `PackagesTest`, in the module that sees all the others |
+| the plants, the model, the simulator's and the check's judges | | Renames, and two new judges. Work has a cost only in stories that give it one, so seeds still interrupt turns |
+| `faults/promises.md` | | One line is narrower: a backlog is assured of equal turns only up to 512 calls under way. No test moved with it, and it is what lets new calls pass after an outage |
+
+**`bench sale` is no kinder.** Its defaults, its crowd, the timing of a wait and the audit's rules are the same. `--warmup` is off by default, and the audit only reads more at once.
+Two figures need care. "The sale's full rate" compares answers with requests that were due, and double clicks add about 1% to the answers alone. And `bench fleet` now counts tickets among its writes, so it makes a fifth fewer holds than before.
