@@ -101,6 +101,7 @@ public final class Outbox<T extends Outbox.Item> {
   /** The row of the first of those, if it is unlisted and has yet to be handed over. */
   private byte @Nullable [] unlistedValue;
 
+  @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew in each turn.
   private final Runnable forgetAllAdded =
       () -> {
         added.clear();
