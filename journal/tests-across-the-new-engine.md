@@ -74,11 +74,11 @@ Three cases have no heir: the millisecond for which `DispatchersTest` had calls 
 
 ## The second review
 
-It covers 796b9770 to 23eeb0dd, by the diff and not by the lists above. The reviewer wrote none of the code. **One change had hidden a missed limit. None hid a lost write or a wrong answer.**
+It covers 796b9770 to d3b385d5, by the diff and not by the lists above. The reviewer wrote none of the code. **One change had hidden a missed limit. None hid a lost write or a wrong answer.**
 
 | test | the old form on the new code | verdict |
 |---|---|---|
-| `ThrottleTest`, whose requests were given keys | Eight of ten pass | **Weaker.** Clients without keys are rationed by a rule of their own, which nothing tested any more. Seven tests now run both ways, and the two that fail are [expected to](bugs/clients-without-keys-in-an-overload.md) |
+| `ThrottleTest`, whose requests were given keys | Eight of ten pass | **Weaker.** Clients without keys are rationed by a rule of their own, which nothing tested any more. Eight tests now run both ways, one of them after a fix in d3b385d5. The other that failed is [expected to](bugs/clients-without-keys-in-an-overload.md) |
 | `CoDelTest`'s two "at most 512" | Both pass | Loosened without need. They want exactly 512 again |
 | `InheritedCallsTest.aTimerWaitsWhileOnlyTheRate...` | Fails: the charge is third of four, and the expiry is still last | Good cause. Nothing promises an order among calls. The new form also counts each answer |
 | `InheritedCallsTest.aBacklogThatNobodyHasSent...` | Still an expected failure | Good cause. It could pass only by breaking A2, as the contract counts every new epoch as doubt. Its heir asserts all that it did. The wait is longer than at 2a26d295, and keeps its row in the known issues |

@@ -156,8 +156,10 @@ class ThrottleTest {
     assertThat(unused).isLessThan(200);
   }
 
-  @Test
-  void clientsThatComeStraightBackGetFewRefusalsForEachAnswer() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientsThatComeStraightBackGetFewRefusalsForEachAnswer(boolean keyed) {
+    buyersHaveKeys = keyed;
     buyersReturn = true;
     for (int tick = 0; tick < 100; tick++) {
       endedHere.clear();
@@ -189,20 +191,6 @@ class ThrottleTest {
 
     assertThat(sent).hasSizeBetween(110, 130);
     assertThat(endedHere).isNotEmpty().containsOnly(Miss.UNKNOWN);
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void clientsWithoutKeysThatComeStraightBackGetAsFewRefusals() {
-    buyersHaveKeys = false;
-    for (int tick = 0; tick < 100; tick++) {
-      endedHere.clear();
-      play(1, 1000 - waiting, 100);
-    }
-
-    assertThat(endedHere).hasSizeBetween(100, 300);
-    assertThat(endedHere).as("the known bug is gone").hasSizeGreaterThan(200);
-    Assumptions.abort("known bug: journal/bugs/clients-without-keys-in-an-overload.md");
   }
 
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
