@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +30,6 @@ final class Tables {
   private static final int SCANS_PER_KEPT = 8;
   private static final int FEW_REQUEST_KEYS = 48;
   private static final int FEW_REQUEST_KEYS_BYTES = 8 << 10;
-  private static final int HINT_BITS = 7;
 
   private final ObjectStore store;
   private final KeyHash hash;
@@ -39,12 +37,7 @@ final class Tables {
   private final KeyRanges known = new KeyRanges();
   private final List<TableFilter> filters = new ArrayList<>();
 
-  /** In order. No table's prefix begins another's. */
-  private Table[] tables = {};
-
-  /** By a hash of a table's prefix: where among the tables it was last found. */
-  private final byte[] hints = new byte[1 << HINT_BITS];
-
+  private final TableList tables = new TableList();
   private long rowBytes;
   private long rowBytesMax = Long.MAX_VALUE;
 
@@ -109,7 +102,7 @@ final class Tables {
   }
 
   byte @Nullable [] get(Key key) {
-    Table table = find(key);
+    Table table = tables.find(key);
     if (table == null) {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
@@ -141,7 +134,7 @@ final class Tables {
     var owners = new @Nullable Table[keys.size()];
     var hashes = new long[owners.length];
     for (int i = 0; i < owners.length; i++) {
-      owners[i] = find(keys.get(i));
+      owners[i] = tables.find(keys.get(i));
       hashes[i] = hash.of(keys.get(i));
     }
     for (int i = 0; i < owners.length; i++) {
@@ -156,7 +149,7 @@ final class Tables {
 
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
-    Table table = find(key);
+    Table table = tables.find(key);
     byte[] value = table == null ? null : table.get(key);
     return value != null && value != RowSet.UNKNOWN;
   }
@@ -187,8 +180,8 @@ final class Tables {
 
   /** Notes that the store had no row in a range when the object was loaded. */
   void knownEmpty(Key from, Key to) {
-    for (int i = firstFrom(from); startsBelow(i, to); i++) {
-      if (tables[i].hasEvicted) {
+    for (Table table : tables.between(from, to)) {
+      if (table.hasEvicted) {
         return;
       }
     }
@@ -225,9 +218,9 @@ final class Tables {
   /** Commits the deletion of every key under a prefix. */
   void clear(Key prefix, long stamp) {
     Key end = prefix.end();
-    for (int i = firstFrom(prefix); startsBelow(i, end); i++) {
-      tables[i].clear(prefix, end);
-      rowBytes += tables[i].reweigh();
+    for (Table table : tables.between(prefix, end)) {
+      table.clear(prefix, end);
+      rowBytes += table.reweigh();
     }
     known.add(prefix, end);
     lastClear = stamp;
@@ -243,7 +236,7 @@ final class Tables {
    * which is read often still gets in. So is any at the front of a queue.
    */
   private boolean passesBy(Key from, Key to) {
-    Table table = find(from);
+    Table table = tables.find(from);
     return table != null
         && table.hasEvicted
         && rowBytes > rowBytesMax / 2
@@ -256,10 +249,13 @@ final class Tables {
 
   /** Adds the rows of a known range, and returns where the scan is to go on. */
   private Key scanKnown(Key from, Key to, Rows into) {
-    for (int i = firstFrom(from); !into.isFull() && startsBelow(i, to); i++) {
-      if (!(rowsOf(tables[i]) instanceof SortedRows sorted)) {
-        sort(tables[i]);
-        return from.max(tables[i].prefix); // Less may be known now.
+    for (Table table : tables.between(from, to)) {
+      if (into.isFull()) {
+        break;
+      }
+      if (!(rowsOf(table) instanceof SortedRows sorted)) {
+        sort(table);
+        return from.max(table.prefix); // Less may be known now.
       }
       sorted.scan(from, to, into);
     }
@@ -337,14 +333,14 @@ final class Tables {
     if (rowBytes > rowBytesMax && (applied >= retryAtApplied || rowBytes > retryAtBytes)) {
       evictFromLargest();
     }
-    if (known.count() > INNER_RANGES_MAX + 2 * tables.length) {
+    if (known.count() > INNER_RANGES_MAX + 2 * tables.size()) {
       known.removeIf(this::isInsideOneTable);
     }
   }
 
   private void evictFromLargest() {
-    Table[] bySize = tables.clone();
-    Arrays.sort(bySize, Comparator.comparingLong(Table::weightBytes).reversed());
+    var bySize = new ArrayList<>(tables.all());
+    bySize.sort(Comparator.comparingLong(Table::weightBytes).reversed());
     for (Table table : bySize) {
       for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
         evictNext(table);
@@ -411,8 +407,8 @@ final class Tables {
    * What is known of a table's ends is worth most: a queue empties at one, and grows at the other.
    */
   private boolean isInsideOneTable(Key from, Key to) {
-    int index = indexOf(from);
-    return index >= 0 && tables[index].prefix.isBelow(from) && to.isBelow(tables[index].end);
+    Table table = tables.find(from);
+    return table != null && table.prefix.isBelow(from) && to.isBelow(table.end);
   }
 
   private void addFilter(Table table, @Nullable Key unread) {
@@ -422,72 +418,28 @@ final class Tables {
   }
 
   private Table tableOf(Key key) {
-    Table table = find(key);
+    Table table = tables.find(key);
     return table == null ? addTable(key) : table;
-  }
-
-  private @Nullable Table find(Key key) {
-    int hint = Layout.tableHashOf(key) >>> (Integer.SIZE - HINT_BITS);
-    int index = hints[hint];
-    if (index >= tables.length || !key.startsWith(tables[index].prefix)) {
-      index = indexOf(key);
-      if (index < 0) {
-        return null;
-      }
-      hints[hint] = (byte) (index & Byte.MAX_VALUE);
-    }
-    return tables[index];
   }
 
   private Table addTable(Key key) {
     if (Layout.isRequestKey(key)) {
       dropRequestKeysBefore(Layout.generationOf(key) - 1);
     }
-    int index = indexOf(key);
-    Table[] more = Arrays.copyOf(tables, tables.length + 1);
-    System.arraycopy(tables, ~index, more, ~index + 1, tables.length - ~index);
-    more[~index] = new Table(Layout.tableOf(key), hash);
-    rowBytes += more[~index].reweigh();
-    tables = more;
-    return more[~index];
+    var table = new Table(Layout.tableOf(key), hash);
+    rowBytes += table.reweigh();
+    tables.add(table);
+    return table;
   }
 
   private void dropRequestKeysBefore(long generation) {
-    for (Table table : tables) {
+    for (Table table : tables.all()) {
       if (Layout.isRequestKey(table.prefix) && Layout.generationOf(table.prefix) < generation) {
         known.remove(table.prefix, table.end);
         filters.remove(table.filter);
         rowBytes += table.reweigh() - table.weightBytes();
-        tables = Arrays.stream(tables).filter(it -> it != table).toArray(Table[]::new);
+        tables.remove(table);
       }
     }
-  }
-
-  /** Returns the index of the first table that has keys from {@code key} on. */
-  private int firstFrom(Key key) {
-    int index = indexOf(key);
-    return index < 0 ? ~index : index;
-  }
-
-  private boolean startsBelow(int index, Key key) {
-    return index < tables.length && tables[index].prefix.isBelow(key);
-  }
-
-  /** Returns the index of a key's table, or else the complement of where that belongs. */
-  private int indexOf(Key key) {
-    int first = 0;
-    int last = tables.length - 1;
-    while (first <= last) {
-      int middle = (first + last) >>> 1;
-      int order = key.compareToPrefix(tables[middle].prefix);
-      if (order == 0) {
-        return middle;
-      } else if (order > 0) {
-        first = middle + 1;
-      } else {
-        last = middle - 1;
-      }
-    }
-    return ~first;
   }
 }

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.MemoryStore;
 import java.util.ArrayDeque;
@@ -12,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -194,6 +197,43 @@ class TablesTest {
     assertThat(reread).isLessThan(70);
   }
 
+  /** A scan applies the deferred writes, and may change the table's form, on the handler's stack. */
+  @Test
+  void readsThatOverflowTheStackLoseNoWriteOfABusyTable() {
+    Executor onSmallStack = task -> Thread.ofPlatform().daemon().stackSize(160 << 10).start(task);
+    var random = new Random(1);
+    var model = new TreeMap<Key, byte[]>();
+    Initializers.runFrom(ObjectState.class);
+    Runnable script =
+        () -> {
+          for (int n = 0; n < 600; n++) {
+            turn(() -> {
+              for (int i = 0; i < 40; i++) {
+                Key key = (i % 2 == 0 ? QUEUE : NAMES).number(random.nextInt(3_000));
+                var value = new byte[random.nextInt(60)];
+                random.nextBytes(value);
+                state.write(key, model.compute(key, (_, _) -> value.length < 15 ? null : value));
+              }
+            });
+            Key name = NAMES.number(random.nextInt(3_000));
+            Key from = QUEUE.number(random.nextInt(3_000));
+            turn(() -> {
+              atEveryDepth(() -> state.get(name));
+              atEveryDepth(() -> state.scan(from, QUEUE.end(), 3));
+              assertThat(state.get(name)).isEqualTo(model.get(name));
+              scan(from, QUEUE.end(), 50, model);
+            });
+            if (n % 5 == 0) {
+              applyAll();
+            }
+          }
+          turn(() -> atEveryDepth(() -> state.scan(NAMES, NAMES.end(), 1)));
+          turn(() -> scan(Layout.MAPS, Layout.MAPS.end(), 6_000, model));
+        };
+
+    CompletableFuture.runAsync(script, onSmallStack).join();
+  }
+
   @Test
   void aQueueThatIsLoadedForEachTurnStepsOverFewOfItsRemovals() {
     push(0);
@@ -280,6 +320,16 @@ class TablesTest {
 
     turn(() -> state.get(Layout.requestKeysOf(3).text("key")));
     assertThat(state.weightBytes()).isLessThan(4 << 10);
+  }
+
+  /** Fills the stack, and then tries the action with one more frame free, until it returns. */
+  @SuppressWarnings("InfiniteRecursion") // It is meant to overflow the stack.
+  private static void atEveryDepth(Runnable action) {
+    try {
+      atEveryDepth(action);
+    } catch (StackOverflowError _) {
+      action.run();
+    }
   }
 
   private void step(Random random, int keys, boolean scans, SortedMap<Key, byte[]> model) {
