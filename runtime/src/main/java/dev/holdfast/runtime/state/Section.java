@@ -32,13 +32,19 @@ final class Section {
   private byte[] @Nullable [] values = NO_VALUES;
 
   /**
-   * A hash table that is at most a quarter full. A slot is a key's place plus {@link #base}. Keys
+   * A hash table that is at most half full. A slot is a key's place plus {@link #base}. Keys
    * that collide too often push each other out, and are then only logged more than once.
    */
   private int[] slots = NO_SLOTS;
 
   /** Any lower slot is free, so a seal frees them all by raising this. */
   private int base = 1;
+
+  /**
+   * How many of the slots are in use. It follows the size of the sections, since one large section
+   * would otherwise spread all later ones over more memory than stays in the processor's cache.
+   */
+  private int slotCount;
 
   private int count;
 
@@ -110,9 +116,11 @@ final class Section {
       values = NO_VALUES;
       slots = NO_SLOTS;
       base = 1;
+      slotCount = 0;
     } else {
       Arrays.fill(values, 0, count, null);
       base += count;
+      slotCount = 8 * count < slotCount ? slotCount / 2 : slotCount;
     }
     count = 0;
     replacedFrom = 0;
@@ -130,7 +138,11 @@ final class Section {
     if (count == keys.length) {
       keys = Arrays.copyOf(keys, Math.max(ROWS_MIN, 2 * count));
       values = Arrays.copyOf(values, keys.length);
-      slots = new int[4 * keys.length];
+    }
+    if (2 * count >= slotCount) {
+      slotCount = Math.max(2 * ROWS_MIN, 2 * slotCount);
+      slots = slotCount > slots.length ? new int[slotCount] : slots;
+      base += count;
       for (int place = replacedFrom; place < count; place++) {
         slots[slotOf(keys[place])] = base + place;
       }
@@ -139,7 +151,7 @@ final class Section {
 
   /** Returns the key's slot, or else one that is now free for it. */
   private int slotOf(Key key) {
-    int mask = slots.length - 1;
+    int mask = slotCount - 1;
     int slot = key.fingerprint() >>> Integer.numberOfLeadingZeros(mask);
     for (int left = PROBES_MAX; left > 0; left--, slot = (slot + 1) & mask) {
       if (slots[slot] < base || keys[slots[slot] - base].equals(key)) {

@@ -86,6 +86,21 @@ class TablesTest {
   }
 
   @Test
+  void sectionsOfAnySizeLogFewKeysTwice() {
+    var random = new Random(1);
+    for (int n = 0; n < 300; n++) {
+      int keys = 1 << random.nextInt(12);
+      Runnable writeAll = () -> LongStream.range(0, keys).forEach(it -> state.write(LANES.number(it), null));
+      turn(writeAll);
+      int once = state.openBytes();
+      turn(writeAll);
+
+      assertThat(state.openBytes()).isLessThanOrEqualTo(once + once / 20);
+      applyAll();
+    }
+  }
+
+  @Test
   void aShortQueueNeverReadsTheStoreAndStaysSmall() {
     cacheBytes = 1 << 30;
     LongStream.range(0, 10).forEach(this::push);
