@@ -1,7 +1,7 @@
 # An object's tables: known ranges, and rows that are sorted or hashed
 
 **Decision.** An object keeps its recent rows packed in arrays, a table for each prefix, and one set of key ranges in which it knows that it has every row.
-A table is sorted pages, unless it is written all over and never scanned. Then it is 32 hash buckets.
+A table is sorted pages, unless it is written all over and never scanned. Then it is hashed. [The buckets and stamps described here have since been replaced.](what-a-row-costs.md)
 
 ## The problem
 
