@@ -32,8 +32,8 @@ final class Section {
   private byte[] @Nullable [] values = NO_VALUES;
 
   /**
-   * A hash table that is at most half full. A slot is a key's place plus {@link #base}. Keys
-   * that collide too often push each other out, and are then only logged more than once.
+   * A hash table that is at most half full. A slot is a key's place plus {@link #base}. Keys that
+   * collide too often push each other out, and are then only logged more than once.
    */
   private int[] slots = NO_SLOTS;
 

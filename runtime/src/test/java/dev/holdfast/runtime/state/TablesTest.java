@@ -90,7 +90,8 @@ class TablesTest {
     var random = new Random(1);
     for (int n = 0; n < 300; n++) {
       int keys = 1 << random.nextInt(12);
-      Runnable writeAll = () -> LongStream.range(0, keys).forEach(it -> state.write(LANES.number(it), null));
+      Runnable writeAll =
+          () -> LongStream.range(0, keys).forEach(it -> state.write(LANES.number(it), null));
       turn(writeAll);
       int once = state.openBytes();
       turn(writeAll);
@@ -212,7 +213,9 @@ class TablesTest {
     assertThat(reread).isLessThan(70);
   }
 
-  /** A scan applies the deferred writes, and may change the table's form, on the handler's stack. */
+  /**
+   * A scan applies the deferred writes, and may change the table's form, on the handler's stack.
+   */
   @Test
   void readsThatOverflowTheStackLoseNoWriteOfABusyTable() {
     Executor onSmallStack = task -> Thread.ofPlatform().daemon().stackSize(160 << 10).start(task);
