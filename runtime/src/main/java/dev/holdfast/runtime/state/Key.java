@@ -14,6 +14,7 @@ import java.util.HexFormat;
 public final class Key implements Comparable<Key> {
   private static final int TEXT_BYTES_MAX = 1024;
   private static final int ZERO = 0x80;
+  private static final int WORDS_BYTES = 2 * Long.BYTES;
 
   /** Good enough for a {@code HashMap}, which turns to a tree if keys collide. */
   private static final KeyHash UNSEEDED = new KeyHash(0);
@@ -23,13 +24,22 @@ public final class Key implements Comparable<Key> {
 
   private final byte[] bytes;
 
-  /** The first eight bytes, padded with zeros, which decide most comparisons. */
+  // The first sixteen bytes, padded with zeros, which are all of most keys. Comparing and hashing
+  // use these, since a wide load from an array that was just filled waits for the memory.
   private final long firstWord;
+  private final long secondWord;
+  private final int length;
 
   /** Wraps {@code bytes}, which no one may change afterwards. */
   public Key(byte[] bytes) {
+    this(bytes, wordOf(bytes, 0), wordOf(bytes, Long.BYTES));
+  }
+
+  private Key(byte[] bytes, long firstWord, long secondWord) {
     this.bytes = bytes;
-    firstWord = wordOf(bytes, 0);
+    this.firstWord = firstWord;
+    this.secondWord = secondWord;
+    length = bytes.length;
   }
 
   /** Returns the key's own array, which no one may change. */
@@ -39,14 +49,14 @@ public final class Key implements Comparable<Key> {
 
   /** Returns the number of bytes. */
   public int length() {
-    return bytes.length;
+    return length;
   }
 
   /** Appends one byte. */
   public Key tag(int tag) {
     byte[] longer = Arrays.copyOf(bytes, bytes.length + 1);
     longer[bytes.length] = (byte) tag;
-    return new Key(longer);
+    return extendedTo(longer, (long) tag << (Long.SIZE - Byte.SIZE), 0);
   }
 
   /** Appends a name with its length, so that more can follow. */
@@ -72,23 +82,42 @@ public final class Key implements Comparable<Key> {
 
   /** Appends a number that keeps its order: a byte for its sign and size, and then its digits. */
   public Key number(long value) {
-    byte[] longer = Arrays.copyOf(bytes, bytes.length + sizeOf(value));
-    putNumber(value, longer, bytes.length);
-    return new Key(longer);
+    byte[] longer = Arrays.copyOf(bytes, length + sizeOf(value));
+    putNumber(value, longer, length);
+    return new Key(
+        longer,
+        firstWord | numberWord(value, -length),
+        secondWord | numberWord(value, Long.BYTES - length));
   }
 
   /** Appends two numbers. */
   public Key numbers(long first, long second) {
-    byte[] longer = Arrays.copyOf(bytes, bytes.length + sizeOf(first) + sizeOf(second));
-    putNumber(second, longer, putNumber(first, longer, bytes.length));
-    return new Key(longer);
+    byte[] longer = Arrays.copyOf(bytes, length + sizeOf(first) + sizeOf(second));
+    int at = putNumber(first, longer, length);
+    putNumber(second, longer, at);
+    return new Key(
+        longer,
+        firstWord | numberWord(first, -length) | numberWord(second, -at),
+        secondWord | numberWord(first, Long.BYTES - length) | numberWord(second, Long.BYTES - at));
   }
 
   /** Appends a number, and then another key. */
   public Key number(long value, Key rest) {
-    byte[] longer = Arrays.copyOf(bytes, bytes.length + sizeOf(value) + rest.length());
-    System.arraycopy(rest.bytes, 0, longer, putNumber(value, longer, bytes.length), rest.length());
-    return new Key(longer);
+    byte[] longer = Arrays.copyOf(bytes, length + sizeOf(value) + rest.length);
+    int at = putNumber(value, longer, length);
+    System.arraycopy(rest.bytes, 0, longer, at, rest.length);
+    return new Key(
+        longer,
+        firstWord | numberWord(value, -length) | rest.word(-at),
+        secondWord | numberWord(value, Long.BYTES - length) | rest.word(Long.BYTES - at));
+  }
+
+  /** Returns eight bytes of what {@link #putNumber} writes, with zeros on both sides of that. */
+  private static long numberWord(long value, int offset) {
+    int digits = sizeOf(value) - 1;
+    long head = value < 0 ? ZERO - 1 - digits : ZERO + digits;
+    return shifted(head, offset + Long.BYTES - 1)
+        | shifted(shifted(value, Long.BYTES - digits), offset - 1);
   }
 
   private static int sizeOf(long number) {
@@ -107,9 +136,22 @@ public final class Key implements Comparable<Key> {
 
   /** Appends bytes as they are. */
   public Key raw(byte[] more) {
-    byte[] longer = Arrays.copyOf(bytes, bytes.length + more.length);
-    System.arraycopy(more, 0, longer, bytes.length, more.length);
-    return new Key(longer);
+    return then(new Key(more));
+  }
+
+  /** Appends another key. */
+  public Key then(Key more) {
+    byte[] longer = Arrays.copyOf(bytes, length + more.length);
+    System.arraycopy(more.bytes, 0, longer, length, more.length);
+    return extendedTo(longer, more.firstWord, more.secondWord);
+  }
+
+  /** Wraps this key's bytes and more, of which the first sixteen are the two words. */
+  private Key extendedTo(byte[] longer, long first, long second) {
+    return new Key(
+        longer,
+        firstWord | wordAt(first, second, -length),
+        secondWord | wordAt(first, second, Long.BYTES - length));
   }
 
   /** Returns a decoder of what follows {@code prefix} in this key. */
@@ -138,23 +180,49 @@ public final class Key implements Comparable<Key> {
 
   /** As {@link #compareTo}, but all the keys under {@code prefix} are equal to it. */
   int compareToPrefix(Key prefix) {
-    int length = prefix.bytes.length;
-    long word = length < Long.BYTES ? firstWord & ~(-1L >>> (Byte.SIZE * length)) : firstWord;
+    int compared = prefix.length;
+    long word = firstWord & maskOf(compared);
     if (word != prefix.firstWord) {
       return Long.compareUnsigned(word, prefix.firstWord);
     }
-    if (length <= Long.BYTES) {
-      return bytes.length < length ? -1 : 0;
+    word = secondWord & maskOf(compared - Long.BYTES);
+    if (word != prefix.secondWord) {
+      return Long.compareUnsigned(word, prefix.secondWord);
     }
-    return Arrays.compareUnsigned(
-        bytes, 0, Math.min(length, bytes.length), prefix.bytes, 0, length);
+    if (compared <= WORDS_BYTES) {
+      return length < compared ? -1 : 0;
+    }
+    return Arrays.compareUnsigned(bytes, 0, Math.min(compared, length), prefix.bytes, 0, compared);
   }
 
   /** Returns the eight bytes from {@code offset}, padded with zeros, as a number in their order. */
   long headAfter(int offset) {
-    long word =
-        bytes.length < Long.BYTES ? firstWord << (Byte.SIZE * offset) : wordOf(bytes, offset);
-    return word + Long.MIN_VALUE;
+    return word(offset) + Long.MIN_VALUE;
+  }
+
+  /** Returns the eight bytes from {@code offset}, with zeros on both sides of the key. */
+  long word(int offset) {
+    return offset <= Long.BYTES || length <= WORDS_BYTES
+        ? wordAt(firstWord, secondWord, offset)
+        : wordOf(bytes, offset);
+  }
+
+  /** Returns eight bytes from two words that have zeros on both sides. */
+  private static long wordAt(long first, long second, int offset) {
+    return shifted(first, offset) | shifted(second, offset - Long.BYTES);
+  }
+
+  /** Moves a word to the left by some bytes, or to the right if they are negative. */
+  private static long shifted(long word, int bytes) {
+    if (bytes <= -Long.BYTES || bytes >= Long.BYTES) {
+      return 0;
+    }
+    return bytes < 0 ? word >>> (Byte.SIZE * -bytes) : word << (Byte.SIZE * bytes);
+  }
+
+  /** Returns the bits of a word's first few bytes. */
+  private static long maskOf(int bytes) {
+    return bytes >= Long.BYTES ? -1 : ~(-1L >>> (Byte.SIZE * Math.max(0, bytes)));
   }
 
   private static long wordOf(byte[] bytes, int offset) {
@@ -222,14 +290,22 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int compareTo(Key other) {
-    return firstWord != other.firstWord
-        ? Long.compareUnsigned(firstWord, other.firstWord)
+    if (firstWord != other.firstWord) {
+      return Long.compareUnsigned(firstWord, other.firstWord);
+    }
+    if (secondWord != other.secondWord) {
+      return Long.compareUnsigned(secondWord, other.secondWord);
+    }
+    return Math.min(length, other.length) <= WORDS_BYTES
+        ? length - other.length
         : Arrays.compareUnsigned(bytes, other.bytes);
   }
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+    return other instanceof Key key
+        && ((firstWord ^ key.firstWord) | (secondWord ^ key.secondWord) | (length ^ key.length)) == 0
+        && (length <= WORDS_BYTES || Arrays.equals(bytes, key.bytes));
   }
 
   @Override

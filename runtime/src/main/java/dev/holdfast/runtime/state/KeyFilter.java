@@ -14,6 +14,9 @@ public final class KeyFilter {
   private static final int KEYS_PER_WORD = 4;
   private static final int BITS_PER_KEY = 6;
 
+  /** Each full segment adds its false alarms, and each is a read. Small ones can afford far fewer. */
+  private static final int KEYS_PER_SMALL_WORD = 2;
+
   /** These take 66 MiB, and have room for 34 million keys. */
   private static final int SEGMENTS_MAX = 12;
 
@@ -56,7 +59,7 @@ public final class KeyFilter {
     int words =
         segments.isEmpty() ? FIRST_WORDS : Math.min(WORDS_MAX, segments.getLast().length * GROWTH);
     segments.add(new long[words]);
-    room = (long) words * KEYS_PER_WORD;
+    room = (long) words * (words < WORDS_MAX ? KEYS_PER_SMALL_WORD : KEYS_PER_WORD);
     weightBytes += (long) words * Long.BYTES;
   }
 

@@ -1,41 +1,21 @@
 package dev.holdfast.runtime.state;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /**
  * Hashes keys eight bytes at a time. Clients choose some keys, so a table of them takes a seed that
  * they cannot know: with a fixed function they could make all of theirs collide.
  */
 public record KeyHash(long seed) {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ODD = 0x9E3779B97F4A7C15L;
 
-  long of(Key key) {
-    return of(key.bytes());
-  }
-
   /** Returns a hash of which any part is as good as any other. */
-  public long of(byte[] bytes) {
-    long hash = fold(seed ^ bytes.length);
-    int at = 0;
-    for (; at + Long.BYTES < bytes.length; at += Long.BYTES) {
-      hash = fold(hash ^ (long) WORDS.get(bytes, at));
+  long of(Key key) {
+    long hash = fold(fold(seed ^ key.length()) ^ key.word(0));
+    hash = fold(hash ^ key.word(Long.BYTES));
+    for (int at = 2 * Long.BYTES; at < key.length(); at += Long.BYTES) {
+      hash = fold(hash ^ key.word(at));
     }
-    return fold(fold(hash ^ lastWord(bytes)) ^ seed);
-  }
-
-  private static long lastWord(byte[] bytes) {
-    if (bytes.length >= Long.BYTES) {
-      return (long) WORDS.get(bytes, bytes.length - Long.BYTES);
-    }
-    long word = 0;
-    for (byte next : bytes) {
-      word = word << Byte.SIZE | (next & 0xFF);
-    }
-    return word;
+    return fold(hash ^ seed);
   }
 
   /** Both halves of the product, so that every bit of the input reaches every bit of the result. */

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.state;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +24,16 @@ sealed interface RowSet permits SortedRows, HashedRows {
   /** Returns a key's value, null if it is absent, or {@link #UNKNOWN}. */
   byte @Nullable [] get(Key key);
 
+  /** The keys from {@code from} up to but not {@code to}. */
+  record Span(Key from, Key to) {
+    static final Span ANY = new Span(Layout.HEAD, Layout.END);
+  }
+
   /**
-   * Sets a row, and returns its stamp. That is {@code stamp}, unless the row has one of the same
-   * section already. What was {@linkplain Section#STORED read from the store} replaces no row,
-   * since that may be newer. Applied rows with no value may be dropped to make room.
+   * Sets a row. What was {@linkplain Section#STORED read from the store} replaces no row, since that
+   * may be newer. Applied rows with no value may be dropped to make room.
    */
-  long put(Key key, byte @Nullable [] value, long stamp, long applied);
+  void put(Key key, byte @Nullable [] value, long stamp, long applied);
 
   /** Drops every row from {@code from} up to but not {@code to}. */
   void clear(Key from, Key to);
@@ -48,11 +51,11 @@ sealed interface RowSet permits SortedRows, HashedRows {
   /** Returns the part that a key belongs in if that is full, or else -1. */
   int fullPartOf(Key key);
 
-  /**
-   * Returns the keys of the values that {@link #evict} would leave to the store. Unless {@code all}
-   * are wanted, it may return only the first and the last.
-   */
-  List<Key> evictable(int index, long applied, boolean all);
+  /** Returns where the values lie that {@link #evict} may leave to the store, or null for none. */
+  @Nullable Span evictable(int index, long applied);
+
+  /** Adds the keys of those values to a filter. */
+  void addEvictable(int index, long applied, TableFilter filter);
 
   /** Drops those of a part's rows that the store has. */
   void evict(int index, long applied);

@@ -2,46 +2,54 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Encoder;
-import java.util.ArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The committed writes that an object has yet to give to the log. A later write of a key replaces
  * the earlier one, so a counter is logged once for each batch. The batch's lock guards it.
  *
- * <p>A row in memory has a <em>stamp</em>: the number of the section that last wrote it, and its
- * place in that. The stamp tells whether the store has the row, and what a later write replaces.
+ * <p>A row in memory has a <em>stamp</em>: the number of the section that last wrote it, which
+ * tells whether the store has the row.
  */
 final class Section {
   /** The stamp of a row that was read from the store. Sections are numbered from 1. */
   static final long STORED = 0;
 
-  /** An entry has room for fewer rows than this many bits can count. */
-  private static final int PLACE_BITS = 22;
-
   private static final int ROWS_KEPT_MAX = 1024;
+  private static final int ROWS_MIN = 8;
+  private static final Key[] NO_KEYS = {};
+  private static final byte[] @Nullable [] NO_VALUES = {};
+  private static final int[] NO_SLOTS = {};
   private static final byte[] NO_LABEL = {};
 
   /** Stands for the deletion of all under a prefix. It is compared by identity. */
   private static final byte[] CLEARED = {};
 
   private final byte[] label;
-  private final ArrayList<Key> keys = new ArrayList<>();
-  private final ArrayList<byte @Nullable []> values = new ArrayList<>();
+  private final KeyHash hash;
+  private Key[] keys = NO_KEYS;
+  private byte[] @Nullable [] values = NO_VALUES;
+
+  /** A hash table that is at most half full. A slot is 0, or one more than a key's place. */
+  private int[] slots = NO_SLOTS;
+
+  private int count;
+
+  /** The writes before this place precede a range deletion, so no later one may take their place. */
+  private int replacedFrom;
+
   private long sealed;
   private int bytes;
 
-  Section(byte[] label) {
+  Section(byte[] label, KeyHash hash) {
     this.label = label;
+    this.hash = hash;
   }
 
   /** Returns the least stamp of what follows the first {@code sections}. */
   static long stampAfter(long sections) {
-    return (sections + 1) << PLACE_BITS;
-  }
-
-  static boolean isSame(long stamp, long other) {
-    return stamp >>> PLACE_BITS == other >>> PLACE_BITS;
+    return sections + 1;
   }
 
   /** Returns how many bytes it takes to begin a section of this object. */
@@ -56,56 +64,88 @@ final class Section {
 
   /** Returns the most that {@link #seal} would. */
   int sizeBytes() {
-    return keys.isEmpty() ? 0 : headerBytes() + bytes;
+    return count == 0 ? 0 : headerBytes() + bytes;
   }
 
-  /** Returns the stamp for a row that is not yet in this section. */
-  long nextStamp() {
-    return stampAfter(sealed) + keys.size();
+  long stamp() {
+    return stampAfter(sealed);
   }
 
-  void put(long stamp, Key key, byte @Nullable [] value) {
-    int place = (int) (stamp - stampAfter(sealed));
+  void put(Key key, byte @Nullable [] value) {
+    reserve();
+    int slot = slotOf(key);
+    int place = slots[slot] - 1;
     bytes += (int) sizeOf(key, value);
-    if (place < keys.size()) {
-      bytes -= (int) sizeOf(key, values.set(place, value));
+    if (place >= replacedFrom) {
+      bytes -= (int) sizeOf(key, values[place]);
+      values[place] = value;
     } else {
-      keys.add(key);
-      values.add(value);
+      add(key, value);
+      slots[slot] = count;
     }
   }
 
-  /** The rows under the prefix must lose their stamps, so that later writes come after this. */
   void clear(Key prefix) {
+    reserve();
     bytes += (int) sizeOf(prefix, prefix.end().bytes());
-    keys.add(prefix);
-    values.add(CLEARED);
+    add(prefix, CLEARED);
+    replacedFrom = count;
   }
 
   /** Returns the writes as encoded {@link Changes}, or null if there are none, and begins anew. */
   byte @Nullable [] seal() {
-    if (keys.isEmpty()) {
+    if (count == 0) {
       return null;
     }
     byte[] changes = encode();
-    boolean isLarge = keys.size() > ROWS_KEPT_MAX;
-    keys.clear();
-    values.clear();
-    if (isLarge) {
-      keys.trimToSize();
-      values.trimToSize();
+    if (keys.length > ROWS_KEPT_MAX) {
+      keys = NO_KEYS;
+      values = NO_VALUES;
+      slots = NO_SLOTS;
+    } else {
+      Arrays.fill(keys, 0, count, null);
+      Arrays.fill(values, 0, count, null);
+      Arrays.fill(slots, 0);
     }
+    count = 0;
+    replacedFrom = 0;
     bytes = 0;
     sealed++;
     return changes;
   }
 
+  private void add(Key key, byte @Nullable [] value) {
+    keys[count] = key;
+    values[count++] = value;
+  }
+
+  private void reserve() {
+    if (count == keys.length) {
+      keys = Arrays.copyOf(keys, Math.max(ROWS_MIN, 2 * count));
+      values = Arrays.copyOf(values, keys.length);
+      slots = new int[2 * keys.length];
+      for (int place = replacedFrom; place < count; place++) {
+        slots[slotOf(keys[place])] = place + 1;
+      }
+    }
+  }
+
+  /** Returns the key's slot, or else the free one where it belongs. */
+  private int slotOf(Key key) {
+    int mask = slots.length - 1;
+    int slot = (int) hash.of(key) & mask;
+    while (slots[slot] != 0 && !keys[slots[slot] - 1].equals(key)) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
   private byte[] encode() {
     var changes = new Changes(sizeBytes());
     byte[] present = null;
-    for (int i = 0; i < keys.size(); i++) {
-      Key key = keys.get(i);
-      byte[] value = values.get(i);
+    for (int i = 0; i < count; i++) {
+      Key key = keys[i];
+      byte[] value = values[i];
       byte[] needed = Layout.isLabelled(key) ? label : NO_LABEL;
       if (needed != present) {
         present = needed;

@@ -1,8 +1,6 @@
 package dev.holdfast.runtime.state;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table's rows in the order of their keys, as a list of {@linkplain Page pages}. */
@@ -55,31 +53,30 @@ final class SortedRows implements RowSet {
   }
 
   @Override
-  public long put(Key key, byte @Nullable [] value, long stamp, long applied) {
+  public void put(Key key, byte @Nullable [] value, long stamp, long applied) {
     int index = pageOf(key);
     Page page = pages[index];
     int row = page.find(key);
     if (row >= 0 && stamp == Section.STORED) {
-      return page.stamp(row);
+      return;
     }
     if (row < 0 && page.count() == Page.ROWS_MAX) {
       split(index, key, ~row);
       clean(applied);
-      return put(key, value, stamp, applied);
+      put(key, value, stamp, applied);
+      return;
     }
     scatteredPuts += index < pageCount - 1 ? 1 : 0;
     long before = page.weightBytes();
-    long kept = row >= 0 && Section.isSame(page.stamp(row), stamp) ? page.stamp(row) : stamp;
     if (row < 0) {
-      page.insert(~row, key, value, kept);
+      page.insert(~row, key, value, stamp);
     } else {
-      page.replace(row, key, value, kept);
+      page.replace(row, key, value, stamp);
     }
     weightBytes += page.weightBytes() - before;
     if (row >= 0 && !page.hasValues() && pageCount > 1) {
       clean(applied);
     }
-    return kept;
   }
 
   /** Adds the values from {@code from} up to but not {@code to}, until {@code into} is full. */
@@ -112,7 +109,7 @@ final class SortedRows implements RowSet {
     for (int index = 0; index < pageCount; index++) {
       Page page = pages[index];
       for (int row = 0; row < page.count(); row++) {
-        var _ = other.put(page.key(row), page.value(row), page.stamp(row), Section.STORED);
+        other.put(page.key(row), page.value(row), page.stamp(row), Section.STORED);
       }
     }
   }
@@ -141,23 +138,27 @@ final class SortedRows implements RowSet {
   }
 
   @Override
-  public List<Key> evictable(int index, long applied, boolean all) {
+  public @Nullable Span evictable(int index, long applied) {
     Page page = pages[index];
-    var keys = new ArrayList<Key>(all ? page.count() : 2);
-    int skipped = -1;
+    int first = -1;
+    int last = -1;
     for (int row = 0; row < page.count(); row++) {
       if (page.stamp(row) < applied && page.hasValue(row)) {
-        if (all || keys.isEmpty()) {
-          keys.add(page.key(row));
-        } else {
-          skipped = row;
-        }
+        first = first < 0 ? row : first;
+        last = row;
       }
     }
-    if (skipped >= 0) {
-      keys.add(page.key(skipped));
+    return first < 0 ? null : new Span(page.key(first), page.key(last).successor());
+  }
+
+  @Override
+  public void addEvictable(int index, long applied, TableFilter filter) {
+    Page page = pages[index];
+    for (int row = 0; row < page.count(); row++) {
+      if (page.stamp(row) < applied && page.hasValue(row)) {
+        filter.add(page.key(row));
+      }
     }
-    return keys;
   }
 
   @Override

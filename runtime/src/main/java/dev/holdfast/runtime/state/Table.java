@@ -34,6 +34,7 @@ final class Table {
 
   private RowSet rows;
   private boolean needsOrder;
+  private long weighedBytes;
 
   private record Bounds(Stem stem, Key end) {
     Bounds(Key prefix) {
@@ -57,19 +58,26 @@ final class Table {
     return EMPTY_BYTES + (isCommon(prefix) ? 0 : BOUNDS_BYTES) + rows.weightBytes();
   }
 
+  /** Returns by how much its weight has changed since this was last asked. */
+  long reweigh() {
+    long before = weighedBytes;
+    weighedBytes = weightBytes();
+    return weighedBytes - before;
+  }
+
   boolean isSorted() {
     return rows instanceof SortedRows;
   }
 
   /** See {@link RowSet#put}. */
-  long put(Key key, byte @Nullable [] value, long stamp, long applied, KeyHash hash) {
+  void put(Key key, byte @Nullable [] value, long stamp, long applied, KeyHash hash) {
     if (rows instanceof SortedRows sorted
         && sorted.scatteredPuts() >= SCATTERED_PUTS_UNTIL_HASHED
         && !needsOrder
         && sorted.weightBytes() <= CONVERTED_BYTES_MAX) {
       convertTo(new HashedRows(prefix, hash));
     }
-    return rows.put(key, value, stamp, applied);
+    rows.put(key, value, stamp, applied);
   }
 
   void sort() {

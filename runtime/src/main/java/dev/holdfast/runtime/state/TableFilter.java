@@ -39,8 +39,12 @@ final class TableFilter {
   }
 
   void add(Key key) {
+    add(hash.of(key));
+  }
+
+  void add(long hashed) {
     if (!givenUp) {
-      evicted.add(hash.of(key));
+      evicted.add(hashed);
     }
   }
 

@@ -154,7 +154,7 @@ final class Tables {
   }
 
   /** Commits a write, as {@link Table#put} does. */
-  long put(Key key, byte @Nullable [] value, long stamp) {
+  void put(Key key, byte @Nullable [] value, long stamp) {
     lastWrite = stamp;
     Table table = tableOf(key);
     // A request key is seldom read again, so it is worth no room once the store has it.
@@ -162,23 +162,20 @@ final class Tables {
     if (full >= 0) {
       evict(table, full);
     }
-    return put(table, key, value, stamp, applied);
+    put(table, key, value, stamp);
   }
 
-  private long put(Table table, Key key, byte @Nullable [] value, long stamp, long droppedBelow) {
-    long before = table.weightBytes();
-    long kept = table.put(key, value, stamp, droppedBelow, hash);
-    rowBytes += table.weightBytes() - before;
-    return kept;
+  private void put(Table table, Key key, byte @Nullable [] value, long stamp) {
+    table.put(key, value, stamp, applied, hash);
+    rowBytes += table.reweigh();
   }
 
   /** Commits the deletion of every key under a prefix. */
   void clear(Key prefix, long stamp) {
     Key end = prefix.end();
     for (int i = firstFrom(prefix); startsBelow(i, end); i++) {
-      rowBytes -= tables[i].weightBytes();
       tables[i].clear(prefix, end);
-      rowBytes += tables[i].weightBytes();
+      rowBytes += tables[i].reweigh();
     }
     known.add(prefix, end);
     lastClear = stamp;
@@ -202,13 +199,12 @@ final class Tables {
 
   private void sort(Table table) {
     if (table.weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
-      for (int part = 0; part < table.rows().partCount(); part++) {
-        evict(table, part);
+      for (int left = 2 * table.rows().partCount(); left > 0; left--) {
+        evict(table, table.rows().nextToEvict());
       }
     }
-    long before = table.weightBytes();
     table.sort();
-    rowBytes += table.weightBytes() - before;
+    rowBytes += table.reweigh();
   }
 
   private long filterBytes() {
@@ -253,7 +249,7 @@ final class Tables {
   }
 
   private void cache(Table table, Key key, byte @Nullable [] value) {
-    var _ = put(table, key, value, Section.STORED, applied);
+    put(table, key, value, Section.STORED);
   }
 
   private void trim() {
@@ -288,24 +284,21 @@ final class Tables {
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
   private void evict(Table table, int part) {
-    boolean needsFilter =
-        table.filter == null
-            && table.misses >= MISSES_UNTIL_FILTER
-            && known.containsAll(table.prefix, table.end);
-    List<Key> keys = table.rows().evictable(part, applied, needsFilter || table.filter != null);
-    if (!keys.isEmpty()) {
-      if (needsFilter) {
+    RowSet.Span span = table.rows().evictable(part, applied);
+    if (span != null) {
+      if (table.filter == null
+          && table.misses >= MISSES_UNTIL_FILTER
+          && known.containsAll(table.prefix, table.end)) {
         addFilter(table, null);
       }
       if (table.filter != null) {
-        keys.forEach(table.filter::add);
+        table.rows().addEvictable(part, applied, table.filter);
       }
       table.hasEvicted = true;
-      forget(table, keys.getFirst(), keys.getLast().successor());
+      forget(table, span.from(), span.to());
     }
-    long before = table.weightBytes();
     table.rows().evict(part, applied);
-    rowBytes += table.weightBytes() - before;
+    rowBytes += table.reweigh();
   }
 
   /** Takes a range out of the known ones, without leaving a sliver after the last that was. */
@@ -348,7 +341,7 @@ final class Tables {
     Table[] more = Arrays.copyOf(tables, tables.length + 1);
     System.arraycopy(tables, ~index, more, ~index + 1, tables.length - ~index);
     more[~index] = new Table(Layout.tableOf(key));
-    rowBytes += more[~index].weightBytes();
+    rowBytes += more[~index].reweigh();
     tables = more;
     return more[~index];
   }
@@ -358,7 +351,7 @@ final class Tables {
       if (Layout.isRequestKey(table.prefix) && Layout.generationOf(table.prefix) < generation) {
         known.remove(table.prefix, table.end);
         filters.remove(table.filter);
-        rowBytes -= table.weightBytes();
+        rowBytes += table.reweigh() - table.weightBytes();
         tables = Arrays.stream(tables).filter(it -> it != table).toArray(Table[]::new);
       }
     }

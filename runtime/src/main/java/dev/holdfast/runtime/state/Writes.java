@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ final class Writes {
 
   private final Tables tables;
   private final Section section;
-  private final TreeMap<Key, byte @Nullable []> rows = new TreeMap<>();
+  private final TurnRows rows = new TurnRows();
 
   /** The prefixes under which all committed rows are deleted. The {@link #rows} came later. */
   private List<Key> cleared = List.of();
@@ -63,24 +62,19 @@ final class Writes {
 
   /** Returns a view of the single writes from {@code from} up to but not {@code to}. */
   SortedMap<Key, byte @Nullable []> between(Key from, Key to) {
-    return rows.subMap(from, to);
+    return rows.sorted().subMap(from, to);
   }
 
   boolean hasAnyUnder(Key prefix) {
-    Key first = rows.ceilingKey(prefix);
-    return (first != null && first.startsWith(prefix)) || clearedOver(prefix) != null;
+    return rows.hasUnder(prefix, true) || clearedOver(prefix) != null;
   }
 
   boolean hasPutUnder(Key prefix) {
-    var row = rows.ceilingEntry(prefix);
-    while (row != null && row.getKey().startsWith(prefix) && row.getValue() == null) {
-      row = rows.higherEntry(row.getKey());
-    }
-    return row != null && row.getKey().startsWith(prefix);
+    return rows.hasUnder(prefix, false);
   }
 
   byte @Nullable [] get(Key key) {
-    byte[] value = rows.getOrDefault(key, RowSet.UNKNOWN);
+    byte[] value = rows.get(key);
     if (value != RowSet.UNKNOWN) {
       return value;
     }
@@ -88,8 +82,7 @@ final class Writes {
   }
 
   Rows scan(Key from, Key to, int limit) {
-    Key firstWritten = rows.ceilingKey(from);
-    if (cleared.isEmpty() && (firstWritten == null || !firstWritten.isBelow(to))) {
+    if (cleared.isEmpty() && !rows.hasAnyIn(from, to)) {
       return tables.scan(from, to, limit);
     }
     var found = new Rows(limit);
@@ -115,9 +108,8 @@ final class Writes {
       throw tooLarge(bytes + size);
     }
     beginChange();
-    int count = rows.size();
     byte[] earlier = rows.put(key, value);
-    bytes += size - (rows.size() == count ? section.sizeOf(key, earlier) : 0);
+    bytes += size - (earlier == RowSet.UNKNOWN ? 0 : section.sizeOf(key, earlier));
     if (copies != null) {
       copies.remove(key);
     }
@@ -129,7 +121,7 @@ final class Writes {
 
   /** Writes to a free key. If only this turn has freed it, the write cannot be saved without it. */
   void putCopy(Key key, byte[] value) {
-    boolean wasFree = !rows.containsKey(key);
+    boolean wasFree = rows.get(key) == RowSet.UNKNOWN;
     put(key, value);
     if (wasFree) {
       copies = copies == null ? new LinkedHashMap<>() : copies;
@@ -183,7 +175,7 @@ final class Writes {
   /** Puts the writes into the tables and the open section. */
   void commit() {
     for (Key prefix : cleared) {
-      tables.clear(prefix, section.nextStamp());
+      tables.clear(prefix, section.stamp());
       section.clear(prefix);
     }
     rows.forEach(this::commit);
@@ -201,8 +193,10 @@ final class Writes {
   }
 
   private void commit(Key key, byte @Nullable [] value) {
-    long stamp = section.nextStamp();
-    section.put(Layout.isReadByTurns(key) ? tables.put(key, value, stamp) : stamp, key, value);
+    if (Layout.isReadByTurns(key)) {
+      tables.put(key, value, section.stamp());
+    }
+    section.put(key, value);
   }
 
   private void merge(
