@@ -6,28 +6,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table's rows in no order: a {@linkplain RowLog log}, and an {@linkplain RowIndex index} of it.
- * A write is only appended. It is indexed at the next read, or when its chunk is full, together
- * with the others that came meanwhile, so that their waits for memory overlap.
+ * A write overwrites its key's record if it fits there, and is appended otherwise.
  *
- * <p>The parts are the log's chunks, and only the oldest can be evicted. A row that has been read
- * since it was written is then written again, and so is spared once.
+ * <p>The parts are the log's chunks, and only the oldest can be evicted. A row that must stay is
+ * then appended again. So is one that has been read since it was appended.
  */
 final class HashedRows implements RowSet {
-  /** About as many loads as a core can have under way, and far fewer lines than its cache holds. */
-  private static final int FETCHED_AT_ONCE = 32;
-
+  private static final int PREFETCHED_MAX = 64;
   private static final int CHUNKS_CLEANED_MAX = 3;
 
   private final RowLog log;
   private final RowIndex index;
   private final KeyHash hash;
-  private final int[] fetched = new int[FETCHED_AT_ONCE];
+  private final int[] tags = new int[PREFETCHED_MAX];
 
-  /** The oldest record that the index has not been told of. */
-  private int unindexed = NONE;
-
-  /** The size of the records in the index that have a value. */
+  /** About the size of the records in the index that have a value. */
   private long liveBytes;
+
+  /** When eviction last met a chunk of which the store had nothing. Later chunks are newer still. */
+  private long stuckAtApplied;
 
   HashedRows(Key prefix, KeyHash hash) {
     this.hash = hash;
@@ -37,7 +34,7 @@ final class HashedRows implements RowSet {
 
   @Override
   public byte @Nullable [] get(Key key) {
-    int record = find(key, hash.of(key));
+    int record = index.find(key, (int) hash.of(key));
     if (record == NONE) {
       return UNKNOWN;
     }
@@ -47,21 +44,39 @@ final class HashedRows implements RowSet {
 
   @Override
   public void put(Key key, byte @Nullable [] value, long stamp, long applied) {
-    long hashed = hash.of(key);
-    if (stamp == Section.STORED && find(key, hashed) != NONE) {
-      return;
-    }
-    if (!log.hasRoomFor(log.sizeOf(key, value))) {
-      catchUp();
+    int bytes = log.sizeOf(key, value);
+    if (!log.hasRoomFor(bytes)) {
       clean(applied);
     }
-    int record = log.append(key, hashed, value, stamp);
-    unindexed = unindexed == NONE ? record : unindexed;
+    long hashed = hash.of(key);
+    int former = index.find(key, (int) hashed);
+    if (former != NONE && stamp == Section.STORED) {
+      return;
+    }
+    int formerBytes = former == NONE ? 0 : liveBytesOf(former);
+    if (former != NONE && bytes <= log.length(former)) {
+      log.overwrite(former, value, stamp);
+    } else {
+      index.put((int) hashed, former, log.append(key, hashed, value, stamp));
+    }
+    liveBytes += (value == null ? 0 : bytes) - formerBytes;
+  }
+
+  @Override
+  public void prefetch(Key[] keys, int count, int[] scratch) {
+    for (int i = 0; i < count; i++) {
+      scratch[i] = (int) hash.of(keys[i]);
+    }
+    prefetchSlots(scratch, count);
+    for (int i = 0; i < count; i++) {
+      if (scratch[i] != NONE) {
+        scratch[i] = log.touch(scratch[i]);
+      }
+    }
   }
 
   @Override
   public void clear(Key from, Key to) {
-    catchUp();
     for (int record = log.first(); record != NONE; record = log.next(record)) {
       if (index.contains(record) && log.key(record).isIn(from, to)) {
         remove(record);
@@ -71,7 +86,6 @@ final class HashedRows implements RowSet {
 
   @Override
   public void copyTo(RowSet other) {
-    catchUp();
     for (int record = log.first(); record != NONE; record = log.next(record)) {
       if (index.contains(record)) {
         other.put(log.key(record), log.value(record), log.stamp(record), Section.STORED);
@@ -90,27 +104,28 @@ final class HashedRows implements RowSet {
   }
 
   @Override
-  public int nextToEvict() {
-    return 0;
+  public int nextToEvict(long applied) {
+    return applied == stuckAtApplied ? -1 : 0;
   }
 
+  /** That is the oldest chunk, once the store has the first row of the next. */
   @Override
-  public int fullPartOf(Key key) {
-    return log.chunkCount() > 1 ? 0 : -1;
+  public int fullPartOf(Key key, long applied) {
+    int second = log.firstOfSecondChunk();
+    return second != NONE && log.stamp(second) < applied ? 0 : -1;
   }
 
   @Override
   public @Nullable Span evictable(int part, long applied) {
-    int record = log.isFirstChunkStored(applied) ? log.first() : NONE;
-    for (; log.isInFirstChunk(record); record = log.next(record)) {
-      if (log.hasValue(record)) {
+    for (int record = log.first(); log.isInFirstChunk(record); record = log.next(record)) {
+      if (log.stamp(record) < applied && log.hasValue(record)) {
         return Span.ANY;
       }
     }
     return null;
   }
 
-  /** It adds replaced values too, which is safe, and spares a look at the index for each. */
+  /** It adds some that stay too, which is safe, and spares a look at the index for each. */
   @Override
   public void addEvictable(int part, long applied, TableFilter filter) {
     for (int record = log.first(); log.isInFirstChunk(record); record = log.next(record)) {
@@ -122,44 +137,40 @@ final class HashedRows implements RowSet {
 
   @Override
   public void evict(int part, long applied) {
-    if (log.isFirstChunkStored(applied)) {
-      dropFirstChunk(false);
+    if (log.chunkCount() > 0) {
+      stuckAtApplied = dropFirstChunk(applied, false) ? stuckAtApplied : applied;
     }
-  }
-
-  private int find(Key key, long hashed) {
-    catchUp();
-    return index.find(key, (int) hashed);
   }
 
   /** Frees what has been replaced or deleted, once that is over half of the log. */
   private void clean(long applied) {
     for (int left = CHUNKS_CLEANED_MAX; left > 0; left--) {
-      if (log.weightBytes() > 2 * (liveBytes + RowLog.CHUNK_BYTES)
-          && log.isFirstChunkStored(applied)) {
-        dropFirstChunk(true);
+      if (log.weightBytes() > 2 * (liveBytes + RowLog.CHUNK_BYTES)) {
+        var _ = dropFirstChunk(applied, true);
       }
     }
   }
 
-  private void dropFirstChunk(boolean keepsValues) {
-    catchUp();
+  /** Returns whether the store had any of its records. */
+  private boolean dropFirstChunk(long applied, boolean keepsValues) {
+    boolean wasAnyStored = false;
     log.closeFirstChunk();
     int record = log.first();
     for (int ahead = 0; log.isInFirstChunk(record); record = log.next(record), ahead--) {
-      ahead = ahead > 0 ? ahead : fetchSlots(record);
+      ahead = ahead > 0 ? ahead : prefetchSlotsFrom(record);
+      wasAnyStored |= log.stamp(record) < applied;
       if (!index.contains(record)) {
         continue;
       }
-      if (log.hasValue(record) && (keepsValues || log.wasRead(record))) {
-        int copy = log.appendCopy(record);
-        unindexed = unindexed == NONE ? copy : unindexed;
+      if (log.stamp(record) >= applied
+          || (log.hasValue(record) && (keepsValues || log.wasRead(record)))) {
+        index.put((int) log.hash(record), record, log.appendCopy(record));
       } else {
         remove(record);
       }
     }
-    catchUp();
     log.dropFirstChunk();
+    return wasAnyStored;
   }
 
   private void remove(int record) {
@@ -168,45 +179,24 @@ final class HashedRows implements RowSet {
     liveBytes -= bytes;
   }
 
-  /** A record that is indexed twice, because the stack overflowed, replaces itself. */
-  private void catchUp() {
-    for (int ahead = 0; unindexed != NONE; ahead--) {
-      int next = log.next(unindexed);
-      if (ahead <= 0 && next != NONE) {
-        ahead = fetchSlots(unindexed);
-        fetchRecords(ahead);
-      }
-      int former = index.put(unindexed);
-      liveBytes += liveBytesOf(unindexed) - (former == NONE ? 0 : liveBytesOf(former));
-      unindexed = next;
-    }
-  }
-
-  /**
-   * Brings the slots of some records into the processor's cache, and returns of how many. Java has
-   * no instruction for that, so it loads them in a loop that does nothing else.
-   */
-  private int fetchSlots(int first) {
+  /** Returns for how many records it has done so. */
+  private int prefetchSlotsFrom(int first) {
     int count = 0;
-    for (int record = first; record != NONE && count < fetched.length; record = log.next(record)) {
-      fetched[count++] = (int) log.hash(record);
+    for (int record = first; record != NONE && count < tags.length; record = log.next(record)) {
+      tags[count++] = (int) log.hash(record);
     }
-    for (int i = 0; i < count; i++) {
-      fetched[i] = index.peek(fetched[i]);
-    }
+    prefetchSlots(tags, count);
     return count;
   }
 
-  /** Does the same for the records that those slots name. */
-  private void fetchRecords(int count) {
+  /** Replaces each tag with the record that it probably stands for. */
+  private void prefetchSlots(int[] some, int count) {
     for (int i = 0; i < count; i++) {
-      if (fetched[i] != NONE) {
-        fetched[i] = log.length(fetched[i]);
-      }
+      some[i] = index.peek(some[i]);
     }
   }
 
   private int liveBytesOf(int record) {
-    return log.hasValue(record) ? log.length(record) : 0;
+    return log.hasValue(record) ? log.usedLength(record) : 0;
   }
 }

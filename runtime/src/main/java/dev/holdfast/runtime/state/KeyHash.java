@@ -6,16 +6,15 @@ package dev.holdfast.runtime.state;
  * they cannot know: with a fixed function they could make all of theirs collide.
  */
 public record KeyHash(long seed) {
-  private static final long ODD = 0x9E3779B97F4A7C15L;
+  static final long ODD = 0x9E3779B97F4A7C15L;
 
   /** Returns a hash of which any part is as good as any other. */
   long of(Key key) {
-    long hash = fold(fold(seed ^ key.length()) ^ key.word(0));
-    hash = fold(hash ^ key.word(Long.BYTES));
+    long hash = fold(fold(seed ^ key.word(0)) ^ key.word(Long.BYTES));
     for (int at = 2 * Long.BYTES; at < key.length(); at += Long.BYTES) {
       hash = fold(hash ^ key.word(at));
     }
-    return fold(hash ^ seed);
+    return fold(hash ^ seed ^ key.length());
   }
 
   /** Both halves of the product, so that every bit of the input reaches every bit of the result. */

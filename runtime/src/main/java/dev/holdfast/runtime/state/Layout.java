@@ -192,6 +192,14 @@ public final class Layout {
     return key.first(key.startsWith(STATE) || key.startsWith(WORK) ? 2 : 1);
   }
 
+  /** Returns a number that is the same for all keys of a table, with most entropy at the top. */
+  static int tableHashOf(Key key) {
+    long word = key.word(0);
+    int nameLength = (int) (word >>> (Long.SIZE - 3 * Byte.SIZE)) & 0xFF;
+    int bytes = key.startsWith(MAPS) ? Math.min(Long.BYTES, 3 + nameLength) : 2;
+    return (int) ((word >>> (Long.SIZE - Byte.SIZE * bytes)) * KeyHash.ODD >>> Integer.SIZE);
+  }
+
   private static Key space(int tag) {
     return new Key(new byte[] {(byte) tag});
   }

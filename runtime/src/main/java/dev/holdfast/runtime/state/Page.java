@@ -24,17 +24,24 @@ final class Page {
   private static final int PLACE = 2;
 
   private static final int SLOT = 3;
+  /** A search that has guessed wrong looks this far from there, which is in the next cache line. */
+  private static final int NEAR_ROWS = 2;
+
+  private static final int LINE_BYTES = 64;
   private static final int NO_VALUE = -1;
   private static final int LARGE_VALUE = -2;
-  private static final int OVERHEAD_BYTES = 112;
+  private static final int OVERHEAD_BYTES = 128;
   private static final byte[] NO_RECORDS = {};
   private static final byte[] @Nullable [] NO_LARGE_VALUES = {};
 
   /** The least key that belongs here. */
   final Key low;
 
-  /** Whether a row was read since eviction last came by, which then spares the page once. */
-  boolean wasRead;
+  /**
+   * Whether a row was read or written since eviction last came by, which then spares the page once.
+   * If writes did not count, it could stay at a growing end, and evict each row before its read.
+   */
+  boolean wasUsed;
 
   private final Stem stem;
   private final int prefixLength;
@@ -45,6 +52,10 @@ final class Page {
   private int count;
   private int valueCount;
   private int largeBytes;
+
+  // Copies of what the slots say, which are far away in memory.
+  private long firstHead;
+  private long lastHead;
 
   Page(Key low, Stem stem, int rows, int bytes) {
     this.low = low;
@@ -70,10 +81,13 @@ final class Page {
   /** Returns the key's row, or else the complement of where it belongs. */
   int find(Key key) {
     long head = stem.headOf(key);
+    if (count == 0 || head > lastHead) {
+      return ~count;
+    }
     int first = 0;
     int last = count - 1;
-    // Most new keys belong at the end.
-    for (int row = last; first <= last; row = (first + last) >>> 1) {
+    int guess = guess(head);
+    for (int row = guess; first <= last; ) {
       long found = slots[SLOT * row + HEAD];
       int order = head == found ? compare(key, row) : Long.compare(head, found);
       if (order == 0) {
@@ -83,8 +97,48 @@ final class Page {
       } else {
         last = row - 1;
       }
+      row =
+          row == guess
+              ? Math.max(first, Math.min(last, order > 0 ? row + NEAR_ROWS : row - NEAR_ROWS))
+              : (first + last) >>> 1;
     }
     return ~first;
+  }
+
+  // Three steps of RowSet.prefetch, each of which needs what the one before has loaded.
+
+  int touch() {
+    return count + (int) lastHead + slots.length;
+  }
+
+  int touchSlots(Key key) {
+    if (count == 0) {
+      return 0;
+    }
+    int row = guess(stem.headOf(key));
+    return offset(Math.max(0, row - NEAR_ROWS))
+        + offset(row)
+        + offset(Math.min(count - 1, row + NEAR_ROWS))
+        + records.length;
+  }
+
+  int touchRecords(Key key) {
+    if (count == 0 || records.length == 0) {
+      return 0;
+    }
+    int offset = offset(guess(stem.headOf(key)));
+    return records[Math.max(0, offset - LINE_BYTES)]
+        + records[Math.min(records.length - 1, offset)]
+        + records[Math.min(records.length - 1, offset + LINE_BYTES)];
+  }
+
+  /** Returns where a head would be among evenly spread ones, as counts and times nearly are. */
+  private int guess(long head) {
+    if (head <= firstHead || head >= lastHead) {
+      return head >= lastHead ? count - 1 : 0;
+    }
+    double part = (double) ((head - firstHead) >>> 1) / ((lastHead - firstHead) >>> 1);
+    return (int) (part * (count - 1) + 0.5);
   }
 
   Key key(int row) {
@@ -134,10 +188,12 @@ final class Page {
     slots[slot + STAMP] = stamp;
     slots[slot + PLACE] = place;
     valueCount += value == null ? 0 : 1;
+    firstHead = row == 0 ? head : firstHead;
+    lastHead = row == count ? head : lastHead;
     count++;
   }
 
-  /** Gives a row another value. Only a commit does that, so the stack has room. */
+  /** Gives a row another value. If the stack overflows meanwhile, it must be done again before any read. */
   void replace(int row, Key key, byte @Nullable [] value, long stamp) {
     int formerLength = valueLength(row);
     byte[] large = largeOf(value);
@@ -193,6 +249,8 @@ final class Page {
     if (!stem.equals(source.stem)) {
       slots[SLOT * count + HEAD] = stem.headOf(source.key(row));
     }
+    firstHead = slots[HEAD];
+    lastHead = slots[SLOT * count + HEAD];
     count++;
     valueCount += source.hasValue(row) ? 1 : 0;
   }

@@ -3,7 +3,7 @@ package dev.holdfast.runtime.state;
 import java.util.Arrays;
 
 /**
- * Finds a key's newest record in a {@link RowLog}. It is some hash tables with open addressing,
+ * Finds a key's record in a {@link RowLog}. It is some hash tables with open addressing,
  * each at most half full, and each resized by itself so that no turn pays for all.
  *
  * <p>A slot is 0, or a <em>tag</em> above a record's address. The tag is the low half of the key's
@@ -17,6 +17,10 @@ final class RowIndex {
   private final RowLog log;
   private final long[][] segments = new long[1 << SEGMENT_BITS][];
   private final int[] counts = new int[segments.length];
+
+  /** One less than each segment's length, so that a search need not wait for that to be loaded. */
+  private final int[] masks = new int[segments.length];
+
   private long weightBytes;
 
   RowIndex(RowLog log) {
@@ -31,7 +35,7 @@ final class RowIndex {
   /** Returns the key's record, or {@link RowLog#NONE}. */
   int find(Key key, int tag) {
     long[] slots = segments[segmentOf(tag)];
-    int mask = slots.length - 1;
+    int mask = masks[segmentOf(tag)];
     int at = tag & mask;
     while (slots[at] != 0 && (tagIn(slots[at]) != tag || !log.hasKey((int) slots[at], key))) {
       at = (at + 1) & mask;
@@ -42,42 +46,34 @@ final class RowIndex {
   /** Returns the record that a search for this tag would look at first, or {@link RowLog#NONE}. */
   int peek(int tag) {
     long[] slots = segments[segmentOf(tag)];
-    long slot = slots[tag & (slots.length - 1)];
+    long slot = slots[tag & masks[segmentOf(tag)]];
     return tagIn(slot) == tag ? (int) slot : RowLog.NONE;
   }
 
-  /** Makes a record its key's newest. Returns the one that was, or {@link RowLog#NONE}. */
-  int put(int record) {
-    int tag = (int) log.hash(record);
+  /** Puts a record in the place of its key's former one, which may be {@link RowLog#NONE}. */
+  void put(int tag, int former, int record) {
     int segment = segmentOf(tag);
-    if (counts[segment] >= segments[segment].length / 2) {
+    if (2 * counts[segment] >= masks[segment]) {
       resize(segment);
     }
     long[] slots = segments[segment];
-    int mask = slots.length - 1;
-    int at = tag & mask;
-    while (slots[at] != 0
-        && (tagIn(slots[at]) != tag || !log.haveSameKey((int) slots[at], record))) {
-      at = (at + 1) & mask;
-    }
-    int former = (int) slots[at];
+    int at = slotOf(former, tag, slots);
     slots[at] = (long) tag << Integer.SIZE | (record & 0xFFFF_FFFFL);
     counts[segment] += former == RowLog.NONE ? 1 : 0;
-    return former;
   }
 
-  /** Returns whether a record is its key's newest. */
+  /** Returns whether a record is its key's. */
   boolean contains(int record) {
     int tag = (int) log.hash(record);
     long[] slots = segments[segmentOf(tag)];
     return slots[slotOf(record, tag, slots)] != 0;
   }
 
-  /** Forgets a record that is its key's newest, and with it the key. */
+  /** Forgets a record that is its key's, and with it the key. */
   void remove(int record) {
     int tag = (int) log.hash(record);
     int segment = segmentOf(tag);
-    if (counts[segment] < segments[segment].length / 16) {
+    if (counts[segment] < masks[segment] / 16) {
       resize(segment);
     }
     long[] slots = segments[segment];
@@ -94,6 +90,7 @@ final class RowIndex {
     if (--counts[segment] == 0) {
       weightBytes -= (slots.length - 1L) * Long.BYTES;
       segments[segment] = NO_SLOTS;
+      masks[segment] = 0;
     }
   }
 
@@ -112,6 +109,7 @@ final class RowIndex {
     }
     weightBytes += (long) (resized.length - slots.length) * Long.BYTES;
     segments[segment] = resized;
+    masks[segment] = mask;
   }
 
   private static int slotOf(int record, int tag, long[] slots) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records of {@link HashedRows}, in the order in which they were written. A record is a hash,
- * two lengths, a mark, its key without the table's prefix, and its value. Records lie in chunks,
- * which are added at one end and dropped at the other, so growing copies none.
+ * a stamp, three lengths, a mark, its key without the table's prefix, and its value. Records lie in
+ * chunks, which are added at one end and dropped at the other, so growing copies none.
  *
  * <p>A record is known by its <em>address</em>: its chunk's number, which wraps around, above its
  * offset. A record that is too long for a chunk has one to itself.
@@ -21,16 +21,15 @@ final class RowLog {
   /** Is no record's address, since the first bytes of a chunk are its header. */
   static final int NONE = 0;
 
-  /** Where in a chunk the greatest {@linkplain Section stamp} of its records is. */
-  private static final int STAMP_AT = 0;
+  /** A chunk begins with the offset at which its records end. */
+  private static final int FIRST_RECORD_AT = Integer.BYTES;
 
-  private static final int END_AT = STAMP_AT + Long.BYTES;
-  private static final int FIRST_RECORD_AT = END_AT + Integer.BYTES;
-
-  private static final int VALUE_LENGTH_AT = Long.BYTES;
+  private static final int STAMP_AT = Long.BYTES;
+  private static final int LENGTH_AT = STAMP_AT + Long.BYTES;
+  private static final int VALUE_LENGTH_AT = LENGTH_AT + Integer.BYTES;
   private static final int KEY_LENGTH_AT = VALUE_LENGTH_AT + Integer.BYTES;
-  private static final int WAS_READ_AT = KEY_LENGTH_AT + Character.BYTES;
-  private static final int KEY_AT = WAS_READ_AT + 1;
+  private static final int MARK_AT = KEY_LENGTH_AT + Character.BYTES;
+  private static final int KEY_AT = MARK_AT + 1;
   private static final int NO_VALUE = -1;
 
   private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(CHUNK_BYTES);
@@ -52,7 +51,6 @@ final class RowLog {
   // The last chunk. Its header is written only when it is closed.
   private byte[] open = NO_CHUNK;
   private int openEnd;
-  private long openStamp;
 
   RowLog(Key prefix) {
     this.prefix = prefix;
@@ -80,23 +78,26 @@ final class RowLog {
     int address = reserve(bytes);
     int keyLength = key.length() - prefix.length();
     LONGS.set(open, openEnd, hash);
-    INTS.set(open, openEnd + VALUE_LENGTH_AT, value == null ? NO_VALUE : value.length);
+    INTS.set(open, openEnd + LENGTH_AT, bytes);
     CHARS.set(open, openEnd + KEY_LENGTH_AT, (char) keyLength);
     System.arraycopy(key.bytes(), prefix.length(), open, openEnd + KEY_AT, keyLength);
-    if (value != null) {
-      System.arraycopy(value, 0, open, openEnd + KEY_AT + keyLength, value.length);
-    }
-    openStamp = Math.max(openStamp, stamp);
+    setValue(open, openEnd, keyLength, value, stamp);
     openEnd += bytes;
     return address;
   }
 
-  /** Appends an unmarked copy of a record that the store has, and returns its address. */
+  /** The record must be long enough. */
+  void overwrite(int record, byte @Nullable [] value, long stamp) {
+    setValue(chunkOf(record), offsetOf(record), keyLength(record), value, stamp);
+  }
+
+  /** Appends an unmarked copy of a record, and returns its address. */
   int appendCopy(int record) {
-    int bytes = length(record);
+    int bytes = usedLength(record);
     int address = reserve(bytes);
     System.arraycopy(chunkOf(record), offsetOf(record), open, openEnd, bytes);
-    open[openEnd + WAS_READ_AT] = 0;
+    INTS.set(open, openEnd + LENGTH_AT, bytes);
+    open[openEnd + MARK_AT] = 0;
     openEnd += bytes;
     return address;
   }
@@ -104,6 +105,11 @@ final class RowLog {
   /** Returns the oldest record, or {@link #NONE}. */
   int first() {
     return chunkCount == 0 ? NONE : firstFrom(firstChunk);
+  }
+
+  /** Returns the oldest record that is not in the oldest chunk, or {@link #NONE}. */
+  int firstOfSecondChunk() {
+    return chunkCount < 2 ? NONE : firstFrom(firstChunk + 1);
   }
 
   /** Returns the record that was written next, or {@link #NONE}. */
@@ -119,11 +125,6 @@ final class RowLog {
   /** Returns whether there is such a record, and it lies in the oldest chunk. */
   boolean isInFirstChunk(int record) {
     return record != NONE && record >>> OFFSET_BITS == firstChunk;
-  }
-
-  /** Returns whether there is a chunk, and the store has all that is in the oldest. */
-  boolean isFirstChunkStored(long applied) {
-    return chunkCount > 0 && stamp(firstChunk << OFFSET_BITS) < applied;
   }
 
   /** Has later records go elsewhere than into the oldest chunk. */
@@ -146,14 +147,24 @@ final class RowLog {
     return (long) LONGS.get(chunkOf(record), offsetOf(record));
   }
 
-  /** Returns a stamp that is no less than the record's own. */
   long stamp(int record) {
-    byte[] chunk = chunkOf(record);
-    return chunk == open ? openStamp : (long) LONGS.get(chunk, STAMP_AT);
+    return (long) LONGS.get(chunkOf(record), offsetOf(record) + STAMP_AT);
   }
 
+  /** Returns the room that a record takes, which a shorter value does not fill. */
   int length(int record) {
+    return (int) INTS.get(chunkOf(record), offsetOf(record) + LENGTH_AT);
+  }
+
+  /** Returns how much of that room is in use. */
+  int usedLength(int record) {
     return KEY_AT + keyLength(record) + Math.max(0, valueLength(record));
+  }
+
+  /** Loads the two cache lines that most records lie in. The result means nothing. */
+  int touch(int record) {
+    byte[] chunk = chunkOf(record);
+    return chunk[offsetOf(record)] + chunk[Math.min(chunk.length - 1, offsetOf(record) + 64)];
   }
 
   Key key(int record) {
@@ -164,12 +175,9 @@ final class RowLog {
   }
 
   boolean hasKey(int record, Key key) {
-    return hasKey(record, key.bytes(), prefix.length(), key.length());
-  }
-
-  boolean haveSameKey(int record, int other) {
-    int from = offsetOf(other) + KEY_AT;
-    return hasKey(record, chunkOf(other), from, from + keyLength(other));
+    int from = offsetOf(record) + KEY_AT;
+    int to = from + keyLength(record);
+    return Arrays.equals(chunkOf(record), from, to, key.bytes(), prefix.length(), key.length());
   }
 
   boolean hasValue(int record) {
@@ -183,16 +191,20 @@ final class RowLog {
   }
 
   void markRead(int record) {
-    chunkOf(record)[offsetOf(record) + WAS_READ_AT] = 1;
+    chunkOf(record)[offsetOf(record) + MARK_AT] = 1;
   }
 
   boolean wasRead(int record) {
-    return chunkOf(record)[offsetOf(record) + WAS_READ_AT] != 0;
+    return chunkOf(record)[offsetOf(record) + MARK_AT] != 0;
   }
 
-  private boolean hasKey(int record, byte[] key, int keyFrom, int keyTo) {
-    int from = offsetOf(record) + KEY_AT;
-    return Arrays.equals(chunkOf(record), from, from + keyLength(record), key, keyFrom, keyTo);
+  private static void setValue(
+      byte[] chunk, int offset, int keyLength, byte @Nullable [] value, long stamp) {
+    LONGS.set(chunk, offset + STAMP_AT, stamp);
+    INTS.set(chunk, offset + VALUE_LENGTH_AT, value == null ? NO_VALUE : value.length);
+    if (value != null) {
+      System.arraycopy(value, 0, chunk, offset + KEY_AT + keyLength, value.length);
+    }
   }
 
   /** Returns the address that the next record will have. */
@@ -217,15 +229,13 @@ final class RowLog {
     }
     open = new byte[bytes];
     openEnd = FIRST_RECORD_AT;
-    openStamp = Section.STORED;
     chunks[(firstChunk + chunkCount++) & (chunks.length - 1)] = open;
     weightBytes += bytes;
   }
 
   private void close() {
     if (open != NO_CHUNK) {
-      INTS.set(open, END_AT, openEnd);
-      LONGS.set(open, STAMP_AT, openStamp);
+      INTS.set(open, 0, openEnd);
       open = NO_CHUNK;
       openEnd = 0;
     }
@@ -247,7 +257,7 @@ final class RowLog {
 
   private int endOf(int chunk) {
     byte[] bytes = chunks[chunk & (chunks.length - 1)];
-    return bytes == open ? openEnd : (int) INTS.get(bytes, END_AT);
+    return bytes == open ? openEnd : (int) INTS.get(bytes, 0);
   }
 
   private int keyLength(int record) {

@@ -35,6 +35,14 @@ sealed interface RowSet permits SortedRows, HashedRows {
    */
   void put(Key key, byte @Nullable [] value, long stamp, long applied);
 
+  /**
+   * Brings what a put of each key will need into the processor's cache, so that the waits for memory
+   * overlap. Java has no instruction for that, so it loads them in loops that do little else.
+   *
+   * @param scratch as long as {@code keys}; what is left there keeps the loads from being dropped
+   */
+  void prefetch(Key[] keys, int count, int[] scratch);
+
   /** Drops every row from {@code from} up to but not {@code to}. */
   void clear(Key from, Key to);
 
@@ -46,10 +54,10 @@ sealed interface RowSet permits SortedRows, HashedRows {
   int partCount();
 
   /** Goes on round the parts. Returns the next to be evicted, or -1 if that is spared this time. */
-  int nextToEvict();
+  int nextToEvict(long applied);
 
-  /** Returns the part that a key belongs in if that is full, or else -1. */
-  int fullPartOf(Key key);
+  /** Returns a part that is full, to be evicted before a key is put, or else -1. */
+  int fullPartOf(Key key, long applied);
 
   /** Returns where the values lie that {@link #evict} may leave to the store, or null for none. */
   @Nullable Span evictable(int index, long applied);

@@ -48,7 +48,7 @@ final class SortedRows implements RowSet {
   public byte @Nullable [] get(Key key) {
     Page page = pages[pageOf(key)];
     int row = page.find(key);
-    page.wasRead = true;
+    page.wasUsed = true;
     return row < 0 ? UNKNOWN : page.value(row);
   }
 
@@ -67,6 +67,7 @@ final class SortedRows implements RowSet {
       return;
     }
     scatteredPuts += index < pageCount - 1 ? 1 : 0;
+    page.wasUsed |= stamp != Section.STORED;
     long before = page.weightBytes();
     if (row < 0) {
       page.insert(~row, key, value, stamp);
@@ -79,6 +80,23 @@ final class SortedRows implements RowSet {
     }
   }
 
+  @Override
+  public void prefetch(Key[] keys, int count, int[] scratch) {
+    for (int i = 0; i < count; i++) {
+      scratch[i] = pageOf(keys[i]);
+    }
+    int touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += pages[scratch[i]].touch();
+    }
+    for (int i = 0; i < count; i++) {
+      touched += pages[scratch[i]].touchSlots(keys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      scratch[i] = touched + pages[scratch[i]].touchRecords(keys[i]);
+    }
+  }
+
   /** Adds the values from {@code from} up to but not {@code to}, until {@code into} is full. */
   void scan(Key from, Key to, Rows into) {
     Key start = from.max(prefix);
@@ -88,7 +106,7 @@ final class SortedRows implements RowSet {
     scatteredPuts = 0;
     for (int first = found < 0 ? ~found : found; ; first = 0) {
       Page page = pages[index++];
-      page.wasRead = page.hasValues();
+      page.wasUsed = page.hasValues();
       for (int row = first; page.hasValues() && row < page.count(); row++) {
         byte[] value = page.value(row);
         if (value != null) {
@@ -123,16 +141,16 @@ final class SortedRows implements RowSet {
   }
 
   @Override
-  public int nextToEvict() {
+  public int nextToEvict(long applied) {
     int index = nextToEvict < pageCount ? nextToEvict : 0;
-    boolean isSpared = pages[index].wasRead;
-    pages[index].wasRead = false;
+    boolean isSpared = pages[index].wasUsed;
+    pages[index].wasUsed = false;
     nextToEvict = index + 1;
     return isSpared ? -1 : index;
   }
 
   @Override
-  public int fullPartOf(Key key) {
+  public int fullPartOf(Key key, long applied) {
     int index = pageOf(key);
     return pages[index].count() == Page.ROWS_MAX ? index : -1;
   }

@@ -15,7 +15,10 @@ final class Table {
   /** One turn pays for a change of form, so a larger table keeps its form or is evicted first. */
   static final int CONVERTED_BYTES_MAX = 2 << 20;
 
-  private static final int EMPTY_BYTES = 160;
+  /** A table that has had fewer is in the processor's cache, or too small to pay for the room. */
+  private static final int PUTS_UNTIL_DEFERRED = 256;
+
+  private static final int EMPTY_BYTES = 176;
   private static final int BOUNDS_BYTES = 144;
 
   /** All objects share the bounds of the runtime's own tables, of which there are a few dozen. */
@@ -32,7 +35,10 @@ final class Table {
 
   @Nullable TableFilter filter;
 
+  private final KeyHash hash;
   private RowSet rows;
+  private @Nullable DeferredWrites deferred;
+  private int puts;
   private boolean needsOrder;
   private long weighedBytes;
 
@@ -42,7 +48,8 @@ final class Table {
     }
   }
 
-  Table(Key prefix) {
+  Table(Key prefix, KeyHash hash) {
+    this.hash = hash;
     Bounds bounds =
         isCommon(prefix) ? COMMON.computeIfAbsent(prefix, Bounds::new) : new Bounds(prefix);
     this.prefix = bounds.stem.shared();
@@ -50,12 +57,19 @@ final class Table {
     rows = new SortedRows(bounds.stem);
   }
 
+  /** Returns the rows, once the deferred writes are among them. */
   RowSet rows() {
+    if (deferred != null && !deferred.isEmpty()) {
+      hashIfScattered();
+      deferred.applyTo(rows);
+    }
     return rows;
   }
 
   long weightBytes() {
-    return EMPTY_BYTES + (isCommon(prefix) ? 0 : BOUNDS_BYTES) + rows.weightBytes();
+    return EMPTY_BYTES
+ + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
+ + (deferred == null ? 0 : deferred.weightBytes()) + rows.weightBytes();
   }
 
   /** Returns by how much its weight has changed since this was last asked. */
@@ -70,14 +84,16 @@ final class Table {
   }
 
   /** See {@link RowSet#put}. */
-  void put(Key key, byte @Nullable [] value, long stamp, long applied, KeyHash hash) {
-    if (rows instanceof SortedRows sorted
-        && sorted.scatteredPuts() >= SCATTERED_PUTS_UNTIL_HASHED
-        && !needsOrder
-        && sorted.weightBytes() <= CONVERTED_BYTES_MAX) {
-      convertTo(new HashedRows(prefix, hash));
+  void put(Key key, byte @Nullable [] value, long stamp, long applied) {
+    if (deferred == null && ++puts == PUTS_UNTIL_DEFERRED) {
+      deferred = new DeferredWrites();
     }
-    rows.put(key, value, stamp, applied);
+    if (deferred == null || stamp == Section.STORED || !DeferredWrites.takes(value)) {
+      hashIfScattered();
+      rows().put(key, value, stamp, applied);
+    } else if (!deferred.add(key, value, stamp, applied)) {
+      var _ = rows();
+    }
   }
 
   void sort() {
@@ -87,10 +103,11 @@ final class Table {
 
   /** Drops every row from {@code from} up to but not {@code to}. */
   void clear(Key from, Key to) {
+    RowSet all = rows();
     if (prefix.isIn(from, to) && !to.isBelow(end)) {
       rows = new SortedRows(Stem.of(prefix));
     } else {
-      rows.clear(from, to);
+      all.clear(from, to);
     }
   }
 
@@ -98,6 +115,16 @@ final class Table {
     return prefix.length() <= 2;
   }
 
+  private void hashIfScattered() {
+    if (!needsOrder
+        && rows instanceof SortedRows sorted
+        && sorted.scatteredPuts() >= SCATTERED_PUTS_UNTIL_HASHED
+        && sorted.weightBytes() <= CONVERTED_BYTES_MAX) {
+      convertTo(new HashedRows(prefix, hash));
+    }
+  }
+
+  /** The deferred writes stay deferred. */
   private void convertTo(RowSet other) {
     rows.copyTo(other);
     rows = other;

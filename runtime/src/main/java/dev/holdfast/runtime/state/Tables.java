@@ -28,6 +28,7 @@ final class Tables {
   private static final int MISSES_UNTIL_FILTER = 16;
   private static final long FILTERS_BYTES_MAX = 136 << 20;
   private static final int INNER_RANGES_MAX = 64;
+  private static final int HINT_BITS = 7;
 
   private final ObjectStore store;
   private final KeyHash hash;
@@ -37,6 +38,9 @@ final class Tables {
 
   /** In order. No table's prefix begins another's. */
   private Table[] tables = {};
+
+  /** By a hash of a table's prefix: where among the tables it was last found. */
+  private final byte[] hints = new byte[1 << HINT_BITS];
 
   private long rowBytes;
   private long rowBytesMax = Long.MAX_VALUE;
@@ -97,11 +101,10 @@ final class Tables {
   }
 
   byte @Nullable [] get(Key key) {
-    int index = indexOf(key);
-    if (index < 0) {
+    Table table = find(key);
+    if (table == null) {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
-    Table table = tables[index];
     byte[] value = table.rows().get(key);
     if (value != RowSet.UNKNOWN) {
       return value;
@@ -115,8 +118,8 @@ final class Tables {
 
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
-    int index = indexOf(key);
-    byte[] value = index < 0 ? null : tables[index].rows().get(key);
+    Table table = find(key);
+    byte[] value = table == null ? null : table.rows().get(key);
     return value != null && value != RowSet.UNKNOWN;
   }
 
@@ -158,7 +161,7 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     // A request key is seldom read again, so it is worth no room once the store has it.
-    int full = Layout.isRequestKey(key) ? table.rows().fullPartOf(key) : -1;
+    int full = Layout.isRequestKey(key) ? table.rows().fullPartOf(key, applied) : -1;
     if (full >= 0) {
       evict(table, full);
     }
@@ -166,7 +169,7 @@ final class Tables {
   }
 
   private void put(Table table, Key key, byte @Nullable [] value, long stamp) {
-    table.put(key, value, stamp, applied, hash);
+    table.put(key, value, stamp, applied);
     rowBytes += table.reweigh();
   }
 
@@ -200,7 +203,7 @@ final class Tables {
   private void sort(Table table) {
     if (table.weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
       for (int left = 2 * table.rows().partCount(); left > 0; left--) {
-        evict(table, table.rows().nextToEvict());
+        evictNext(table);
       }
     }
     table.sort();
@@ -269,10 +272,7 @@ final class Tables {
     Arrays.sort(bySize, Comparator.comparingLong(Table::weightBytes).reversed());
     for (Table table : bySize) {
       for (int left = 2 * table.rows().partCount(); left > 0; left--) {
-        int part = table.rows().nextToEvict();
-        if (part >= 0) {
-          evict(table, part);
-        }
+        evictNext(table);
         if (rowBytes <= rowBytesMax) {
           return;
         }
@@ -280,6 +280,13 @@ final class Tables {
     }
     retryAtApplied = applied + Math.max(1, (lastWrite - applied) / 8);
     retryAtBytes = rowBytes + rowBytes / 8;
+  }
+
+  private void evictNext(Table table) {
+    int part = table.rows().nextToEvict(applied);
+    if (part >= 0) {
+      evict(table, part);
+    }
   }
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
@@ -330,17 +337,31 @@ final class Tables {
   }
 
   private Table tableOf(Key key) {
-    int index = indexOf(key);
-    if (index >= 0) {
-      return tables[index];
+    Table table = find(key);
+    return table == null ? addTable(key) : table;
+  }
+
+  private @Nullable Table find(Key key) {
+    int hint = Layout.tableHashOf(key) >>> (Integer.SIZE - HINT_BITS);
+    int index = hints[hint];
+    if (index >= tables.length || !key.startsWith(tables[index].prefix)) {
+      index = indexOf(key);
+      if (index < 0) {
+        return null;
+      }
+      hints[hint] = (byte) (index & Byte.MAX_VALUE);
     }
+    return tables[index];
+  }
+
+  private Table addTable(Key key) {
     if (Layout.isRequestKey(key)) {
       dropRequestKeysBefore(Layout.generationOf(key) - 1);
-      index = indexOf(key);
     }
+    int index = indexOf(key);
     Table[] more = Arrays.copyOf(tables, tables.length + 1);
     System.arraycopy(tables, ~index, more, ~index + 1, tables.length - ~index);
-    more[~index] = new Table(Layout.tableOf(key));
+    more[~index] = new Table(Layout.tableOf(key), hash);
     rowBytes += more[~index].reweigh();
     tables = more;
     return more[~index];

@@ -19,6 +19,9 @@ final class TurnRows {
   private byte[] @Nullable [] values = NO_VALUES;
   private int count;
 
+  /** Has the {@link #bitOf} each key in the list, so that few searches are needed. */
+  private long bits;
+
   /** Once there is one, the list is empty. */
   private @Nullable TreeMap<Key, byte @Nullable []> tree;
 
@@ -47,6 +50,7 @@ final class TurnRows {
       values = Arrays.copyOf(values, Math.max(8, 2 * place));
       keys = Arrays.copyOf(keys, values.length);
     }
+    bits |= bitOf(key);
     byte[] earlier = place == count ? RowSet.UNKNOWN : values[place];
     keys[place] = key;
     values[place] = value;
@@ -117,13 +121,19 @@ final class TurnRows {
     for (; count > 0; count--) {
       values[count - 1] = null;
     }
+    bits = 0;
   }
 
   private int placeOf(Key key) {
-    int place = 0;
+    int place = (bits & bitOf(key)) == 0 ? count : 0;
     while (place < count && !keys[place].equals(key)) {
       place++;
     }
     return place;
+  }
+
+  private static long bitOf(Key key) {
+    long mixed = (key.word(0) + Long.rotateLeft(key.word(Long.BYTES), 29)) * KeyHash.ODD;
+    return 1L << (mixed >>> (Long.SIZE - 6));
   }
 }

@@ -1,0 +1,62 @@
+package dev.holdfast.runtime.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A busy {@link Table}'s latest writes, which wait until it is read or there are some dozens. One
+ * at a time, each would wait for memory two or three times. Together they wait about as often.
+ */
+final class DeferredWrites {
+  /** The keys and values are still in the processor's cache after this many turns. */
+  private static final int COUNT_MAX = 32;
+
+  private static final int PREFETCHED_MIN = 4;
+  private static final int VALUE_BYTES_MAX = 512;
+  private static final int OVERHEAD_BYTES = 1024;
+  private static final int WRITE_BYTES = 96;
+
+  private final Key[] keys = new Key[COUNT_MAX];
+  private final byte[] @Nullable [] values = new byte[COUNT_MAX][];
+  private final long[] stamps = new long[COUNT_MAX];
+  private final int[] scratch = new int[COUNT_MAX];
+  private int count;
+  private int done;
+  private int bytes;
+  private long applied;
+
+  static boolean takes(byte @Nullable [] value) {
+    return value == null || value.length <= VALUE_BYTES_MAX;
+  }
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  long weightBytes() {
+    return OVERHEAD_BYTES + bytes;
+  }
+
+  /** Takes what {@link RowSet#put} does, and returns whether there is room for another. */
+  boolean add(Key key, byte @Nullable [] value, long stamp, long applied) {
+    bytes += WRITE_BYTES + (value == null ? 0 : value.length);
+    this.applied = applied;
+    keys[count] = key;
+    values[count] = value;
+    stamps[count] = stamp;
+    return ++count < COUNT_MAX;
+  }
+
+  /** A put in which the stack overflowed is made again the next time. */
+  void applyTo(RowSet rows) {
+    if (count >= PREFETCHED_MIN) {
+      rows.prefetch(keys, count, scratch);
+    }
+    for (; done < count; done++) {
+      rows.put(keys[done], values[done], stamps[done], applied);
+      values[done] = null;
+    }
+    count = 0;
+    done = 0;
+    bytes = 0;
+  }
+}
