@@ -12,8 +12,9 @@ final class DeferredWrites {
 
   private static final int PREFETCHED_MIN = 4;
   private static final int VALUE_BYTES_MAX = 512;
-  private static final int OVERHEAD_BYTES = 1024;
-  private static final int WRITE_BYTES = 96;
+
+  /** The arrays, and what they hold on average. */
+  static final int WEIGHT_BYTES = 4096;
 
   private final Key[] keys = new Key[COUNT_MAX];
   private final byte[] @Nullable [] values = new byte[COUNT_MAX][];
@@ -21,7 +22,6 @@ final class DeferredWrites {
   private final int[] scratch = new int[COUNT_MAX];
   private int count;
   private int done;
-  private int bytes;
   private long applied;
 
   static boolean takes(byte @Nullable [] value) {
@@ -32,13 +32,8 @@ final class DeferredWrites {
     return count == 0;
   }
 
-  long weightBytes() {
-    return OVERHEAD_BYTES + bytes;
-  }
-
   /** Takes what {@link RowSet#put} does, and returns whether there is room for another. */
   boolean add(Key key, byte @Nullable [] value, long stamp, long applied) {
-    bytes += WRITE_BYTES + (value == null ? 0 : value.length);
     this.applied = applied;
     keys[count] = key;
     values[count] = value;
@@ -57,6 +52,5 @@ final class DeferredWrites {
     }
     count = 0;
     done = 0;
-    bytes = 0;
   }
 }

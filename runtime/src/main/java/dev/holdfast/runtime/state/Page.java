@@ -24,13 +24,13 @@ final class Page {
   private static final int PLACE = 2;
 
   private static final int SLOT = 3;
-  /** A search that has guessed wrong looks this far from there, which is in the next cache line. */
+  /** The slot this many rows away lies in the next cache line. */
   private static final int NEAR_ROWS = 2;
 
   private static final int LINE_BYTES = 64;
   private static final int NO_VALUE = -1;
   private static final int LARGE_VALUE = -2;
-  private static final int OVERHEAD_BYTES = 128;
+  private static final int OVERHEAD_BYTES = 136;
   private static final byte[] NO_RECORDS = {};
   private static final byte[] @Nullable [] NO_LARGE_VALUES = {};
 
@@ -56,6 +56,11 @@ final class Page {
   // Copies of what the slots say, which are far away in memory.
   private long firstHead;
   private long lastHead;
+  private int usualLength;
+
+  /** Keeps the compiler from dropping loads that are made early only to fill the cache. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   Page(Key low, Stem stem, int rows, int bytes) {
     this.low = low;
@@ -84,12 +89,22 @@ final class Page {
     if (count == 0 || head > lastHead) {
       return ~count;
     }
-    int first = 0;
-    int last = count - 1;
-    int guess = guess(head);
-    for (int row = guess; first <= last; ) {
-      long found = slots[SLOT * row + HEAD];
-      int order = head == found ? compare(key, row) : Long.compare(head, found);
+    // Unlike those of a binary search, these loads do not wait for each other.
+    int first = guess(head);
+    touched = touchRecord(first);
+    while (first > 0 && head(first - 1) >= head) {
+      first--;
+    }
+    while (head(first) < head) {
+      first++;
+    }
+    int last = first - 1;
+    while (last + 1 < count && head(last + 1) == head) {
+      last++;
+    }
+    while (first <= last) {
+      int row = (first + last) >>> 1;
+      int order = compare(key, row);
       if (order == 0) {
         return row;
       } else if (order > 0) {
@@ -97,39 +112,36 @@ final class Page {
       } else {
         last = row - 1;
       }
-      row =
-          row == guess
-              ? Math.max(first, Math.min(last, order > 0 ? row + NEAR_ROWS : row - NEAR_ROWS))
-              : (first + last) >>> 1;
     }
     return ~first;
   }
 
-  // Three steps of RowSet.prefetch, each of which needs what the one before has loaded.
-
+  /** The first step of {@link RowSet#prefetch}. The result means nothing. */
   int touch() {
-    return count + (int) lastHead + slots.length;
+    return count + (int) lastHead;
   }
 
-  int touchSlots(Key key) {
-    if (count == 0) {
+  /** The second step, for which the first has found the arrays. */
+  int touch(Key key) {
+    long head = stem.headOf(key);
+    if (count == 0 || head > lastHead) {
       return 0;
     }
-    int row = guess(stem.headOf(key));
+    int row = guess(head);
     return offset(Math.max(0, row - NEAR_ROWS))
         + offset(row)
         + offset(Math.min(count - 1, row + NEAR_ROWS))
-        + records.length;
+        + touchRecord(row);
   }
 
-  int touchRecords(Key key) {
-    if (count == 0 || records.length == 0) {
-      return 0;
-    }
-    int offset = offset(guess(stem.headOf(key)));
-    return records[Math.max(0, offset - LINE_BYTES)]
-        + records[Math.min(records.length - 1, offset)]
-        + records[Math.min(records.length - 1, offset + LINE_BYTES)];
+  /** Loads the place where a row's record is if all were appended in order, and are as long. */
+  private int touchRecord(int row) {
+    int offset = row * usualLength;
+    return offset < end ? records[offset] + records[Math.min(end - 1, offset + LINE_BYTES)] : 0;
+  }
+
+  private long head(int row) {
+    return slots[SLOT * row + HEAD];
   }
 
   /** Returns where a head would be among evenly spread ones, as counts and times nearly are. */
@@ -190,6 +202,7 @@ final class Page {
     valueCount += value == null ? 0 : 1;
     firstHead = row == 0 ? head : firstHead;
     lastHead = row == count ? head : lastHead;
+    usualLength = end / (count + 1);
     count++;
   }
 
@@ -251,6 +264,7 @@ final class Page {
     }
     firstHead = slots[HEAD];
     lastHead = slots[SLOT * count + HEAD];
+    usualLength = end / (count + 1);
     count++;
     valueCount += source.hasValue(row) ? 1 : 0;
   }
@@ -317,6 +331,7 @@ final class Page {
     records = packed;
     slots = moved;
     end = packedEnd;
+    usualLength = end / (count == 0 ? 1 : count);
   }
 
   private int compare(Key key, int row) {

@@ -31,8 +31,11 @@ final class Section {
   private Key[] keys = NO_KEYS;
   private byte[] @Nullable [] values = NO_VALUES;
 
-  /** A hash table that is at most half full. A slot is 0, or one more than a key's place. */
+  /** A hash table that is at most half full. A slot is a key's place plus {@link #base}. */
   private int[] slots = NO_SLOTS;
+
+  /** Any lower slot is free, so a seal frees them all by raising this. */
+  private int base = 1;
 
   private int count;
 
@@ -74,14 +77,14 @@ final class Section {
   void put(Key key, byte @Nullable [] value) {
     reserve();
     int slot = slotOf(key);
-    int place = slots[slot] - 1;
+    int place = slots[slot] - base;
     bytes += (int) sizeOf(key, value);
     if (place >= replacedFrom) {
       bytes -= (int) sizeOf(key, values[place]);
       values[place] = value;
     } else {
+      slots[slot] = base + count;
       add(key, value);
-      slots[slot] = count;
     }
   }
 
@@ -98,14 +101,14 @@ final class Section {
       return null;
     }
     byte[] changes = encode();
-    if (keys.length > ROWS_KEPT_MAX) {
+    if (keys.length > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
       keys = NO_KEYS;
       values = NO_VALUES;
       slots = NO_SLOTS;
+      base = 1;
     } else {
-      Arrays.fill(keys, 0, count, null);
       Arrays.fill(values, 0, count, null);
-      Arrays.fill(slots, 0);
+      base += count;
     }
     count = 0;
     replacedFrom = 0;
@@ -125,7 +128,7 @@ final class Section {
       values = Arrays.copyOf(values, keys.length);
       slots = new int[2 * keys.length];
       for (int place = replacedFrom; place < count; place++) {
-        slots[slotOf(keys[place])] = place + 1;
+        slots[slotOf(keys[place])] = base + place;
       }
     }
   }
@@ -134,7 +137,7 @@ final class Section {
   private int slotOf(Key key) {
     int mask = slots.length - 1;
     int slot = (int) hash.of(key) & mask;
-    while (slots[slot] != 0 && !keys[slots[slot] - 1].equals(key)) {
+    while (slots[slot] >= base && !keys[slots[slot] - base].equals(key)) {
       slot = (slot + 1) & mask;
     }
     return slot;

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A table's rows in the order of their keys, as a list of {@linkplain Page pages}. */
 final class SortedRows implements RowSet {
   private static final long[] NO_HEADS = {};
+  private static final int RECENT_PAGES = 256;
 
   private final Key prefix;
 
@@ -21,6 +22,7 @@ final class SortedRows implements RowSet {
   private int nextToEvict;
   private int nextToClean;
   private int scatteredPuts;
+  private int lastInsertedInto;
 
   SortedRows(Stem table) {
     prefix = table.shared();
@@ -39,7 +41,10 @@ final class SortedRows implements RowSet {
     return pageCount;
   }
 
-  /** Returns how many rows have been put elsewhere than at the end, since the last scan. */
+  /**
+   * Returns by how many the scattered puts since the last scan outnumber the others. Those are
+   * inserts in a run and changes of recent rows, which are cheaper here than in a hash table.
+   */
   int scatteredPuts() {
     return scatteredPuts;
   }
@@ -66,7 +71,12 @@ final class SortedRows implements RowSet {
       put(key, value, stamp, applied);
       return;
     }
-    scatteredPuts += index < pageCount - 1 ? 1 : 0;
+    boolean isNear =
+        row < 0
+            ? index == lastInsertedInto || index == pageCount - 1
+            : index >= pageCount - RECENT_PAGES;
+    scatteredPuts = Math.max(0, scatteredPuts + (isNear ? -1 : 1));
+    lastInsertedInto = row < 0 ? index : lastInsertedInto;
     page.wasUsed |= stamp != Section.STORED;
     long before = page.weightBytes();
     if (row < 0) {
@@ -90,10 +100,7 @@ final class SortedRows implements RowSet {
       touched += pages[scratch[i]].touch();
     }
     for (int i = 0; i < count; i++) {
-      touched += pages[scratch[i]].touchSlots(keys[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      scratch[i] = touched + pages[scratch[i]].touchRecords(keys[i]);
+      scratch[i] = touched + pages[scratch[i]].touch(keys[i]);
     }
   }
 
@@ -212,6 +219,9 @@ final class SortedRows implements RowSet {
     long head = pageCount == 1 ? 0 : stem.headOf(key);
     int first = 0;
     int last = pageCount - 1;
+    if (last > RECENT_PAGES && head > heads[last - RECENT_PAGES]) {
+      first = last - RECENT_PAGES;
+    }
     // The newest rows are the busiest, and most tables grow at their end.
     for (int index = last; first < last; index = (first + last + 1) >>> 1) {
       if (head == heads[index] ? key.isBelow(pages[index].low) : head < heads[index]) {

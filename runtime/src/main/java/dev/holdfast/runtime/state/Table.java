@@ -66,14 +66,19 @@ final class Table {
     return rows;
   }
 
+  boolean hasDeferredWrites() {
+    return deferred != null && !deferred.isEmpty();
+  }
+
   long weightBytes() {
     return EMPTY_BYTES
  + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
- + (deferred == null ? 0 : deferred.weightBytes()) + rows.weightBytes();
+ + (deferred == null ? 0 : DeferredWrites.WEIGHT_BYTES) + rows.weightBytes();
   }
 
   /** Returns by how much its weight has changed since this was last asked. */
   long reweigh() {
+    var _ = rows();
     long before = weighedBytes;
     weighedBytes = weightBytes();
     return weighedBytes - before;
@@ -83,17 +88,18 @@ final class Table {
     return rows instanceof SortedRows;
   }
 
-  /** See {@link RowSet#put}. */
-  void put(Key key, byte @Nullable [] value, long stamp, long applied) {
+  /** Does what {@link RowSet#put} does, now or later. Returns what {@link #reweigh} does, or 0. */
+  long put(Key key, byte @Nullable [] value, long stamp, long applied) {
     if (deferred == null && ++puts == PUTS_UNTIL_DEFERRED) {
       deferred = new DeferredWrites();
     }
     if (deferred == null || stamp == Section.STORED || !DeferredWrites.takes(value)) {
       hashIfScattered();
       rows().put(key, value, stamp, applied);
-    } else if (!deferred.add(key, value, stamp, applied)) {
-      var _ = rows();
+    } else if (deferred.add(key, value, stamp, applied)) {
+      return 0;
     }
+    return reweigh();
   }
 
   void sort() {

@@ -105,7 +105,7 @@ final class Tables {
     if (table == null) {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
-    byte[] value = table.rows().get(key);
+    byte[] value = rowsOf(table).get(key);
     if (value != RowSet.UNKNOWN) {
       return value;
     }
@@ -119,7 +119,7 @@ final class Tables {
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
     Table table = find(key);
-    byte[] value = table == null ? null : table.rows().get(key);
+    byte[] value = table == null ? null : rowsOf(table).get(key);
     return value != null && value != RowSet.UNKNOWN;
   }
 
@@ -161,7 +161,7 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     // A request key is seldom read again, so it is worth no room once the store has it.
-    int full = Layout.isRequestKey(key) ? table.rows().fullPartOf(key, applied) : -1;
+    int full = Layout.isRequestKey(key) ? rowsOf(table).fullPartOf(key, applied) : -1;
     if (full >= 0) {
       evict(table, full);
     }
@@ -169,8 +169,7 @@ final class Tables {
   }
 
   private void put(Table table, Key key, byte @Nullable [] value, long stamp) {
-    table.put(key, value, stamp, applied);
-    rowBytes += table.reweigh();
+    rowBytes += table.put(key, value, stamp, applied);
   }
 
   /** Commits the deletion of every key under a prefix. */
@@ -191,7 +190,7 @@ final class Tables {
   /** Adds the rows of a known range, and returns where the scan is to go on. */
   private Key scanKnown(Key from, Key to, Rows into) {
     for (int i = firstFrom(from); !into.isFull() && startsBelow(i, to); i++) {
-      if (!(tables[i].rows() instanceof SortedRows sorted)) {
+      if (!(rowsOf(tables[i]) instanceof SortedRows sorted)) {
         sort(tables[i]);
         return from.max(tables[i].prefix); // Less may be known now.
       }
@@ -202,12 +201,19 @@ final class Tables {
 
   private void sort(Table table) {
     if (table.weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
-      for (int left = 2 * table.rows().partCount(); left > 0; left--) {
+      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
         evictNext(table);
       }
     }
     table.sort();
     rowBytes += table.reweigh();
+  }
+
+  private RowSet rowsOf(Table table) {
+    if (table.hasDeferredWrites()) {
+      rowBytes += table.reweigh();
+    }
+    return table.rows();
   }
 
   private long filterBytes() {
@@ -271,7 +277,7 @@ final class Tables {
     Table[] bySize = tables.clone();
     Arrays.sort(bySize, Comparator.comparingLong(Table::weightBytes).reversed());
     for (Table table : bySize) {
-      for (int left = 2 * table.rows().partCount(); left > 0; left--) {
+      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
         evictNext(table);
         if (rowBytes <= rowBytesMax) {
           return;
@@ -283,7 +289,7 @@ final class Tables {
   }
 
   private void evictNext(Table table) {
-    int part = table.rows().nextToEvict(applied);
+    int part = rowsOf(table).nextToEvict(applied);
     if (part >= 0) {
       evict(table, part);
     }
@@ -291,7 +297,7 @@ final class Tables {
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
   private void evict(Table table, int part) {
-    RowSet.Span span = table.rows().evictable(part, applied);
+    RowSet.Span span = rowsOf(table).evictable(part, applied);
     if (span != null) {
       if (table.filter == null
           && table.misses >= MISSES_UNTIL_FILTER
@@ -299,12 +305,12 @@ final class Tables {
         addFilter(table, null);
       }
       if (table.filter != null) {
-        table.rows().addEvictable(part, applied, table.filter);
+        rowsOf(table).addEvictable(part, applied, table.filter);
       }
       table.hasEvicted = true;
       forget(table, span.from(), span.to());
     }
-    table.rows().evict(part, applied);
+    rowsOf(table).evict(part, applied);
     rowBytes += table.reweigh();
   }
 

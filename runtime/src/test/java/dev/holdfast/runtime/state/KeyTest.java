@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class KeyTest {
@@ -23,6 +24,25 @@ class KeyTest {
   }
 
   @Test
+  void keysCompareAndHashAsTheirBytesDoHoweverTheyWereMade() {
+    var random = new Random(1);
+    var hash = new KeyHash(1);
+    for (int i = 0; i < 100_000; i++) {
+      Key stem = extend(extend(new Key(new byte[0]), random), random);
+      Key one = extend(stem, random);
+      Key other = extend(random.nextBoolean() ? stem : one, random);
+      byte[] start = Arrays.copyOf(one.bytes(), Math.min(one.length(), other.length()));
+
+      assertThat(one).isEqualTo(new Key(one.bytes()));
+      assertThat(hash.of(one)).isEqualTo(hash.of(new Key(one.bytes())));
+      assertThat(Integer.signum(one.compareTo(other)))
+          .isEqualTo(Integer.signum(Arrays.compareUnsigned(one.bytes(), other.bytes())));
+      assertThat(Integer.signum(one.compareToPrefix(other)))
+          .isEqualTo(Integer.signum(Arrays.compareUnsigned(start, other.bytes())));
+    }
+  }
+
+  @Test
   void noObjectsKeysLieAmongAnothers() {
     Key map = Layout.qualify(new ObjectAddress("t", "a"), Layout.MAPS).name("m");
     Key longerId = Layout.qualify(new ObjectAddress("t", "am"), Layout.MAPS).name("m");
@@ -37,5 +57,17 @@ class KeyTest {
 
     assertThat(prefix.tag(255).isIn(prefix, prefix.end())).isTrue();
     assertThat(PREFIX.number(256).isIn(prefix, prefix.end())).isFalse();
+  }
+
+  private static Key extend(Key key, Random random) {
+    long number = random.nextLong() >> random.nextInt(Long.SIZE);
+    var zeros = new byte[random.nextInt(10)];
+    return switch (random.nextInt(5)) {
+      case 0 -> key.tag(random.nextInt(3) * 127);
+      case 1 -> key.raw(zeros);
+      case 2 -> key.number(number);
+      case 3 -> key.numbers(number, random.nextInt(3) - 1);
+      default -> key.number(number, PREFIX.number(~number).raw(zeros));
+    };
   }
 }

@@ -110,6 +110,44 @@ class TablesTest {
   }
 
   @Test
+  void aGrowingMapKeepsItsNewRowsUntilTheyHaveBeenRead() {
+    cacheBytes = 1 << 20;
+    for (long n = 0; n < 100_000; n++) {
+      push(n);
+      Key earlier = QUEUE.number(Math.max(0, n - 1_000));
+      turn(() -> assertThat(state.get(earlier)).isNotNull());
+    }
+
+    assertThat(store.gets).isZero();
+  }
+
+  @Test
+  void aTableThatIsWrittenAllOverMatchesAMapAndStaysAboutAsLargeAsItsRows() {
+    var random = new Random(1);
+    var model = new TreeMap<Key, byte[]>();
+    for (int n = 0; n < 300_000; n++) {
+      cacheBytes = n < 150_000 ? 1 << 30 : 100_000;
+      Key key = NAMES.number(random.nextInt(5_000));
+      var value = new byte[random.nextInt(random.nextInt(2_000) == 0 ? 40_000 : 40)];
+      random.nextBytes(value);
+      int choice = random.nextInt(4);
+      turn(() -> {
+        if (choice == 0) {
+          assertThat(state.get(key)).isEqualTo(model.get(key));
+        } else {
+          state.write(key, model.compute(key, (_, _) -> choice == 1 ? null : value));
+        }
+      });
+      if (random.nextInt(500) == 0) {
+        applyAll();
+      }
+      assertThat(state.weightBytes()).isLessThan(2 << 20);
+    }
+
+    turn(() -> scan(NAMES, NAMES.end(), 1_000, model));
+  }
+
+  @Test
   void aQueueThatIsLoadedForEachTurnStepsOverFewOfItsRemovals() {
     push(0);
     for (long n = 0; n < 5_000; n++) {
