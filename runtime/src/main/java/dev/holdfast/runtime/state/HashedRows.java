@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HashedRows implements RowSet {
   private static final int PREFETCHED_MAX = 64;
-  private static final int CHUNKS_CLEANED_MAX = 3;
+
+  /** Each byte that is written or freed pays for cleaning this many, so no put pays for all. */
+  private static final long CLEANED_PER_BYTE = 4;
 
   private final RowLog log;
   private final RowIndex index;
@@ -22,6 +24,9 @@ final class HashedRows implements RowSet {
 
   /** About the size of the records in the index that have a value. */
   private long liveBytes;
+
+  /** How much cleaning has been paid for. */
+  private long cleaningBytes;
 
   /** When eviction last met a chunk of which the store had nothing. Later chunks are newer still. */
   private long stuckAtApplied;
@@ -45,9 +50,6 @@ final class HashedRows implements RowSet {
   @Override
   public void put(Key key, byte @Nullable [] value, long stamp, long applied) {
     int bytes = log.sizeOf(key, value);
-    if (!log.hasRoomFor(bytes)) {
-      clean(applied);
-    }
     long hashed = hash.of(key);
     int former = index.find(key, (int) hashed);
     if (former != NONE && stamp == Section.STORED) {
@@ -60,6 +62,7 @@ final class HashedRows implements RowSet {
       index.put((int) hashed, former, log.append(key, hashed, value, stamp));
     }
     liveBytes += (value == null ? 0 : bytes) - formerBytes;
+    clean(Math.max(bytes, formerBytes), applied);
   }
 
   @Override
@@ -143,12 +146,16 @@ final class HashedRows implements RowSet {
   }
 
   /** Frees what has been replaced or deleted, once that is over half of the log. */
-  private void clean(long applied) {
-    for (int left = CHUNKS_CLEANED_MAX; left > 0; left--) {
-      if (log.weightBytes() > 2 * (liveBytes + RowLog.CHUNK_BYTES)) {
-        var _ = dropFirstChunk(applied, true);
-      }
+  private void clean(int changedBytes, long applied) {
+    cleaningBytes = isWasteful() ? cleaningBytes + CLEANED_PER_BYTE * changedBytes : 0;
+    while (cleaningBytes > 0 && isWasteful()) {
+      cleaningBytes -= log.firstChunkBytes();
+      var _ = dropFirstChunk(applied, true);
     }
+  }
+
+  private boolean isWasteful() {
+    return log.weightBytes() > 2 * (Math.max(0, liveBytes) + RowLog.CHUNK_BYTES);
   }
 
   /** Returns whether the store had any of its records. */

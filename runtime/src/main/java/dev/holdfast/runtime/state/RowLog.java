@@ -64,12 +64,12 @@ final class RowLog {
     return chunkCount;
   }
 
-  int sizeOf(Key key, byte @Nullable [] value) {
-    return KEY_AT + key.length() - prefix.length() + (value == null ? 0 : value.length);
+  int firstChunkBytes() {
+    return chunks[firstChunk & (chunks.length - 1)].length;
   }
 
-  boolean hasRoomFor(int bytes) {
-    return bytes <= open.length - openEnd && openEnd < CHUNK_BYTES;
+  int sizeOf(Key key, byte @Nullable [] value) {
+    return KEY_AT + key.length() - prefix.length() + (value == null ? 0 : value.length);
   }
 
   /** Returns the new record's address. */
@@ -209,7 +209,7 @@ final class RowLog {
 
   /** Returns the address that the next record will have. */
   private int reserve(int bytes) {
-    if (!hasRoomFor(bytes)) {
+    if (bytes > open.length - openEnd || openEnd >= CHUNK_BYTES) {
       addChunk(Math.max(CHUNK_BYTES, FIRST_RECORD_AT + bytes));
     }
     return (firstChunk + chunkCount - 1) << OFFSET_BITS | openEnd;
