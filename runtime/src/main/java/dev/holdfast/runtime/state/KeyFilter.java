@@ -10,7 +10,7 @@ import java.util.List;
 public final class KeyFilter {
   private static final int FIRST_WORDS = 1 << 6;
   private static final int WORDS_MAX = 1 << 20;
-  private static final int GROWTH = 16;
+  private static final int GROWTH = 8;
   private static final int KEYS_PER_WORD = 4;
   private static final int BITS_PER_KEY = 6;
 
@@ -18,7 +18,7 @@ public final class KeyFilter {
   private static final int KEYS_PER_SMALL_WORD = 2;
 
   /** These take 66 MiB, and have room for 34 million keys. */
-  private static final int SEGMENTS_MAX = 12;
+  private static final int SEGMENTS_MAX = 13;
 
   private final List<long[]> segments = new ArrayList<>();
   private long room;

@@ -22,7 +22,6 @@ final class SortedRows implements RowSet {
   private int nextToEvict;
   private int nextToClean;
   private int scatteredPuts;
-  private int lastInsertedInto;
 
   SortedRows(Stem table) {
     prefix = table.shared();
@@ -41,10 +40,7 @@ final class SortedRows implements RowSet {
     return pageCount;
   }
 
-  /**
-   * Returns by how many the scattered puts since the last scan outnumber the others. Those are
-   * inserts in a run and changes of recent rows, which are cheaper here than in a hash table.
-   */
+  /** Returns how many rows have been put elsewhere than at the end, since the last scan. */
   int scatteredPuts() {
     return scatteredPuts;
   }
@@ -71,12 +67,7 @@ final class SortedRows implements RowSet {
       put(key, value, stamp, applied);
       return;
     }
-    boolean isNear =
-        row < 0
-            ? index == lastInsertedInto || index == pageCount - 1
-            : index >= pageCount - RECENT_PAGES;
-    scatteredPuts = Math.max(0, scatteredPuts + (isNear ? -1 : 1));
-    lastInsertedInto = row < 0 ? index : lastInsertedInto;
+    scatteredPuts += index < pageCount - 1 ? 1 : 0;
     page.wasUsed |= stamp != Section.STORED;
     long before = page.weightBytes();
     if (row < 0) {
