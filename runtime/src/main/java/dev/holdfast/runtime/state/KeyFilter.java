@@ -29,9 +29,12 @@ public final class KeyFilter {
     if (room == 0 && segments.size() < SEGMENTS_MAX) {
       grow();
     }
-    room--;
     long[] words = segments.getLast();
-    words[wordOf(hash, words)] |= bitsOf(hash);
+    int word = wordOf(hash, words);
+    long before = words[word];
+    words[word] |= bitsOf(hash);
+    // A few keys that are evicted again and again must not make it grow for ever.
+    room -= words[word] == before ? 0 : 1;
   }
 
   /** Returns false only if the key was never added. */
