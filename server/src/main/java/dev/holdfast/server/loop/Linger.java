@@ -17,6 +17,10 @@ public final class Linger {
   private static final int REQUESTS_FOR_NONE = 2;
 
   private static final int REQUESTS_FOR_ALL = 8;
+
+  /** So many more requests stretch the time by its own length. Only a host that is full has them. */
+  private static final int REQUESTS_PER_STRETCH = 32;
+
   private static final int BURSTS_AVERAGED = 32;
 
   /** Linux lets a sleeper oversleep by this much, so a shorter nap cannot be had. */
@@ -24,6 +28,7 @@ public final class Linger {
 
   private final LongSupplier longestNanos;
   private final IntSupplier requestsInHand;
+  private final int stretch;
   private double meanRequests;
   private volatile long nanos;
 
@@ -34,8 +39,18 @@ public final class Linger {
 
   /** For a time whose most changes, and is asked on the loop too. */
   public Linger(LongSupplier longestNanos, IntSupplier requestsInHand) {
+    this(longestNanos, requestsInHand, 1);
+  }
+
+  private Linger(LongSupplier longestNanos, IntSupplier requestsInHand, int stretch) {
+    this.stretch = stretch;
     this.longestNanos = longestNanos;
     this.requestsInHand = requestsInHand;
+  }
+
+  /** Returns one that goes on growing with a larger crowd, to so many times as long. */
+  public Linger stretched(int times) {
+    return new Linger(longestNanos, requestsInHand, times);
   }
 
   /** Returns the present time. Any thread may ask. */
@@ -47,10 +62,11 @@ public final class Linger {
   void after(long burstNanos) {
     long nanosMax = longestNanos.getAsLong();
     if (nanosMax > 0) {
-      int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL);
+      int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL + (stretch - 1) * REQUESTS_PER_STRETCH);
       meanRequests += (requests - meanRequests) / BURSTS_AVERAGED;
       double share = (meanRequests - REQUESTS_FOR_NONE) / (REQUESTS_FOR_ALL - REQUESTS_FOR_NONE);
-      nanos = (long) (nanosMax * Math.clamp(share, 0, 1));
+      double beyond = (meanRequests - REQUESTS_FOR_ALL) / REQUESTS_PER_STRETCH;
+      nanos = (long) (nanosMax * (Math.clamp(share, 0, 1) + Math.clamp(beyond, 0, stretch - 1)));
       LockSupport.parkNanos(nanos - burstNanos - TIMER_SLACK_NANOS);
     }
   }

@@ -8,7 +8,7 @@ class LingerTest {
   private static final long NANOS_MAX = 250_000;
 
   private int requests;
-  private final Linger linger = new Linger(NANOS_MAX, () -> requests);
+  private Linger linger = new Linger(NANOS_MAX, () -> requests);
 
   @Test
   void oneRequestAtATimeIsNeverKeptWaiting() {
@@ -26,6 +26,16 @@ class LingerTest {
     nanosAfter(1000, 50_000);
 
     assertThat(nanosAfter(100, 1)).isZero();
+  }
+
+  @Test
+  void aStretchedWaitIsLongerOnlyForALargerCrowd() {
+    long plain = nanosAfter(1000, 6);
+    linger = linger.stretched(4);
+
+    assertThat(nanosAfter(1000, 6)).isEqualTo(plain);
+    assertThat(nanosAfter(1000, 50_000)).isEqualTo(4 * NANOS_MAX);
+    assertThat(nanosAfter(150, 1)).isZero();
   }
 
   private long nanosAfter(int bursts, int inHand) {
