@@ -18,7 +18,9 @@ public final class Linger {
 
   private static final int REQUESTS_FOR_ALL = 8;
 
-  /** So many more requests stretch the time by its own length. Only a host that is full has them. */
+  /**
+   * So many more requests stretch the time by its own length. Only a host that is full has them.
+   */
   private static final int REQUESTS_PER_STRETCH = 32;
 
   private static final int BURSTS_AVERAGED = 32;
@@ -62,7 +64,10 @@ public final class Linger {
   void after(long burstNanos) {
     long nanosMax = longestNanos.getAsLong();
     if (nanosMax > 0) {
-      int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL + (stretch - 1) * REQUESTS_PER_STRETCH);
+      int requests =
+          Math.min(
+              requestsInHand.getAsInt(),
+              2 * REQUESTS_FOR_ALL + (stretch - 1) * REQUESTS_PER_STRETCH);
       meanRequests += (requests - meanRequests) / BURSTS_AVERAGED;
       double share = (meanRequests - REQUESTS_FOR_NONE) / (REQUESTS_FOR_ALL - REQUESTS_FOR_NONE);
       double beyond = (meanRequests - REQUESTS_FOR_ALL) / REQUESTS_PER_STRETCH;

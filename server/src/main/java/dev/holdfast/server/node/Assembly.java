@@ -83,8 +83,8 @@ final class Assembly {
   private static final long LINGER_NANOS_MAX = Duration.ofMillis(1).toNanos() / Math.min(CORES, 8);
 
   /**
-   * A crowded host of one or two cores lingers for up to 2 ms. With less, wake-ups and packets leave
-   * it no CPU for a sale's buyers. See journal/a-write-in-the-fleet.md.
+   * A crowded host of one or two cores lingers for up to 2 ms. With less, wake-ups and packets
+   * leave it no CPU for a sale's buyers. See journal/a-write-in-the-fleet.md.
    */
   private static final int LINGER_STRETCH = CORES <= 2 ? 2 * CORES : 1;
 
@@ -187,7 +187,8 @@ final class Assembly {
     InetSocketAddress address = engine.links().listen(config.peer());
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
-    loop.linger(new Linger(LINGER_NANOS_MAX, engine.node()::requestsInHand).stretched(LINGER_STRETCH));
+    loop.linger(
+        new Linger(LINGER_NANOS_MAX, engine.node()::requestsInHand).stretched(LINGER_STRETCH));
     instruments.watch(engine.links());
     return address;
   }
