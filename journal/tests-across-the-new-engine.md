@@ -91,3 +91,8 @@ It covers 796b9770 to d3b385d5, by the diff and not by the lists above. The revi
 
 **`bench sale` is no kinder.** Its defaults, its crowd, the timing of a wait and the audit's rules are the same. `--warmup` is off by default, and the audit only reads more at once.
 Two figures need care. "The sale's full rate" compares answers with requests that were due, and double clicks add about 1% to the answers alone. And `bench fleet` now counts tickets among its writes, so it makes a fifth fewer holds than before.
+
+**The new code was read too,** for a lost write or a wrong answer, and none was found: deferred writes and logged rows, rows that only the log has, the wake row, direct JSON, gathered frames, refusals after an attempt that may have run, replies that wait, and sockets.
+Rows that only the log has had just three tests, none with an undone turn. `OutboxModelTest` now drives them at random. It passed 300 seeds, and runs 40. Of those, 2 fail if the latest deletions never reach the tables, and 25 if a row that is put back does not.
+
+The outside check passed with fresh seeds, on a crowded machine: 12016 at eb00d1f9, and 61975 at 23eeb0dd. Neither saw a SIGTERM with requests in hand, and the check uses no sockets or replies that wait. `ForumSimulationTest` passed 60 fresh seeds for those.
