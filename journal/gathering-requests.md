@@ -28,7 +28,7 @@ One run of `bench holds` at 12,000 a second, on 26 nodes that shared 16 cores of
 | through six gatherers | 0.47 to 0.59 | 5.7 to 7.4 | 6.0 to 7.3 | 10 to 17 |
 
 **It saves the owner 11 µs a request, and costs the buyer 2.8 ms and the fleet about 45 µs.** On loopback at this rate that is a poor trade: the owner had room. It is made for the owner that has none,
-which at 20,000 a second is any owner, and on [separate machines](separate-machines.md) a packet costs several times as much. A threshold that went by the loop's load would be better, but the runtime does not know that load. We have not run it on separate machines.
+which at 20,000 a second is any owner, and on [separate machines](separate-machines.md) a packet costs several times as much. A threshold that went by the loop's load would be better, but the runtime does not know that load. We have not run it on separate machines, nor with over 26 nodes.
 
 With no large host, a sale of 8,000 a second went to the same 26 nodes, each confined to two cores that it shared with three others. The show kept its owner for all 40 s, and from its fourth second answered 3,400 to 9,100 a second
 and refused the rest, at a median wait of 25 to 80 ms. Every answer was right. The owner's neighbours took its cores by turns, so we could not see a difference between the seconds with gathering and without.
@@ -36,7 +36,7 @@ and refused the rest, at a median wait of 25 to 80 ms. Every answer was right. T
 ## What went wrong
 
 - **A change of way reordered frames.** We had thought that harmless, since it only shows as a loss. But a loss makes a node send again all that is unanswered, and a repeat that the owner refuses must get 503: 337 buyers did, at the switches of that sale.
-  Reading gathered frames last in each burst covered only one direction. Now a frame that skips numbers *and* came by a new way waits for the others (`Resequencer`).
+  Reading gathered frames last in each burst covered only one direction. Now a frame that skips numbers *and* came by a new way waits for the others (`Resequencer`). We did not repeat that sale.
 - **That wait first began when the frame came,** and so added 150 ms each way to the 300 that a paused gatherer costs. A story failed on it. It now counts from the old way's last frame.
 - **Invitations kept a sender on a gatherer that could no longer reach the owner,** for 800 ms. Only those who were just heard are now invited.
 
