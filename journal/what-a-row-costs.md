@@ -1,7 +1,7 @@
 # What a row costs a busy object
 
 **Decision.** A busy table applies its writes 32 at a time, and reads look through those that wait. Hashed rows lie in a log of chunks, and a table that nobody reads keeps only what the store lacks.
-The stored format is unchanged. This took about two fifths off the rows' share of the hot thread. **The aim, from 18 µs a hold to 4, is missed:** it is about 12.
+The stored format is unchanged. This took about a third off the rows' share of the hot thread. **The aim, from 18 µs a hold to 4, is missed:** it is about 12.
 
 ## The problem
 
@@ -13,11 +13,14 @@ A chain of pointers on that machine took 14 ns a step within 1 MB, 96 within 4 M
 - **The layer alone.** A small program, which is not kept, played a hold's rows over a store that costs nothing. Each variant had a class loader of its own, and they took turns on one thread, since two cores differed by more than two variants.
 - **Real nodes.** Three nodes on eight cores of a crowded machine, with async-profiler on the owner. The machine's speed varied by a fifth, so read each figure beside that of the rest of the thread, whose code was the same.
 
-| 9,000 holds a second; µs a hold | `state` and its reads of the store | the rest of the thread |
-|---|---|---|
-| the old tables (526bc52d) | 20.9 | 17.1 |
-| deferred writes and hashed rows in a log (22b26940), and unread tables set aside | 15.3 | 17.2 |
-| and reads that look through the deferred writes | 12.9 | 17.4 |
+| 9,000 holds a second, two runs; µs a hold | within `ObjectState`, with its reads of the store | the rest of the thread | their ratio |
+|---|---|---|---|
+| the old tables (526bc52d) | 18.4; 17.5 | 19.6; 17.2 | 0.94; 1.02 |
+| deferred writes and hashed rows in a log (22b26940), and unread tables set aside | 12.8; 9.7 | 19.7; 14.8 | 0.65; 0.65 |
+| and reads that look through the deferred writes | 12.0; 13.4 | 18.3; 21.9 | 0.65; 0.61 |
+| and a section's index that shrinks | 12.1; 12.3 | 18.4; 20.3 | 0.66; 0.61 |
+
+The rest includes making keys, and 2 µs of codecs, which did not change.
 
 Setting aside was also timed by itself, against 22b26940, on 32 quiet cores, at 15,000 holds a second, three times in turn. `state` took 16.7, 16.6 and 14.0 µs before, and 12.1, 14.2 and 14.5 after.
 The whole thread took 36.8, 37.6 and 33.0, and then 31.3, 36.2 and 35.4, so there the gain is within the host's noise.
@@ -33,13 +36,13 @@ The layer's figures are ratios to the old tables within one run. Those took 7 to
 | A page is searched by a linear walk from the guess, while the record's likely line is loaded. | 0.76, beside 0.78 | not measured alone |
 | Tables with runs of inserts and changes of recent rows stay sorted, as timers' names would (f05e429e). | 0.82, beside 0.79 | 17.9, beside 21.1 for the old tables: no better. Dropped. |
 | **Unread tables set their writes aside,** and only a map with a floor looks for it. | 0.64, with no reads of seats | the second row above |
-| **Reads look through the deferred writes,** and do not apply them. The section's hash is cheaper. | no change | the third row |
-| The section's index shrinks with its batches. | not measured | not measured |
+| Reads look through the deferred writes, and do not apply them. The section's hash is cheaper. | no change | the third row: within the noise |
+| The section's index shrinks with its batches. | not measured | its search, from 1.1 and 1.2 µs to 0.5; the whole, within the noise |
 | Fetching 25 slots and records around a guess, for timers that share a millisecond. | no change | dropped |
 
-**Wrong guess: it is all misses of data.** A put right after a get of the same key misses nothing, and yet cost 250 to 340 ns on a real node, against 100 in the layer's loop.
-We think that its code and branches are cold by the next turn. The same puts in a loop of 32 took 2 µs off a hold, which the layer alone cannot show.
-For the same reason `simulate engine` shows half of the real cost, and we found no way to make it faithful.
+**Wrong guess: it is all misses of data.** A put right after a get of the same key misses nothing, and yet cost 250 to 340 ns on a real node, against about 100 in the layer's loop.
+**So we guessed that its code was cold,** and had those puts made 32 at a time too. A first run showed 2 µs less, but that was the profiler charging a handler's inlined code to `StoredMap` in the run before. Summed under `ObjectState`'s own methods, the cost had only moved from gets to commits.
+We do not know why a real node takes twice as long as the layer or `simulate engine`. This virtual machine has no hardware counters to ask.
 
 **Wrong guess: a roomier index is faster.** A quarter full and sized for the largest batch, the section's took 78 ns a row, twice as much as before.
 
