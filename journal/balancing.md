@@ -1,5 +1,7 @@
 # Repair and balancing
 
+[A sale that nobody announced](an-unannounced-sale.md) has since changed how heat is counted and weighed.
+
 **Repair has no master.** Each owner replaces its own voters that have been silent for the grace
 period (30 s, twice the pause that we promise to ride out), four shards at a time, those with the
 fewest copies first. A newcomer that stays silent is dropped from the plan and shunned for a while,

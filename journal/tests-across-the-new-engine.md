@@ -66,6 +66,14 @@ Four classes about calls were also run as they were at 2a26d295.
 | `CoDelTest` and `ThrottleTest`, three each | They were expected to fail, and now assert their old limits. The two that wanted exactly 512 want at most 512, since the allowance is now 256 to 512 |
 | `ThrottleTest`, all | No request had a key of its client's. Each now has one of its own, but for the two tests of such clients, where a thousand keys go round. No limit moved, but see [the second review](#the-second-review) |
 
+## Changed later, in the work on the fleet
+
+| test | what changed, and why |
+|---|---|
+| `HeatTest.anOwnerThatGetsLittleDoneDoesNotOverruleWhatIsExpected` | Owners measure nothing now, so the low figure comes as demand. A weight is 250 writes and not 1,000, so it expects the weights of the same rates, at the same times |
+| `BalancingTest` | The same rates and limits. A rate of 40,000 weighs four times as much |
+| `bench fleet` | Half of its holds send a ticket, which counts as a write. So 1,333 writes are 533 holds, not 667. `--with-account 0` gives the old load |
+
 ## Gone with their mechanism
 
 `OverlayTest`, `VersionTableTest` and `WritesTest` have heirs in `TablesTest`, `PaceTest` in `LingerTest`, and `ReadBackTest` in `WakingTest`. `ListerTest` was rewritten for the directory, with 100 deleted objects for 100,000, and an exact count of rows.
