@@ -183,6 +183,32 @@ class ManyTimersTest {
   }
 
   @Test
+  void timersHaveAHeadStartOverRequestsAndThenShareTheTime() {
+    start(Limits.DEFAULTS);
+    set("x", 100, SECOND);
+    rig.onLine =
+        line -> {
+          fired.add(line);
+          rig.standStill(Duration.ofMillis(5));
+        };
+    rig.standStill(SECOND.plusMillis(1));
+    for (int i = 0; i < 100; i++) {
+      rig.a.submit(
+          rig.get(
+              "x",
+              _ -> {
+                rig.standStill(Duration.ofMillis(5));
+                return fired.add("request");
+              }));
+    }
+
+    rig.settle();
+
+    assertThat(fired.indexOf("request")).isBetween(50, 53);
+    assertThat(fired.subList(0, 100)).filteredOn("request"::equals).hasSizeBetween(23, 25);
+  }
+
+  @Test
   void dueTimersWaitForRoomInTheLog() {
     start(Limits.DEFAULTS);
     set("x", 200, SECOND);
