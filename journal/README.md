@@ -39,6 +39,9 @@ were only weighed, or tried and thrown away.
 - [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
 - [Garbage in the hot turn](garbage-in-the-hot-turn.md): why trimming it gained nothing.
 - [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md).
+- [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
+- [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
+- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md).
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
 - [What the queues cost a busy object](what-the-queues-cost.md), and [recovering from a service's outage](recovering-from-an-outage.md).
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).

@@ -30,6 +30,8 @@ Four classes about calls were also run as they were at 2a26d295.
 | `FailingNeighboursTest` with a plain timer behind its own object's refunds; `UntriedCallsTest`'s backlog that nobody has sent | [inherited calls](bugs/inherited-calls-wait-behind-their-own-backlog.md) |
 | `ManyTimersTest` (two), `MailboxTest`, `RequestKeysTest` | [small limits](bugs/limits-that-the-new-engine-misses.md) |
 
+`MailboxTest.timersThatNeverLetUp...` has its old bounds of 70 to 80 again, and is no longer expected to fail. Its helper posts through the mailbox's `Intake`. `ManyTimersTest.timersHaveAHeadStart...` shows the same of real timers.
+
 ## Changed with good cause
 
 | test | verdict |
