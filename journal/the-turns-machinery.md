@@ -10,7 +10,7 @@ A worker was woken for about two turns at a time, and so nearly always began wit
 
 ## Method
 
-Runs differ by more than these designs do. So KNOBS changes the design every two seconds within one run, and `bench/knobs.py` there reports each design's median cell.
+Runs differ by more than these designs do. So 5aa94984 changes the design every two seconds within one run, and `bench/knobs.py` there reports each design's median cell.
 These are six sales of 15,000 holds a second with 50,000 watchers, on 32 quiet EPYC cores. In the first the host withheld 1.4 cores, and in the others under 0.1. Every answer was right.
 Each row adds one change to the row above it, but the last two, which each add to the fourth.
 
@@ -32,7 +32,8 @@ The whole runs had p99s of 211, 98, 180, 10.6, 146 and 42 ms, set by seconds in 
 - **Spinning costs 0.35 cores, and stays.** Without it the hot show's p99 was worse in five runs of six.
 - **Spinning only for short waits gained nothing here.** We kept it for the object that is dedicated a thread and is called only every few milliseconds: on a crowded machine a second show had spun away 0.17 cores.
 - **A pipeline gains nothing that can be measured.** All that does not depend on the object's state, and runs none of the author's code, is 0.9 µs. The worker must then fetch the results from the loop's core, and the owner's loop is the next thread to fill.
-- LOOK
+- **Looking ahead gained nothing, and is gone** (38d68d49 has it). Before a turn, the worker read the next fifteen events and their keys' slots and filters in tight loops, so that the misses would overlap.
+  In a profile the lookups of keys fell from 1.05 µs to under 0.4, but the loops took 1.3. We suspected that the queues were too short, and tried 28,000 a second without watchers, in one run: 0.77 of a core with it, and 0.74 without.
 
 ## Changes that were only profiled
 
@@ -57,5 +58,5 @@ The allocation meter is read less often, and Larkfield's blocks of seats are eig
 
 ## What is left
 
-**The hot thread still takes 37 to 50 µs a hold in these runs, where 15 was the goal.** They came before the later changes to rows and queues. The parts in this entry are now about 7 µs of a profile of 32, and none is over 0.8.
+**The hot thread still takes 37 to 50 µs a hold in these runs, where 15 was the goal.** They came before the later changes to rows and queues. After those, the one run at 28,000 without watchers had 26 µs. The parts in this entry are now about 7 µs of a profile of 32, and none is over 0.8.
 Half of a cold object's time on its worker is the store's seek as it loads. Its instance and its `RenameGuard` are a ninth, of which half could be remembered for each type.

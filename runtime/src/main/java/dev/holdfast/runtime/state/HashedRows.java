@@ -198,10 +198,6 @@ final class HashedRows implements RowSet {
     return count;
   }
 
-  int touch(long hashed) {
-    return index.peek((int) hashed);
-  }
-
   /** Replaces each tag with the record that it probably stands for. */
   private void prefetchSlots(int[] some, int count) {
     for (int i = 0; i < count; i++) {

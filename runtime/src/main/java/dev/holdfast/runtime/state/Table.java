@@ -133,12 +133,6 @@ final class Table {
     return weighedBytes - before;
   }
 
-  /** Loads what a search for a key with this hash begins with, and returns anything. */
-  int touch(long hashed) {
-    return (rows instanceof HashedRows index ? index.touch(hashed) : 0)
-        + (filter != null && filter.rulesOut(hashed) ? 1 : 0);
-  }
-
   boolean isSorted() {
     return rows instanceof SortedRows;
   }

@@ -49,13 +49,10 @@ final class TableFilter {
   }
 
   boolean rulesOut(Key key) {
-    return rulesOut(hash.of(key));
-  }
-
-  boolean rulesOut(long hashed) {
     if (givenUp || reading || unread != null) {
       return false;
     }
+    long hashed = hash.of(key);
     return !evicted.mayHave(hashed) && !inherited.mayHave(hashed);
   }
 

@@ -50,10 +50,6 @@ final class Tables {
   private long lastWrite;
   private long scansOfEvicted;
 
-  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
-  @SuppressWarnings("UnusedVariable")
-  private int prefetched;
-
   // A search that finds too few rows to evict has looked at them all, so the next waits for either.
   private long retryAtApplied;
   private long retryAtBytes;
@@ -127,20 +123,6 @@ final class Tables {
       return get(key);
     }
     return read(table, key);
-  }
-
-  /** The second loop does little but load, so that its waits for memory overlap. */
-  void prefetch(List<Key> keys) {
-    var owners = new @Nullable Table[keys.size()];
-    var hashes = new long[owners.length];
-    for (int i = 0; i < owners.length; i++) {
-      owners[i] = tables.find(keys.get(i));
-      hashes[i] = hash.of(keys.get(i));
-    }
-    for (int i = 0; i < owners.length; i++) {
-      Table table = owners[i];
-      prefetched += table == null ? 0 : table.touch(hashes[i]);
-    }
   }
 
   boolean isStored(long stamp) {

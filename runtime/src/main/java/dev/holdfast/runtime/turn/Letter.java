@@ -36,12 +36,6 @@ final class Letter implements Supervised.Work {
   long beganAtNanos;
   long endedAtNanos;
 
-  /** Whether the worker's {@link Lookahead} has seen it. */
-  boolean prefetched;
-
-  /** Nobody reads it, but it keeps the compiler from dropping {@link Event#prefetch}. */
-  int checksum;
-
   /** Whether a batch has it. It is set under the {@link Batcher}'s lock. */
   volatile boolean ended;
 
