@@ -25,6 +25,8 @@ The network is all else that ran on those cores: the tunnel and the kernel's wor
 
 The p99s are of whole runs, and counting disturbed them: in the last, most seconds had 45 to 75, and the five in which we began to count had 100 to 250. The gate's p99 was 20 to 50 ms. So 50 ms for buyers is missed too, except when the hosts withhold little (below).
 
+System calls and syncs were counted only on one machine, on five busy nodes with the first compiler: 11.4 and 0.59 for a write at 2a26d29, and 11.9 and 0.62 now. There the old nodes batch as well as the new.
+
 ## Each lever by itself
 
 Each variant had four turns of four seconds, in a drawn order. 00c68e26 has the code. Waits are the medians of single seconds. CPU varies by about 20 µs between variants that cannot differ.

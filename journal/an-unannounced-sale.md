@@ -78,6 +78,11 @@ Thirty hosts of two cores and three of eight had 200,000 other shows, and then t
 
 Without a sale, 285 s at full load had one planned move and no takeover.
 
+## With no large host
+
+On one machine, six small hosts that shared six cores were offered 20,000 holds a second for 25 s, by buyers who took a 429 as their answer. The show granted 7,500 a second, refused the rest, and gave no wrong answer.
+It kept its owner, whose other 15 shards left. It was not steady: single seconds had from 5,000 to 14,000 answers. The other shows' p99 went from 21 ms to 150, on those same cores.
+
 ## The power cuts
 
 In the third run the large hosts were refused direct I/O, so that a missing sync could show. **Nothing was lost** of 3.9 million holds and 2 million tickets, and no request was given up within its patience of 60 s.
