@@ -53,11 +53,11 @@ final class NewCommand implements Callable<Integer> {
     System.out.printf(
         """
         Made %1$s. Next:
-          holdfast install    # once, so that Maven finds Holdfast
+          %3$s install    # once, so that Maven finds Holdfast
           mvn -f %1$s package
-          holdfast dev %1$s/target/%2$s.jar
+          %3$s dev %1$s/target/%2$s.jar
         """,
-        folder, name);
+        folder, name, Path.of(System.getProperty("holdfast.root", ""), "holdfast"));
     return 0;
   }
 

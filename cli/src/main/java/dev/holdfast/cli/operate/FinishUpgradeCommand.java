@@ -10,8 +10,9 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "finish-upgrade",
     description = {
-      "Switch on the stored format of a new release of Holdfast. Every node must be running it.",
-      "Until then any node can go back to the release before. Afterwards none can."
+      "Switch on the stored format of a new release of Holdfast. Every node must have it.",
+      "Until then any node can go back to the release before. Afterwards none can.",
+      "Between releases that store the same format, it changes nothing."
     })
 public final class FinishUpgradeCommand implements Callable<Integer> {
   @Mixin AdminPort admin;
