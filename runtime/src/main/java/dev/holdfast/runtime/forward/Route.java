@@ -36,9 +36,6 @@ final class Route {
 
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** A shard that nobody has served for this long is out, and not just between two owners. */
-  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final int shard;
   private final long deadlineNanos;
   private final Throttle throttle;
@@ -172,9 +169,6 @@ final class Route {
         if (waitedNanos >= SILENCE_NANOS) {
           forwarder.suspectLink(shard);
         }
-      }
-      if (owner == null && waitedNanos >= OUTAGE_NANOS) {
-        throttle.refuseCrowds(nowNanos);
       }
       if (waitedNanos >= LATE_NANOS && nowNanos - reviewedAtNanos >= LATE_NANOS) {
         reviewLateAttempts(nowNanos);

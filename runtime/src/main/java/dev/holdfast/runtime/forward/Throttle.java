@@ -126,11 +126,6 @@ final class Throttle {
     }
   }
 
-  /** The shard is out, and a crowd that waited for it would be a backlog once it is back. */
-  void refuseCrowds(long nowNanos) {
-    windows.values().forEach(window -> window.onRefused(nowNanos));
-  }
-
   /** Passes on or ends those that need wait no longer, and forgets the windows that are over. */
   void drain(long nowNanos) {
     if (!windows.isEmpty()) {
