@@ -2,9 +2,34 @@
 
 A takeover took 0.2 s at a light load. This entry is about what it costs in the middle of a sale on [the new engine](the-object-engine.md), and what the other faults cost.
 
+## Where it stands
+
+`bench sale` at **half** its rate, with 1,000 watchers and three or four nodes, on 16 cores of a machine that was busy with other work. Every answer was right. Waits are at the nodes that were not struck.
+With no fault, the p99 there is 6 to 10 ms and often more, so these runs cannot show a return to within 10 ms. They show when the slowest wait of each 100 ms was back under 30.
+
+| fault | runs | longest stall, ms | slowest wait under 30 ms after | failed attempts |
+|---|---|---|---|---|
+| `kill -9` of the owner | 2 | 193; 79 | 0.3 s; 0.3 s | none |
+| the owner paused | 1 | 539 | 1.1 s. Its waking showed, with one wait of 73 ms | none |
+| a follower paused, on the slower engine of 6884f232 | 1 | none | never left it. Its waking showed for 2.3 s, with up to 160 ms | none |
+| a follower wiped at 330,000 holds, on that engine | 1 | 47 | up to 270 ms while it started and rehearsed. Full strength took 15 s | none |
+| a rolling restart | 1 | 130 | 0.2 s after the first handover, but up to 300 ms while a node started | 6, at a stopping node |
+| a majority paused for 10 s | 1 | | 7 s after it was back | |
+
+**The whole sale has almost no figure.** We had one session on a quiet machine of 32 cores, at 20,000 a second with all watchers. In three of its five runs the host withheld 4 to 7 cores, and the sale was behind before any fault and never caught up.
+The other two, at 23eeb0dd, were stopped by our own time limit during the audit, so **their answers were not checked**, and only each second's p99 of all buyers is left. It was 6 to 8 ms before the owner was paused, and 610 and 549 in that second.
+In the next it was 369 and 8.8. From then on it shows only the buyers of the paused node, who wait 2 s for each attempt. It was still 6 to 7 s four seconds after that node woke, when the next fault came. We do not know why.
+
+**A node that starts shows in everybody's waits** when all share one machine. In the profile of the wiped follower, the bad seconds were those of its start and rehearsal. The other nodes' loops then got less CPU, not more, and the owner's export took a third of a core.
+So we did not have a follower send the snapshot. We did not tell CPU from disk, try separate machines, or repeat the run with 2 million holds.
+
+**A majority away.** Nobody is refused while a shard is silent, so ten seconds of buyers are all still there, and are served at the show's full speed of 30,000 to 47,000 a second.
+We tried refusing a crowd once its shard has had no owner for a second (487b7417). That turned 25,000 buyers away, and the backlog still took 7 s, in one run on a busier host. An owner admits a standstill only after 3 s,
+half the buyers were with the paused nodes, and one whose first attempt has timed out comes back after a 429. So it was not kept.
+
 ## Where a takeover's time went
 
-Three or four nodes on 16 shared cores, 10,000 holds a second, and one run for each column. The steps come from a trace of the new owner, in ms.
+Three or four nodes on 16 shared cores, 10,000 holds a second, and one or two runs for each column. The steps come from a trace of the new owner, in ms.
 
 | | at first | with [huge pages](huge-pages.md) | with the keeper |
 |---|---|---|---|
@@ -13,9 +38,9 @@ Three or four nodes on 16 shared cores, 10,000 holds a second, and one run for e
 | fence, barrier and fold | | 6 to 15 | 11 |
 | the shard's head | | 6 | 5 |
 | the show's first batch | 70 | 45 to 76 | 75 |
-| the longest stall, as buyers saw it | 381 | 211 to 242 | 193 |
+| the longest stall, as buyers saw it | 381 | 211 to 242 | 193; 79 |
 
-We had expected the coordinator, the repeats of calls or the entry nodes to matter. None did: the stall is the kernel and the load.
+We had expected the coordinator, the repeats of calls or the entry nodes to matter. None did: the stall is the kernel and the load. In the run of 193 ms the steps add up to about 120, and we did not find the rest.
 
 ### The kernel
 
@@ -28,7 +53,7 @@ Huge pages left 330 MB of a node in small ones, mostly `malloc`'s. Three kills t
 | **A child process shares the memory, and exits after the node** (`MemoryKeeper`). | Kept: 2, 19 and 23 ms. |
 
 We had [rejected that](takeover.md#where-the-time-goes-after-a-failure) for fear of an orphan that holds gigabytes. But the child only reads a pipe that the node holds, so it cannot outlast it.
-Even stopping it does not keep it: our first test tried that, and the kernel woke it as an orphan. The price is sixty lines of calls to the C library, and a second process that shows the node's memory in `ps`. A machine that fails gains nothing.
+Even stopping it does not keep it: our first test tried that, and the kernel woke it as an orphan. The price is eighty lines of calls to the C library, and a second process that shows the node's memory in `ps`. A machine that fails gains nothing.
 
 ### The silence
 
