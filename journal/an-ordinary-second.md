@@ -10,6 +10,7 @@ An ordinary second of the sale had a median of 3 ms and a p99 of 7, where a bare
 
 A script changed the nodes' settings every second within a sale, in a drawn order, and took each setting's median second. The nodes kept histograms for each setting.
 Runs had 50,000 watchers and 32 quiet EPYC cores, unless others are named. They were ended before their audits. Times are in ms.
+2b2aacfe has the knobs, and the script as `bench/seconds.py`. No run here was at the full 20,000 a second.
 
 ## Hop by hop
 
@@ -61,12 +62,24 @@ We set each bad second's CPU, by thread, against the usual.
 - **The hot show alone, for seconds on end,** while its thread was over 70% busy. No other thread did anything unusual. Once cheaper turns had brought it to 55%, six runs had no such stretch.
   A fixed loop of additions on that thread then varied by only 15%, so we have no proof that the [host's half speed](beside-the-hot-turn.md#the-bad-seconds) was the cause. On a crowded machine its misses went from 370 ns to 1,000 for seconds.
 - **The first second** has a p99 of 12 to 14, while C2 takes three cores on the owner. In two runs of six, on a host that withheld time, the first two seconds had 100 to 190, and the gate 50 to 100.
-- **The fourth** has 10 to 13. The balancer's first proposal threw away the compiled code that reads the links, on every node.
+- **The fourth** has 10 to 13. It has a long young cycle, and about then the balancer's first proposal throws away the compiled code that reads the links.
 - **A drain of the store** on several nodes at once gives 13.
-- The collector's pauses are 0.3, and at most 6. Seconds with a young cycle are no worse than others.
+- The collector's pauses are 0.3, and at most 6.
 
 The rehearsal now has a balancer that moves shards, a small bound on unfolded entries, and calls that time out. In one run each, the traps in the protocol's reader, in `Copies.allows` and in the calls' outcomes were gone afterwards.
 That was not timed by itself. The owner still met some 60 traps in 14 s, each in another rare branch: a table with thousands of pages, a descriptor above 4,096, a contended lock, a full socket. No script will reach them all.
+
+## The log's files
+
+A replica of the hot show fills several 2 MB files a second, and began a sale with one spare. Each new file is written whole and synced on the disk that the log is waiting for, and the log stops if it runs out.
+That is our guess at the gate's 50 to 100 in a first second. So a node that rehearses now makes all 96 files beforehand. A test shows that a rush then makes none. **What that gains was not timed.**
+
+## Not tried
+
+- `-XX:PerMethodTrapLimit=1`, with which C2 would stop leaving out branches in a method once one has been taken. A limit of 0 [cost 30%](a-fuller-rehearsal.md#jvm-flags).
+- The feeds' corner at the full rate. It gained nothing in eight runs at lower rates, and should go if that agrees.
+- A least time between syncs, which had the best p99 in one run and the worst in another.
+- A rehearsed takeover of a large object. After a real one, the new owner met 70 traps in four seconds, in the tables' filters, the calls' backlog and the retained log, and C2 took over a core.
 
 ## Where the cores go
 
