@@ -116,6 +116,7 @@ public final class SegmentedLog implements WriteAheadLog {
         write(batch);
         if (open) {
           long done = System.nanoTime();
+ if (done - lastBegan > 2_000_000) System.err.println(new StringBuilder("SLOW ").append(System.currentTimeMillis()).append(" ").append((done - lastBegan) / 1000));
  dev.holdfast.server.process.Knobs.note(3, done - lastBegan);
  loop.execute(() -> { dev.holdfast.server.process.Knobs.note(5, System.nanoTime() - done); batch.forEach(request -> request.synced().run()); });
         }
