@@ -7,7 +7,7 @@ import java.nio.file.Path;
 public final class Knobs {
   public static final int CYCLE = 0, BURST = 1, OVERSLEEP = 2, SYNC = 3, SYNC_WAIT = 4, SYNC_BACK = 5, TICK = 6;
   private static final String[] NAMES = {"cycle", "burst", "over", "sync", "presync", "back", "tick"};
-  public static volatile int cell = 15, linger = 250, pace, mode;
+  public static volatile int cell = 15, linger = 125, pace, mode;
   private static final int[][][] H = new int[16][7][1000];
 
   static {
