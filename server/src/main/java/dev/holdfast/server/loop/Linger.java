@@ -51,7 +51,7 @@ public final class Linger {
       int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL);
       meanRequests += (requests - meanRequests) / BURSTS_AVERAGED;
       double share = (meanRequests - REQUESTS_FOR_NONE) / (REQUESTS_FOR_ALL - REQUESTS_FOR_NONE);
-      nanos = (long) ((nanosMax > 1_000_000 ? nanosMax : dev.holdfast.server.process.Knobs.linger * 1000L) * Math.clamp(share, 0, 1));
+      nanos = (long) ((nanosMax != 125_000 ? nanosMax : dev.holdfast.server.process.Knobs.linger * 1000L) * Math.clamp(share, 0, 1));
       long t = System.nanoTime(), nap = nanos - burstNanos - TIMER_SLACK_NANOS;
       if (dev.holdfast.server.process.Knobs.mode == 1) { while (System.nanoTime() - t < nap + TIMER_SLACK_NANOS) Thread.onSpinWait(); }
       else LockSupport.parkNanos(nap);
