@@ -219,7 +219,7 @@ public final class DataFolder implements AutoCloseable {
    * with little room is spared.
    */
   public void prepareForRush() {
-    if (Headroom.freeBytesOf(folder).getAsLong() >= ROOMY_BYTES && !Boolean.getBoolean("nostock")) {
+    if (Headroom.freeBytesOf(folder).getAsLong() >= ROOMY_BYTES) {
       segments.stockUp();
     }
   }

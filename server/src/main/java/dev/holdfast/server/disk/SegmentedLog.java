@@ -33,14 +33,12 @@ public final class SegmentedLog implements WriteAheadLog {
   // The loop's.
   private List<byte[]> appended = new ArrayList<>();
   private long end;
-  private long lastBegan;
 
   // Written by the log's thread alone.
   private volatile Totals totals = new Totals(0, 0, 0, 0);
   private volatile long syncBeganNanos = IDLE;
 
-  private record Request(List<byte[]> records, Runnable synced, long at) {
- Request(List<byte[]> r, Runnable s) { this(r, s, System.nanoTime()); } }
+  private record Request(List<byte[]> records, Runnable synced) {}
 
   private record Totals(long syncs, long records, long bytes, long nanos) {}
 
@@ -108,17 +106,11 @@ public final class SegmentedLog implements WriteAheadLog {
       while (open) {
         var batch = new ArrayList<Request>();
         batch.add(requests.take());
-        java.util.concurrent.locks.LockSupport.parkNanos(lastBegan + dev.holdfast.server.process.Knobs.pace * 1000L - 50_000 - System.nanoTime());
         requests.drainTo(batch);
-        lastBegan = System.nanoTime();
-        for (var r : batch) dev.holdfast.server.process.Knobs.note(4, lastBegan - r.at);
         open = !batch.removeIf(request -> request == CLOSE);
         write(batch);
         if (open) {
-          long done = System.nanoTime();
- if (done - lastBegan > 2_000_000) System.err.println(new StringBuilder("SLOW ").append(System.currentTimeMillis()).append(" ").append((done - lastBegan) / 1000));
- dev.holdfast.server.process.Knobs.note(3, done - lastBegan);
- loop.execute(() -> { dev.holdfast.server.process.Knobs.note(5, System.nanoTime() - done); batch.forEach(request -> request.synced().run()); });
+          loop.execute(() -> batch.forEach(request -> request.synced().run()));
         }
       }
     } catch (Throwable failure) {

@@ -25,7 +25,6 @@ public final class Linger {
   private final LongSupplier longestNanos;
   private final IntSupplier requestsInHand;
   private double meanRequests;
-  private long last;
   private volatile long nanos;
 
   /** {@code requestsInHand} is asked on the loop, after each burst. */
@@ -41,7 +40,7 @@ public final class Linger {
 
   /** Returns the present time. Any thread may ask. */
   long nanos() {
-    return dev.holdfast.server.process.Knobs.mode == 2 ? 250_000 : nanos;
+    return nanos;
   }
 
   /** Sleeps for what is left of the time, after a burst that took {@code burstNanos}. */
@@ -51,15 +50,8 @@ public final class Linger {
       int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL);
       meanRequests += (requests - meanRequests) / BURSTS_AVERAGED;
       double share = (meanRequests - REQUESTS_FOR_NONE) / (REQUESTS_FOR_ALL - REQUESTS_FOR_NONE);
-      nanos = (long) ((nanosMax != 125_000 ? nanosMax : dev.holdfast.server.process.Knobs.linger * 1000L) * Math.clamp(share, 0, 1));
-      long t = System.nanoTime(), nap = nanos - burstNanos - TIMER_SLACK_NANOS;
-      if (dev.holdfast.server.process.Knobs.mode == 1) { while (System.nanoTime() - t < nap + TIMER_SLACK_NANOS) Thread.onSpinWait(); }
-      else LockSupport.parkNanos(nap);
-      if (Thread.currentThread().getName().startsWith("loop")) {
-        dev.holdfast.server.process.Knobs.note(0, t - last); last = t;
-        dev.holdfast.server.process.Knobs.note(1, burstNanos);
-        if (nap > 0) dev.holdfast.server.process.Knobs.note(2, System.nanoTime() - t - nap);
-      }
+      nanos = (long) (nanosMax * Math.clamp(share, 0, 1));
+      LockSupport.parkNanos(nanos - burstNanos - TIMER_SLACK_NANOS);
     }
   }
 }

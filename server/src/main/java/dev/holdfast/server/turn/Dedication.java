@@ -33,7 +33,6 @@ final class Dedication {
   private final Runnable task;
   private final boolean spins;
   private final AtomicReference<State> state = new AtomicReference<>(State.WAITING);
-  private final dev.holdfast.server.process.SpeedProbe probe = new dev.holdfast.server.process.SpeedProbe();
   private volatile boolean asleep;
   private long reviewedAtNanos = System.nanoTime();
   private long ranFromNanos = reviewedAtNanos;
@@ -74,7 +73,6 @@ final class Dedication {
   boolean awaitOffer(BooleanSupplier mustEnd) {
     long since = System.nanoTime();
     busyNanos += since - ranFromNanos;
-    if (spins) probe.after(since - ranFromNanos, since);
     for (long now = since; !hasCooled(now) && !mustEnd.getAsBoolean(); now = System.nanoTime()) {
       if (state.get() == State.OFFERED) {
         state.set(State.WAITING);
