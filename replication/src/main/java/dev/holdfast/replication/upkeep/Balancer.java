@@ -34,11 +34,12 @@ public final class Balancer {
   /** Rounds for which the roster must have stood still: a restart in turn is not a new layout. */
   private static final int CALM_ROUNDS = 10;
 
+  /** Rounds after a hot shard's last step. Its nodes have no strength for other moves till then. */
+  private static final int HOT_CALM_ROUNDS = 4;
+
   // Rounds that a report is believed for.
   private static final int ANNOUNCEMENT_ROUNDS = 5;
   private static final int DEMAND_ROUNDS = 2;
-
-  private static final int HOT_WEIGHT_MIN = Weights.of(Weights.HOT_WRITES_PER_CORE);
 
   private final Host host;
   private final Collection<Replica> replicas;
@@ -50,6 +51,7 @@ public final class Balancer {
 
   private List<Member> available = List.of();
   private long calmSince;
+  private long hotMovedAt;
   private long ranAt;
   private long glancedAt;
   private long reportedAt;
@@ -122,9 +124,14 @@ public final class Balancer {
       weights.onRound(heats);
       hasNews |= !weights.steady().equals(before) || !onProbation().equals(lastOnProbation);
       if (hasNews || hasHotNews || hasFlared(heats)) {
-        balance(heats, host.hasPassed(CALM_ROUNDS * roundNanos, calmSince));
+        balance(heats, isCalm());
       }
     }
+  }
+
+  private boolean isCalm() {
+    return host.hasPassed(CALM_ROUNDS * roundNanos, calmSince)
+        && host.hasPassed(HOT_CALM_ROUNDS * roundNanos, hotMovedAt);
   }
 
   private void glance() {
@@ -175,13 +182,16 @@ public final class Balancer {
   private boolean hasFlared(Map<Integer, Integer> heats) {
     return heats.entrySet().stream()
         .anyMatch(it ->
-            it.getValue() >= HOT_WEIGHT_MIN
+            it.getValue() >= Weights.HOT_MIN
                 && it.getValue() > 1.25 * lastHeats.getOrDefault(it.getKey(), 1));
   }
 
   private void onRecord(ShardMetadata record) {
     hasNews = true;
-    hasHotNews |= lastHeats.getOrDefault(record.shard(), 1) >= HOT_WEIGHT_MIN;
+    if (lastHeats.getOrDefault(record.shard(), 1) >= Weights.HOT_MIN) {
+      hasHotNews = true;
+      hotMovedAt = host.now();
+    }
   }
 
   /** Hot shards move at any time, and the others only if {@code isCalm}. */

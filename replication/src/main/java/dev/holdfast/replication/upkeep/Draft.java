@@ -104,6 +104,10 @@ final class Draft {
     return Math.max(weight(record), heats.getOrDefault(record.shard(), 1)) - 1;
   }
 
+  boolean hasHotShard() {
+    return heats.values().stream().anyMatch(weight -> weight >= Weights.HOT_MIN);
+  }
+
   boolean isMoving(ShardMetadata record) {
     return moving.contains(record.shard());
   }

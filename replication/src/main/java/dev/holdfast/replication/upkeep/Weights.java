@@ -19,6 +19,10 @@ final class Weights {
   static final long HOT_WRITES_PER_CORE = 1_000;
 
   private static final int WEIGHT_MAX = 40_000;
+
+  /** The weight of a shard that is hot for the smallest node. */
+  static final int HOT_MIN = of(HOT_WRITES_PER_CORE);
+
   private static final int ROUNDS_TO_RISE = 3;
   private static final int ROUNDS_TO_FALL = 10;
 
