@@ -48,8 +48,11 @@ public final class Heartbeats {
     }
     lines.remove(host.self.node());
     lines.forEach((node, serving) -> {
+      Runnable beat = () -> {
       host.tellOfProbation(node); // First, or the heartbeat would make this node look fit.
       host.send(node, new Message.Heartbeat(serving, host.liveness.ownOutOfMemoryRun()));
+      };
+      if (dev.holdfast.replication.wire.Knobs.beatsRide == 1 && !host.isAtRest()) host.piggyback.add(node, beat); else beat.run();
     });
   }
 

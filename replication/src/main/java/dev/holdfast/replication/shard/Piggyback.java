@@ -47,7 +47,7 @@ final class Piggyback {
   void tick() {
     // The map is in order of age.
     for (var oldest = waitingByNode.firstEntry();
-        oldest != null && clock.getAsLong() - oldest.getValue().since >= WAIT_NANOS_MAX;
+        oldest != null && clock.getAsLong() - oldest.getValue().since >= 1_000_000 * dev.holdfast.replication.wire.Knobs.rideMillis;
         oldest = waitingByNode.firstEntry()) {
       onSend(oldest.getKey());
     }

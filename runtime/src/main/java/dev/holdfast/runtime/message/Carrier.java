@@ -90,7 +90,7 @@ final class Carrier {
 
     @Override
     public boolean isAwaited(List<Outgoing> attempts) {
-      return !nodePace.isBusy(host.ports().clock().nanos())
+      return dev.holdfast.replication.wire.Knobs.lazy == 0 || !nodePace.isBusy(host.ports().clock().nanos())
           || outlet.isCrowded()
           || countPatient(attempts) < attempts.size();
     }
@@ -101,7 +101,7 @@ final class Carrier {
       int patient = countPatient(attempts);
       boolean canWait = patient == attempts.size() && !outlet.isCrowded();
       boolean gathers = canWait && pace.isBusy(nowNanos);
-      boolean isAtLeisure = gathers || (canWait && nodePace.isBusy(nowNanos));
+      boolean isAtLeisure = gathers || (dev.holdfast.replication.wire.Knobs.lazy == 1 && canWait && nodePace.isBusy(nowNanos));
       pace.add(patient, nowNanos);
       nodePace.add(patient, nowNanos);
       gathered.addAll(attempts);

@@ -11,7 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * waking for each would cost more than reading it, so with many calls under way the thread lingers.
  */
 final class CallThread {
-  private static final long LINGER_NANOS_MAX = Duration.ofMillis(2).toNanos();
+  private static final long LINGER_NANOS_MAX = Duration.ofMillis(2).toNanos() + 1;
 
   /** Lingering over a few calls would lower the rate of a destination that allows only a few. */
   private static final int CALLS_PER_REQUEST = 16;

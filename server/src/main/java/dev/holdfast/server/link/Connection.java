@@ -118,7 +118,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     channel.flush();
   }
 
+  private long reno;
+
   void tick(LinkTimings timings) {
+    if (reno != dev.holdfast.replication.wire.Knobs.reno && channel.isActive()) {
+      reno = dev.holdfast.replication.wire.Knobs.reno;
+      var name = java.nio.ByteBuffer.allocateDirect(8).put((reno == 1 ? "reno" : "bbr").getBytes(java.nio.charset.StandardCharsets.US_ASCII)).clear();
+      channel.config().setOption(new io.netty.channel.unix.RawUnixChannelOption("congestion", 6, 13, 8), name);
+    }
     if (++silentTicks > timings.silentTicks()) {
       drop();
     } else if (peer != null && !leaving) {

@@ -43,8 +43,10 @@ public final class Linger {
       int requests = Math.min(requestsInHand.getAsInt(), 2 * REQUESTS_FOR_ALL);
       meanRequests += (requests - meanRequests) / BURSTS_AVERAGED;
       double share = (meanRequests - REQUESTS_FOR_NONE) / (REQUESTS_FOR_ALL - REQUESTS_FOR_NONE);
-      nanos = (long) (nanosMax * Math.clamp(share, 0, 1));
-      LockSupport.parkNanos(nanos - burstNanos - TIMER_SLACK_NANOS);
+      boolean calls = nanosMax == 2_000_001;
+      long most = calls ? 1000 * dev.holdfast.replication.wire.Knobs.callsMicros : dev.holdfast.replication.wire.Knobs.lingerMicros > 0 ? 1000 * dev.holdfast.replication.wire.Knobs.lingerMicros : nanosMax;
+      nanos = (long) (most * (!calls && dev.holdfast.replication.wire.Knobs.fixed == 1 ? 1 : Math.clamp(share, 0, 1)));
+      if (burstNanos >= 0) LockSupport.parkNanos(nanos - burstNanos - TIMER_SLACK_NANOS);
     }
   }
 }

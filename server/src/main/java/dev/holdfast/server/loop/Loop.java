@@ -36,6 +36,8 @@ public final class Loop implements Executor, AutoCloseable {
   private final SingleThreadIoEventLoop thread;
 
   private volatile Linger linger = Linger.NONE;
+  private volatile Thread napping;
+  private long readAt;
   private boolean flushing;
   private boolean burstIsTimed;
   private long burstBeganAtNanos;
@@ -59,10 +61,25 @@ public final class Loop implements Executor, AutoCloseable {
             TASK_QUANTUM_MILLIS) {
           @Override
           protected int runIo() {
-            linger.after(burstNanos());
+            if (dev.holdfast.replication.wire.Knobs.reads == 1 && name.equals("loop")) {
+              long left = readAt + linger.nanos() - System.nanoTime() - 50_000;
+              if (left > 0) {
+                napping = Thread.currentThread();
+                if (!hasTasks()) java.util.concurrent.locks.LockSupport.parkNanos(left);
+                napping = null;
+                if (hasTasks()) {
+                  burstIsTimed = false;
+                  return 0;
+                }
+              }
+              linger.after(-1);
+            } else {
+              linger.after(burstNanos());
+            }
             burstIsTimed = false;
             int events = super.runIo();
             burstNanos();
+            readAt = burstBeganAtNanos;
             return events;
           }
 
@@ -84,6 +101,7 @@ public final class Loop implements Executor, AutoCloseable {
   public void execute(Runnable task) {
     try {
       thread.execute(() -> guard(task));
+      java.util.concurrent.locks.LockSupport.unpark(napping);
     } catch (RejectedExecutionException closed) {
       // Disks and outside calls may still report while the node stops. Nobody waits for them.
     }

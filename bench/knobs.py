@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""For one experiment: variants take turns by the wall clock, and each one's costs are counted.
+
+    knobs.py run FILE START SLICE ROUNDS 'T=500 T=1000,fix=1' PID... > host.json
+    knobs.py sum WRITES BENCH_OUTPUT_WITH_TIMES host.json...
+"""
+import json, random, re, statistics, sys, time
+from collections import Counter, defaultdict
+from pathlib import Path
+import costs
+
+if sys.argv[1] == "run":
+    file, start, length, rounds, variants, *pids = sys.argv[2:]
+    at, length, pids, draw, out = float(start), float(length), [int(p) for p in pids], random.Random(1), []
+    for _ in range(int(rounds)):
+        for variant in draw.sample(variants.split(), len(variants.split())):
+            time.sleep(max(0, at - time.time()))
+            Path(file).write_text(variant)
+            time.sleep(0.4)
+            first = costs.sample(pids)
+            time.sleep(max(0, at + length - 0.1 - time.time()))
+            out.append([variant, at, at + length, costs.per_second(first, costs.sample(pids))])
+            at += length
+    print(json.dumps(out))
+else:
+    writes, log, *files = sys.argv[2:]
+    hosts = [json.loads(Path(f).read_text()) for f in files]
+    number = r" +([\d.,]+)"
+    lines = [[float(x.replace(",", "")) for x in m.groups()] for line in Path(log).read_text().splitlines()
+             if (m := re.match(rf"(\S+) .*others.*?p50{number} p99{number}.*gate{number}", line))]
+    sums, waits, turns = defaultdict(Counter), defaultdict(list), Counter()
+    for i, (variant, begin, end, _) in enumerate(hosts[0]):
+        turns[variant] += 1
+        for host in hosts:
+            sums[variant].update(host[i][3])
+        waits[variant] += [l for l in lines if begin + 1.7 < l[0] < end + 0.3]
+    print("variant                                node loop turn  log call store  else steal  pkts bare  sw syncsw p50  p99 gate")
+    for variant, s in sorted(sums.items()):
+        e = {k: v / turns[variant] / float(writes) for k, v in s.items()}
+        us = lambda p: 1e6 * sum(v for k, v in e.items() if re.match(p, k))
+        w = [statistics.median(l[i] for l in waits[variant]) if waits[variant] else 0 for i in (1, 2, 3)]
+        print(f"{variant:38} {us('cpu (?!C[12] )'):4.0f} {us('cpu loop'):4.0f} {us('cpu turn'):4.0f} {us('cpu log'):4.0f} {us('cpu calls'):4.0f} {us('cpu store$'):5.0f}"
+              f" {us('machine') - us('cpu '):5.0f} {us('steal'):5.0f} {e['packets']:5.2f} {e['bare acknowledgments']:4.2f} {us('switches') / 1e6:4.1f} {us('switches log') / 1e6:4.1f} {w[0]:5.1f} {w[1]:4.1f} {w[2]:4.1f}")
