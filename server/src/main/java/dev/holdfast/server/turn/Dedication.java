@@ -81,7 +81,7 @@ final class Dedication {
         spinCredit = Math.clamp(spinCredit + earned, -SPIN_CREDIT_MAX, SPIN_CREDIT_MAX);
         return true;
       }
-      if (spins && spinCredit > 0 && now - since < SPIN_NANOS) {
+      if (spins && dev.holdfast.runtime.port.Knobs.design < 3 && (spinCredit > 0 || dev.holdfast.runtime.port.Knobs.design == 0) && now - since < SPIN_NANOS) {
         Thread.onSpinWait();
       } else {
         sleep();

@@ -1,0 +1,15 @@
+package dev.holdfast.runtime.port;
+
+/** The designs under trial, which take turns by the wall clock. See bench/knobs.py. */
+public final class Knobs {
+  public static volatile int design;
+
+  private Knobs() {}
+
+  public static void update() {
+    int now = (int) (System.currentTimeMillis() / 2000 % 5);
+    if (design != now) {
+      design = now;
+    }
+  }
+}
