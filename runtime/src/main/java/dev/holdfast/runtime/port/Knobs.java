@@ -7,7 +7,7 @@ public final class Knobs {
   private Knobs() {}
 
   public static void update() {
-    int now = (int) (System.currentTimeMillis() / 2000 % 5);
+    int now = (int) (System.currentTimeMillis() / 2000 % 6);
     if (design != now) {
       design = now;
     }

@@ -69,6 +69,10 @@ final class KeyUse {
     return new KeyUse(() -> fingerprint, digest, caller, caller.length == 0 ? 0 : in.number());
   }
 
+  int hashOfSize() {
+    return digest.length;
+  }
+
   void write(Encoder out) {
     out.number(0).number(digest.length + caller.length).raw(digest).raw(caller);
     if (!isAnonymous()) {

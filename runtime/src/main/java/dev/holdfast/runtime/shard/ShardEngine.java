@@ -163,7 +163,7 @@ public final class ShardEngine {
       return;
     }
     RuntimeMetrics metrics = objects.ports().metrics();
-    var event = new RequestEvent(request, application.router(), keys, metrics, isShortOfDisk, done);
+    var event = new RequestEvent(request, application.router(), keys, metrics, isShortOfDisk, done, dev.holdfast.runtime.port.Knobs.design == 5 ? RequestEvent.Prepared.of(request, application.router()) : null);
     if (request.isProbe()) {
       subscribers().onArrival(request);
     }
