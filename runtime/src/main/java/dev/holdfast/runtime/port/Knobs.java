@@ -7,7 +7,7 @@ public final class Knobs {
   private Knobs() {}
 
   public static void update() {
-    int now = (int) (System.currentTimeMillis() / 2000 % 6);
+    int now = 3 + (int) (System.currentTimeMillis() / 2000 % 2);
     if (design != now) {
       design = now;
     }
