@@ -1,7 +1,7 @@
 # The journal
 
 Why Holdfast is as it is. Each file tells of one decision or one search for bugs: the problem, the options, what was
-measured, and what we got wrong. [The architecture](../docs/architecture.md) says what is true now, and defines the rules
+measured, and what we got wrong. [The architecture](../docs/architecture.md) and [the protocol](../docs/protocol.md) say what is true now, and define the rules
 (G3, T2, D1) that these files cite. Start with [the main job](the-main-job.md), [takeover](takeover.md) and
 [the hot turn](the-hot-turn.md).
 

@@ -16,7 +16,7 @@ With no fault, the p99 there is 6 to 10 ms and often more, so these runs cannot 
 | a rolling restart | 1 | 130 | 0.2 s after the first handover, but up to 300 ms while a node started | 6, at a stopping node |
 | a majority paused for 10 s | 1 | | 7 s after it was back | |
 
-**The whole sale has almost no figure.** We had one session on a quiet machine of 32 cores, at 20,000 a second with all watchers. In three of its five runs the host withheld 4 to 7 cores, and the sale was behind before any fault and never caught up.
+**The whole sale has almost no figure.** We had one benchmark on a quiet machine of 32 cores, at 20,000 a second with all watchers. In three of its five runs the host withheld 4 to 7 cores, and the sale was behind before any fault and never caught up.
 The other two, at 23eeb0dd, were stopped by our own time limit during the audit, so **their answers were not checked**, and only each second's p99 of all buyers is left. It was 6 to 8 ms before the owner was paused, and 610 and 549 in that second.
 In the next it was 369 and 8.8. From then on it shows only the buyers of the paused node, who wait 2 s for each attempt. It was still 6 to 7 s four seconds after that node woke, when the next fault came. We do not know why.
 

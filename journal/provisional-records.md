@@ -2,7 +2,7 @@
 
 A record that `holdfast rebuild-coordinator` makes is now marked provisional. It justifies deleting no copy, and it replaces the record on a disk only
 once an owner has passed T3 under it. So a rebuild that missed some disks can be repeated with them. This is rule R6 in
-[the architecture](../docs/architecture.md#rebuilding-the-coordinator). One silent loss remains, and is stated there as a limit.
+[the architecture](../docs/protocol.md#rebuilding-the-coordinator). One silent loss remains, and is stated there as a limit.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 Nodes now keep their shards' records on disk. When every disk of the coordinator is lost, `holdfast rebuild-coordinator` gives each
 shard the newest record that any node remembers, in a new range of epochs, and the ordinary takeover does the rest. The running
 protocol gained one wait: a change of voters is not finished until a majority of the old ones have it on disk. The rules are R1 to R5 in
-[the architecture](../docs/architecture.md#rebuilding-the-coordinator).
+[the architecture](../docs/protocol.md#rebuilding-the-coordinator).
 
 Later, [a rebuild that missed disks lost data](provisional-records.md). That added R6 and a limit, and shows that the newest record is not always enough.
 
