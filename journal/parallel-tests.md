@@ -69,3 +69,4 @@ and the reserve was used only once a second. It is now used at every tick that f
 | 6003ec6 | Error Prone's warnings, a stale plant, and a stale `WireVersionTest`. Some 30 tests failed after `StackOverflowTest` had left a class that could not be initialized, so classes now load at the start. One plant was not caught, and was again after a rebase; we did not bisect that. |
 | 796b977 | `DataFolderTest`. Compaction had been raised from four tables to eight, and we undid that. |
 | c72f73e | Dead links, and `FullHeapIT` as above. |
+| 65f2f63 | `HttpCallsTest` never had all its 1,000 held calls under way. It was a bug in the product. Calls went to the pool with the fewest waiting, even one that had all the connections that it may have, and so waited for answers while another pool had room. A loop of that test stuck in 2 of 43 rounds, and in none of 481 once such a pool came last. |

@@ -70,6 +70,7 @@ final class Pool {
   private final Set<Connection> open = new LinkedHashSet<>();
   private List<Call> ended = new ArrayList<>();
   private volatile int callsSent;
+  private volatile boolean turnedAway;
   private long answerNanos;
   private int dialing;
   private int expectedCapacity;
@@ -111,6 +112,11 @@ final class Pool {
   /** For any thread: returns how many calls its connections carried after the last burst. */
   int callsSent() {
     return callsSent;
+  }
+
+  /** For any thread: returns whether its service has lately refused it a connection. */
+  boolean isTurnedAway() {
+    return turnedAway;
   }
 
   /** Returns a moving average of the time that its service takes to answer. */
@@ -187,6 +193,7 @@ final class Pool {
     }
     send();
     callsSent = sent.size();
+    turnedAway = dialLimit.isLimited();
     dial();
     reportWanted();
     setTimer();
