@@ -32,6 +32,22 @@ Not yet tried: touching all of a commit's buckets first so that their misses ove
 
 **Nor did the runtime shrink.** It was to lose a third, and grew from 24,900 lines to 32,900 at 796b9770, fixes and features included.
 
+## The whole sale is granted
+
+Cheaper [rows](what-a-row-costs.md), [queues](what-the-queues-cost.md), [turns](the-turns-machinery.md), [JSON](plain-json.md) and [huge pages](huge-pages.md) brought the hot thread from 44 µs a hold to roughly 26 to 30, against a goal of 15. Those files have each change's own figures.
+At 2cf9ef53 a slower host granted three default sales in full, with a p99 of 313, 216 and 42 ms on 15 cores. Between them the roofline had 6.9, 7.4 and 5.5 on 8. The fast host ran the same product code, with every answer right:
+
+| granted a second | p50 | p99 | worst second | cores | withheld, core-seconds |
+|---|---|---|---|---|---|
+| 19995, beside a test on two cores | 4.80 | 93.2 | 276 | 13.2 | 141 |
+| 19996 | 2.61 | 12.1 | 32.5 | 13.6 | 17.8 |
+| 19995 | 2.50 | 14.1 | 48.4 | 12.8 | 30.9 |
+
+- **The first two seconds are still bad on the slower host:** 172 and 202, 307 and 389, 58 and 42 ms. We had guessed that making the log's files ahead of need would cure that.
+- **Single later seconds have 70 to 800 ms,** also in runs with little steal. In one run, seconds 6 to 8 reached 778 and brought 31,446 refusals. Neither is traced.
+- **The CPU did not fall.** In the fast host's first run, turns took 0.5 cores less than at 039f4aab and calls 0.2, but the loops 0.2 more and the feeds 0.15. The shorter linger was known to cost up to 0.4.
+- The runtime now has 40,100 lines, with sockets and replies that wait.
+
 ## Open questions
 
 - Two scaled sales on a crowded machine had five paid holds that were still held 1.0 to 1.8 s after their time, with no recorded cause of doubt. One was overloaded, and one had a profiler attached. [One way for that to happen](bugs/an-arriving-answer-was-doubted.md) is fixed.
