@@ -56,7 +56,7 @@ class BacklogStoriesTest extends Stories {
     long workNanos = a.node().orElseThrow().workNanos();
     assertCalmWithin(0);
     load = (double) (a.node().orElseThrow().workNanos() - workNanos) / CALM_SPELL;
-    assertThat(load).as("the share of its time that the owner works").isBetween(0.2, 0.8);
+    assertThat(load).as("the share of its time that the owner works").isBetween(0.2, 0.65);
   }
 
   @Test

@@ -283,6 +283,7 @@ class SeedingStoriesTest extends Stories {
     }
 
     assertThat(record().voters()).containsExactlyInAnyOrder(a.replica(), b.replica(), d.replica());
+    await(() -> status(a).inSync().contains(d.id()));
   }
 
   /** Nobody pays for these holds, so each sets a timer that writes again 20 s later. */
