@@ -84,7 +84,7 @@ Three cases have no heir: the millisecond for which `DispatchersTest` had calls 
 
 ## The second review
 
-It covers 796b9770 to d3b385d5, by the diff and not by the lists above. The reviewer wrote none of the code. **One change had hidden a missed limit. None hid a lost write or a wrong answer.**
+It covers 796b9770 to 2cf9ef53, by the diff and not by the lists above. The reviewer wrote none of the code. **One change had hidden a missed limit. None hid a lost write or a wrong answer.**
 
 | test | the old form on the new code | verdict |
 |---|---|---|
@@ -96,6 +96,10 @@ It covers 796b9770 to d3b385d5, by the diff and not by the lists above. The revi
 | `WorkersTest`, the seeding, starvation and slow-link stories | | Cases were only added. The old seeding stories still have no spare node |
 | `BalancingTest`, `HeatTest` | | The same cases through a new interface, and new ones. `HeatTest` takes its weights from `Weights.of` where it had 41 and 2 |
 | `SecurityTest.nothingUsesJavaDeserialization` | | Moved to `PackagesTest`, in the module that sees all the others |
+| `BacklogStoriesTest`, new, and corrected by its author after it failed | Never committed, so judged by the author's account | The turn's cost was halved, and the load is still 0.59, so the first cost left next to no spare time. The guessed 6 s became a derived 7.3, and the system takes 6.3. Good cause, but a bound that follows the load would grow to 20 s if work got dearer. The load may now be 0.65 at most, not 0.8 |
+| the new story of a slow voter that is replaced, corrected likewise | Never committed | It had come to assert only the voters. It also waits for the newcomer to be in sync now, and passes |
+| `MemoryKeeperTest`, corrected likewise | Never committed | Sound. It holds the keeper back, and sees the socket close while the memory is still mapped |
+| the sockets' two harnesses, corrected likewise | Never committed | Good cause. A real connection keeps its messages' order, and the judge reads the same lines with another separator |
 | the plants, the model, the simulator's and the check's judges | | Renames, and two new judges. Work has a cost only in stories that give it one, so seeds still interrupt turns |
 | `faults/promises.md` | | One line is narrower: a backlog is assured of equal turns only up to 512 calls under way. No test moved with it, and it is what lets new calls pass after an outage |
 
@@ -105,4 +109,6 @@ Two figures need care. "The sale's full rate" compares answers with requests tha
 **The new code was read too,** for a lost write or a wrong answer, and none was found: deferred writes and logged rows, rows that only the log has, the wake row, direct JSON, gathered frames, refusals after an attempt that may have run, replies that wait, and sockets.
 Rows that only the log has had just three tests, none with an undone turn. `OutboxModelTest` now drives them at random. It passed 300 seeds, and runs 40. Of those, 2 fail if the latest deletions never reach the tables, and 25 if a row that is put back does not.
 
-The outside check passed with fresh seeds, on a crowded machine: 12016 at eb00d1f9, and 61975 at 23eeb0dd. Neither saw a SIGTERM with requests in hand, and the check uses no sockets or replies that wait. `ForumSimulationTest` passed 60 fresh seeds for those.
+The outside check passed with fresh seeds, on a crowded machine: 12016 at eb00d1f9, 61975 at 23eeb0dd, 87453 at 85c400be, and 149036 at e3fc17bb. None saw a SIGTERM with requests in hand, and the check uses no sockets or replies that wait. `ForumSimulationTest` passed 60 fresh seeds for those.
+
+`MemoryKeeper`'s child starts before any port or data folder is opened. In a real cluster it held no lock and no data file, and it had exited 1.5 s after its node was killed, when we first looked.
