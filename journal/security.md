@@ -41,3 +41,23 @@ never read from either, and a local cluster's processes ignore the environment, 
 
 **The release has the checkout's own launcher,** which builds nothing when the server lies beside it. A second script would
 have drifted from the first in just the JVM options that the figures depend on. The security test runs its cluster from the archive.
+
+## What TLS cost in a sale
+
+TLS is BoringSSL's on Linux x86-64, and the JDK's elsewhere and in ZooKeeper. With it off, a connection has no handler for it. With it on, a feed's message is still encoded once, but is encrypted for each watcher.
+
+    ./holdfast bench onsale --tls
+    ./holdfast check --tls
+
+run with all of it on; the stand-in payment provider stays in plain text. Against a running cluster, give `https://` addresses
+and `--tls=DIR`.
+
+One pair of runs of `onsale --duration 20s`, with 50,000 watchers, at a4f49f5 on [a 32-core machine](the-first-engines-figures.md#the-on-sale-on-one-machine):
+
+| | servers' cores | buyers' p50 | buyers' p99 | gate wait p99, at most | hold to watcher p99 | largest node |
+|---|---|---|---|---|---|---|
+| plain | 12.3 | 3.62 ms | 29.1 ms | 5 ms | 238 ms | 1,802 MB |
+| `--tls` | 16.9 | 4.29 ms | 27.5 ms | 7.5 ms | 241 ms | 1,916 MB |
+
+So TLS took 37% more CPU, and added 0.7 ms at the median. The benchmark's own decrypting took three more cores of the same machine.
+The p99 varies too much from run to run for one pair to show a difference.

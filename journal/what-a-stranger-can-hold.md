@@ -2,7 +2,7 @@
 
 Everything that an outsider can make a node hold is charged to a share of the heap or of the limit on files, from the moment
 that it exists until it is freed. When a share is used up, the node closes the clients that keep it waiting before it refuses
-anybody else. [security.md](../docs/security.md#what-a-stranger-can-make-a-node-hold) has the table of bounds.
+anybody else. [security.md](../server/README.md) has the table of bounds.
 
 ## The problem
 
