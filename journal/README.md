@@ -2,13 +2,40 @@
 
 Why Holdfast is as it is. Each file tells of one decision or one search for bugs: the problem, the options, what was
 measured, and what we got wrong. [The architecture](../docs/architecture.md) and [the protocol](../docs/protocol.md) say what is true now, and define the rules
-(G3, T2, D1) that these files cite. Start with [the main job](the-main-job.md), [takeover](takeover.md) and
-[the hot turn](the-hot-turn.md).
+(G3, T2, D1) that these files cite. Older files use [older names](modules-and-names.md) for some types.
 
 A file tells what was known when it was written. Most of its figures are single runs, good for choosing between designs
 and no more, and were often taken just before their commit was rebased. The figures that count are in
 [performance.md](../docs/performance.md). Where a design that lost was committed, its file names the commit. The rest
 were only weighed, or tried and thrown away.
+
+## The decisions that stand
+
+Read these first. The sections after this one list every file by topic, including designs that have since been replaced.
+
+| decision | why |
+|---|---|
+| [Apply a write at once, and gate its outputs](the-main-job.md) | One commit at a time cannot carry a sale. |
+| [Objects share a shard's epoch, and shards share a node's log](shards.md) | Takeovers and syncs do not grow with the number of objects. |
+| [ZooKeeper grants epochs](choosing-a-coordinator.md), and [its record is the promise](the-record-is-the-promise.md) | No vote can be lost with a disk, and no write waits for the coordinator. |
+| [Any voter may claim, and fetches what it lacks](takeover.md) | A claim is settled before the logs are compared. |
+| [A disk must prove that it is current](trusting-a-disk.md) | Disks come back empty or old. |
+| [A lost coordinator is rebuilt from the nodes](rebuilding-the-coordinator.md) | A restored copy could name voters that were replaced. |
+| [A replica catches up from an archive, or one frozen snapshot](catching-up-from-disk.md) | A hot shard outran its snapshots. |
+| [Replicas lie in copysets](placement.md), and [a hot shard moves by itself](an-unannounced-sale.md) | Few sets of failures shut a shard, and sales come unannounced. |
+| [One loop runs the protocol](one-loop.md) and [most HTTP](threads-of-a-request.md), with turns beside it | It needs no locks, and a handler cannot stop heartbeats. |
+| [The batch, and not the turn, is logged and gated](batches-as-the-unit.md) | Many turns share one entry and one place at the gate. |
+| [Timers, calls](durable-queues.md) and [messages](messages-in-their-senders-queue.md) are rows of their object | They commit with their turn, and one mechanism carries all three. |
+| [A timer waits while a call that it guards is in doubt](calls-in-doubt.md) | A hold must not expire after its charge was approved. |
+| [Every answer under a client's key is kept](kept-refusals.md) | A duplicate of a refused request may still be on its way. |
+| [A log of our own](write-ahead-log.md), and RocksDB [behind a write-back](sieving-the-folds.md) | Only the log is on the gate's path, and short-lived rows never reach RocksDB. |
+| [Stored values are matched by name](stored-schemas.md) | An application can be upgraded and rolled back with no migration. |
+| [Relays serve watchers, who have a version and no queue](feeds.md) | A crowd costs its object nothing. |
+| [Waiting clients](replies-that-wait.md) and [sockets](two-way-sockets.md) stay on their entry nodes | They outlive a takeover. |
+| [Only new work is refused](one-rule-for-overload.md), [where it comes in](throttling-a-crowd.md) | The owner's time goes to work that it can finish. |
+| [An author's mistakes are contained](containing-an-authors-mistakes.md) | One handler must not stop a node. |
+| [Production code runs in a seeded simulator](simulator.md), and [real processes are judged from outside](history-check.md) | A failure can be replayed, and what is not simulated is still checked. |
+| [The benchmark is open loop, and checks every answer](the-sale-benchmark.md) | Otherwise it hides stalls, or times wrong answers. |
 
 ## The shape of the system
 
@@ -41,7 +68,6 @@ were only weighed, or tried and thrown away.
 - [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md).
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
-- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md).
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
 - [What the queues cost a busy object](what-the-queues-cost.md), and [recovering from a service's outage](recovering-from-an-outage.md).
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
