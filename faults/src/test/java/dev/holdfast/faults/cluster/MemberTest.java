@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -30,7 +33,15 @@ class MemberTest {
       }
       """;
 
+  private final List<Member> members = new ArrayList<>();
+
   @TempDir Path scratch;
+
+  /** Another thread logs each exit, and must not do so while the folder is being deleted. */
+  @AfterEach
+  void awaitTheLogOfEachExit() {
+    members.forEach(member -> assertThat(member.howItExited()).startsWith("status"));
+  }
 
   @Test
   void itSaysWithWhichStatusItExited() throws IOException {
@@ -113,6 +124,7 @@ class MemberTest {
     var member =
         new Member(Json.parse(description), Files.createDirectory(scratch.resolve("cluster")));
     member.start();
+    members.add(member);
     return member;
   }
 }
