@@ -59,6 +59,7 @@ final class Attempts {
   private long ranAtMillis;
   private long lagAtTickNanos;
   private long quietUntilNanos;
+  private long quietOnDoubtsUntilNanos;
   private long reviewedAtNanos;
   private volatile int inFlight;
   private volatile boolean isBusy;
@@ -95,8 +96,13 @@ final class Attempts {
     }
 
     void doubt(Doubt cause) {
+      doubt(cause, cause.words());
+    }
+
+    void doubt(Doubt cause, String reason) {
       if (!isDoubted) {
         isDoubted = true;
+        logDoubt(reason);
         tellLane(call, lane -> lane.doubt(call, cause));
       }
     }
@@ -111,6 +117,7 @@ final class Attempts {
     slots = new Slots(destination.concurrency());
     permits = new Permits(destination.ratePerSecond(), clock.nanos());
     quietUntilNanos = clock.nanos();
+    quietOnDoubtsUntilNanos = clock.nanos();
     reviewedAtNanos = clock.nanos();
   }
 
@@ -260,7 +267,7 @@ final class Attempts {
       case CallTransport.Failed(CallTransport.Failure kind, String reason) -> {
         noticeStall();
         if (kind == CallTransport.Failure.BROKEN) {
-          attempt.doubt(Doubt.BROKEN);
+          attempt.doubt(Doubt.BROKEN, reason);
         } else if (kind == CallTransport.Failure.SILENT
             && TimeUnit.NANOSECONDS.toMillis(lagAtTickNanos) >= STALL_MILLIS) {
           attempt.doubt(Doubt.STALLED);
@@ -400,6 +407,17 @@ final class Attempts {
   private void tell(Caller caller, Event event) {
     if (caller.keep(event)) {
       withNews.add(caller);
+    }
+  }
+
+  /** A stall of one thread shows nowhere else, and a doubt's row ends with its call. */
+  private void logDoubt(String reason) {
+    if (ranAtNanos - quietOnDoubtsUntilNanos >= 0) {
+      quietOnDoubtsUntilNanos = ranAtNanos + LOG_INTERVAL_NANOS;
+      LOG.info(
+          "A call to {} is in doubt, so its timers wait for its answer: {}",
+          destination.name(),
+          reason);
     }
   }
 

@@ -2,6 +2,12 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import org.slf4j.LoggerFactory;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +47,28 @@ class StallsTest {
     }
 
     assertThat(lines).isEmpty();
+  }
+
+  @Test
+  void theLogNamesTheCauseOfDoubtOnceForAllCalls() {
+    hold("another", 2000);
+    var log = (Logger) LoggerFactory.getLogger(Attempts.class);
+    var events = new ListAppender<ILoggingEvent>();
+    events.start();
+    log.addAppender(events);
+    log.setLevel(Level.INFO);
+    try {
+      rig.leap(STALL);
+      rig.passMillis(100);
+    } finally {
+      log.setLevel(null);
+      log.detachAppender(events);
+    }
+
+    assertThat(events.list)
+        .map(ILoggingEvent::getFormattedMessage)
+        .singleElement(STRING)
+        .contains("in doubt", "stood still");
   }
 
   @Test
