@@ -93,7 +93,7 @@ In the third run the large hosts were refused direct I/O, so that a missing sync
 | all three, started again after 2 s | 14 s | It had reached 13,000 a second when the load ended, ten seconds later |
 
 **The audit found 91 late expiries with no cause of doubt.** The four that it shows are abandoned holds from the 30th second, which were still held two seconds after their time, and were then paid. That was before either cut.
-The show never stalled then, but the audit cannot see a stall of the calls' thread alone, which would put those charges in doubt. We have no evidence for that or against it.
+The show never stalled then, but the audit cannot see a stall of the calls' thread alone, which would put those charges in doubt. [Such a stall was later seen to give the same picture](one-thread-that-stalls.md).
 
 ## On paper: 1,000 hosts, 10 million objects and ten such sales
 

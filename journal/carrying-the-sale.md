@@ -48,8 +48,21 @@ At 2cf9ef53 a slower host granted three default sales in full, with a p99 of 313
 - **The CPU did not fall.** In the fast host's first run, turns took 0.5 cores less than at 039f4aab and calls 0.2, but the loops 0.2 more and the feeds 0.15. The shorter linger was known to cost up to 0.4.
 - The runtime now has 40,100 lines, with sockets and replies that wait.
 
+## Plain holds beside Aeron Cluster
+
+`bench/peers/compare` at 8b8562b0, on the slower host. The first row has three runs, and the others one of 8 s.
+
+| offered a second | Holdfast's p99; its cores | Aeron's |
+|---|---|---|
+| 20,000 | 3.58, 3.79, 3.55; 3.8 to 4.1 | 3.15, 5.09, 5.54; 10.8 to 11.1 |
+| 50,000 | 4.19; 4.8 | 39.7 |
+| 100,000 | 307 | 53.8 |
+| 150,000 | granted 110,000 a second, and left 208 unanswered for 5 s | 13.6, all granted |
+
+A sale of 32 s on the fast host, with no watchers and 500 other shows, had a p99 of 7.0 ms on 9.25 cores. Its seconds with 66 reads by `inspect --state` and `calls` had 5.2 to 10.5, and the others 4.1 to 8.5.
+
 ## Open questions
 
-- Two scaled sales on a crowded machine had five paid holds that were still held 1.0 to 1.8 s after their time, with no recorded cause of doubt. One was overloaded, and one had a profiler attached. [One way for that to happen](bugs/an-arriving-answer-was-doubted.md) is fixed.
+- Two scaled sales on a crowded machine had five paid holds that were still held 1.0 to 1.8 s after their time, with no recorded cause of doubt. One was overloaded, and one had a profiler attached. [One way for that to happen](bugs/an-arriving-answer-was-doubted.md) is fixed, and [another](one-thread-that-stalls.md) is by design.
 - Two others reported early expiries, one of them also expiries after a timely 200, while the machine's wall clock was being stepped forward by 162 s. Timers go by the wall clock, so that is as designed. One was repeated with a steady clock, and passed.
 - `./holdfast simulate --losses --seed 438` failed to make progress at e23e6b44, one seed of 1,300. A voter's snapshot kept starting over. [The archive cured that](failing-at-peak.md#seed-438).

@@ -1,0 +1,34 @@
+# One thread that stalls
+
+## The problem
+
+The audit of [a sale among 33 hosts](an-unannounced-sale.md#the-power-cuts) found 91 holds that were held two seconds late, with no cause of doubt that it could see. The four that it showed were abandoned holds, which were then paid.
+The show had never stopped answering. The owner's log said nothing, and a doubt's row is deleted with its call, so no cause was left to read.
+
+## What we found
+
+An owner with 8 cores has two threads for calls. We stopped the second for 350 ms with `ptrace`, 13 s into a sale with the same 40 abandoned holds a second, and left every other thread running:
+
+    ./holdfast bench sale --nodes 3 --rate 10000 --abandoned 0.004 --duration 30s --watchers 0 --other-shows 100 --other-rate 100
+
+| | the fleet | one thread stopped, one run |
+|---|---|---|
+| late holds with no visible cause | 91 | 109 |
+| those shown | paid, 1.96 to 2.06 s late | paid, 2.00 s late |
+| the first of them came due | at 39.7 s, by its version | at 13.2 s, in the stall |
+| the longest wait of a buyer in that second | 367 ms, the worst of seconds 23 to 42 | 28 ms |
+
+So a stall of one thread gives the same picture, and the fleet's worst moment falls where such a stall would have had to be. That is a match and no proof: the fleet's cause was never recorded.
+By the contract those charges were in doubt, since the owner stood still for 300 ms during their attempts. Only nobody outside could see it.
+
+## Options
+
+| | why, or why not |
+|---|---|
+| Doubt a call only if the whole process stalled, and let a stalled thread's attempts wait out a fresh time-out | Not built. While one thread stands still its sockets can fill, so an approval that was sent in time may still be on its way when the thread has read what was there. That trades a seat that is held late for an approved hold that expires. |
+| Let the audit excuse a hold if some approval took 250 ms to be applied, or on the node's own word | Not built. A backlog looks the same as the first, and an audit must not take the word of what it judges. |
+| Log the cause | Chosen. The owner logs why a call is in doubt, at most once in ten seconds for each destination. In the run above it named the stall. |
+
+The audit is unchanged, so it still fails such a run. The owner's log then tells this cause from a bug.
+
+Our wrong guess was that the stall had to be of the first thread, which keeps the books of all attempts.
