@@ -35,7 +35,7 @@ final class ObjectStore {
     return Layout.isLabelled(key) ? new Key(Changes.qualify(label, key.bytes())) : key;
   }
 
-  private Key unqualify(Key key) {
+  Key unqualify(Key key) {
     if (!Layout.isLabelled(key)) {
       return key;
     }

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.state;
 
+import java.util.function.Consumer;
+import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -66,7 +68,7 @@ final class Tables {
    * Reads the object's head and cells in one scan, and its first few marks and entries too. A floor
    * ends the scan, since many deleted rows may follow. Returns whether there was any row.
    */
-  boolean load() {
+  boolean load(LoadImage image) {
     var load =
         new Predicate<Rows>() {
           private int entries;
@@ -81,7 +83,7 @@ final class Tables {
                     || read.bytes() >= READ_AHEAD_BYTES;
           }
         };
-    return read(Layout.STATE, Layout.STATE.end(), load);
+    return read(image::load, Layout.STATE, Layout.STATE.end(), load);
   }
 
   /** Notes how many sections the store has, and comes down to {@code bytesMax} if it can. */
@@ -291,8 +293,13 @@ final class Tables {
    * Reads from the store until it has enough, and knows that range. Returns whether it had rows.
    */
   private boolean read(Key from, Key to, Predicate<Rows> isEnough) {
+    return read(visitor -> store.scan(from, to, visitor), from, to, isEnough);
+  }
+
+  private boolean read(
+      Consumer<BiPredicate<Key, byte[]>> scan, Key from, Key to, Predicate<Rows> isEnough) {
     var read = new Rows(Integer.MAX_VALUE);
-    store.scan(from, to, (key, value) -> read.add(key, value) && !read.endIf(isEnough.test(read)));
+    scan.accept((key, value) -> read.add(key, value) && !read.endIf(isEnough.test(read)));
     for (Map.Entry<Key, byte[]> row : read.list()) {
       cache(tableOf(row.getKey()), row.getKey(), row.getValue());
     }

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.admission.Admission;
 import dev.holdfast.runtime.containment.Supervised;
 import dev.holdfast.runtime.containment.Supervisor;
@@ -29,6 +30,7 @@ final class Activation implements Postbox, Supervised {
   private final ObjectAddress address;
   private final RuntimePorts ports;
   private final Admission admission;
+  private final ObjectState state;
   private final Intake intake = new Intake();
   private final Mailbox mailbox;
   private final Batcher batcher;
@@ -67,6 +69,7 @@ final class Activation implements Postbox, Supervised {
     // worker uses in each turn, so that those share no cache line.
     supervisor = new Supervisor(this, host.quarantine(), node.supervision());
     Turn turn = host.newTurn(address, this::isOver);
+    state = turn.state();
     mailbox = new Mailbox(intake);
     batcher = new Batcher(turn, admission);
     runner = new TurnRunner(this, node, mailbox, batcher, turn);
@@ -213,7 +216,7 @@ final class Activation implements Postbox, Supervised {
       return false;
     }
     leaveMemory();
-    host.companions().evicted(address);
+    host.onEvicted(address, state.image());
     return true;
   }
 

@@ -22,10 +22,14 @@ public final class Activations {
   /** While the node is over its budget, each object may cache only this part of its own. */
   private static final int SHRUNK_CACHE_PART = 256;
 
+  /** The images of evicted objects may take this part of the budget. */
+  private static final int IMAGES_PART = 4;
+
   private final Limits limits;
   private final SequencedMap<ObjectAddress, Activation> leastUsedFirst =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Newcomers newcomers = new Newcomers();
+  private final EvictedImages images;
   private final LoadQueue loads;
   private final NodeRoom room;
   private final Bulkhead bulkhead;
@@ -41,6 +45,7 @@ public final class Activations {
   /** Makes an empty set. */
   public Activations(Limits limits) {
     this.limits = limits;
+    images = new EvictedImages(limits.nodeCacheBytes() / IMAGES_PART);
     loads = new LoadQueue(limits);
     bulkhead = new Bulkhead(limits);
     supervision = new Supervision(limits);
@@ -67,6 +72,7 @@ public final class Activations {
         leastUsedFirst.putLast(activation.address(), activation);
       }
     }
+    images.trimTo(limits.nodeCacheBytes() - cachedBytes);
     // Busy objects cannot be evicted, so they give up their caches instead.
     objectCacheBytesMax = limits.objectCacheBytes() / (isOverBudget() ? SHRUNK_CACHE_PART : 1);
   }
@@ -128,6 +134,10 @@ public final class Activations {
     loads.tick(nowNanos);
   }
 
+  EvictedImages images() {
+    return images;
+  }
+
   LoadQueue loads() {
     return loads;
   }
@@ -169,6 +179,6 @@ public final class Activations {
   }
 
   private boolean isOverBudget() {
-    return cachedBytes > limits.nodeCacheBytes();
+    return cachedBytes + images.bytes() > limits.nodeCacheBytes();
   }
 }
