@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.turn;
 
-import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.admission.Admission;
 import dev.holdfast.runtime.containment.Supervised;
 import dev.holdfast.runtime.containment.Supervisor;
@@ -9,6 +8,7 @@ import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.turn.Letter.Source;
 import dev.holdfast.runtime.turn.Mailbox.Receipt;
 import java.util.ArrayDeque;

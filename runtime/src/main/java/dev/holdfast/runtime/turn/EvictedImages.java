@@ -46,7 +46,8 @@ final class EvictedImages {
   }
 
   void put(long host, ObjectAddress object, byte[] image) {
-    bytes += weightOf(image) - weightOf(oldestFirst.put(new Name(host, object.stableHash()), image));
+    bytes +=
+        weightOf(image) - weightOf(oldestFirst.put(new Name(host, object.stableHash()), image));
     trimTo(bytesMax);
   }
 
