@@ -61,7 +61,7 @@ public sealed interface Feed<V, C> {
    * @param copier makes a relay's copy from a view, which it may keep and change
    */
   static <V, C> Feed<V, C> binary(
-      String name, Class<V> viewType, Class<C> changeType, Function<V, ReplicaLog<C>> copier) {
+      String name, Class<V> viewType, Class<C> changeType, Function<V, Copy<C>> copier) {
     return new Binary<>(name, viewType, changeType, copier);
   }
 
@@ -70,7 +70,7 @@ public sealed interface Feed<V, C> {
    * encodes is shared by all the watchers that need it. If it throws, or takes two seconds, its
    * watchers are disconnected.
    */
-  interface ReplicaLog<C> {
+  interface Copy<C> {
     /** Brings the copy up by one version. It may keep {@code change}, and alter it. */
     void apply(C change);
 
@@ -93,6 +93,6 @@ public sealed interface Feed<V, C> {
 
   /** See {@link Feed#binary}. */
   record Binary<V, C>(
-      String name, Class<V> viewType, Class<C> changeType, Function<V, ReplicaLog<C>> copier)
+      String name, Class<V> viewType, Class<C> changeType, Function<V, Copy<C>> copier)
       implements Feed<V, C> {}
 }

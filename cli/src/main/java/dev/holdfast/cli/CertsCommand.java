@@ -41,7 +41,7 @@ final class CertsCommand implements Callable<Integer> {
     System.out.printf(
         """
 
-        ReplicaLog each folder to its machine, and name it there with --tls. Operators' commands take any
+        Copy each folder to its machine, and name it there with --tls. Operators' commands take any
         of them. Keep %s away from the machines: it can admit new members.
         """,
         dir.resolve(Authority.KEY_FILE));

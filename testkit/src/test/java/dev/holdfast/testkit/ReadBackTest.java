@@ -329,7 +329,7 @@ class ReadBackTest {
   }
 
   /** A relay's copy, which tells its watchers exactly what it was last given. */
-  private static final class Shown implements Feed.ReplicaLog<Everything> {
+  private static final class Shown implements Feed.Copy<Everything> {
     static final Feed<Everything, Everything> FEED =
         Feed.binary("feed", Everything.class, Everything.class, Shown::new);
 

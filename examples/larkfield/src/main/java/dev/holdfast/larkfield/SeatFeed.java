@@ -17,7 +17,7 @@ import java.util.List;
  * <p>Entries go by ascending seat. Each is {@code (gap << 2) | state}, where the gap is the number
  * of seats skipped since the entry before.
  */
-final class SeatFeed implements Feed.ReplicaLog<SeatFeed.Change> {
+final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
   static final Feed<byte[], Change> FEED =
       Feed.binary("seats", byte[].class, Change.class, SeatFeed::new);
 

@@ -60,7 +60,7 @@ public final class Guarded implements Application {
   }
 
   /** Each message is one byte: the feed's version. */
-  private record Echo(long view) implements Feed.ReplicaLog<Long> {
+  private record Echo(long view) implements Feed.Copy<Long> {
     @Override
     public void apply(Long change) {}
 

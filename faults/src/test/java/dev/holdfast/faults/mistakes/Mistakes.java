@@ -134,7 +134,7 @@ public final class Mistakes implements Application {
     }
   }
 
-  private static final class News implements Feed.ReplicaLog<String> {
+  private static final class News implements Feed.Copy<String> {
     @Override
     public void apply(String mistake) {
       make(mistake);

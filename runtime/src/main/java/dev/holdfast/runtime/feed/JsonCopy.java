@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /** The encoding of a {@linkplain Feed#json JSON feed}. */
-final class JsonCopy<V, C> implements Feed.ReplicaLog<C> {
+final class JsonCopy<V, C> implements Feed.Copy<C> {
   record Whole(long version, Object view) {}
 
   record Changes(long from, long version, List<?> changes) {}

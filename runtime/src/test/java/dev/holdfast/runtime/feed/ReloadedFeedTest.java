@@ -46,7 +46,7 @@ class ReloadedFeedTest {
     return Feed.binary("words", String.class, String.class, _ -> new NamedCopy(name));
   }
 
-  private final class NamedCopy implements Feed.ReplicaLog<String> {
+  private final class NamedCopy implements Feed.Copy<String> {
     private final String load;
 
     NamedCopy(String load) {

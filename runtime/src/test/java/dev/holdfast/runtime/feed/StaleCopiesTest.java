@@ -552,7 +552,7 @@ class StaleCopiesTest {
   }
 
   /** Shows the words only once they end in an exclamation mark. */
-  private static final class Shy implements Feed.ReplicaLog<String> {
+  private static final class Shy implements Feed.Copy<String> {
     private String words;
 
     Shy(String words) {
