@@ -15,6 +15,10 @@ import java.util.Optional;
  * run, as it may be the same caller under a new name. A watcher is asked about when it connects,
  * and with the same request every 30 to 60 seconds, so a caller who is no longer known loses the
  * watch.
+ *
+ * <p>A request still runs only once if an upgrade adds or removes the authenticator between its
+ * attempts. A reply that was kept with none is given to anybody who repeats its key and request. A
+ * key that a caller has used gets 422 through a node that has none.
  */
 @FunctionalInterface
 public interface Authenticator {
@@ -25,7 +29,8 @@ public interface Authenticator {
    * Returns the caller's name, or nothing to have the request refused with 401 {@code
    * unauthorized}. If it throws, or takes two seconds, the request is refused with 500. Code that
    * never returns, or fills the heap, may be made to throw in any loop. The node first loads the
-   * {@link Application} afresh, so no later call meets what that leaves half changed.
+   * {@link Application} afresh, so no later call meets what that leaves half changed. Code that
+   * sticks or fills the heap within the JDK cannot be made to throw, and may stop the node.
    */
   Optional<String> callerOf(Knock knock);
 

@@ -71,7 +71,7 @@ public interface Context {
    *   <li>Messages to the object are still handled once and in order, by the empty object.
    *   <li>Idempotency keys and their replies last as long as ever, so a late repeat runs nothing.
    *   <li>Watchers get the whole view again at a higher version, or are sent away if there is none.
-   *   <li>Sockets are closed.
+   *   <li>Sockets are closed, and deferred replies get the answer that their deadline brings.
    *   <li>The id stays on disk, with a count for each object that it has exchanged messages with.
    * </ul>
    */

@@ -21,7 +21,9 @@ public interface Definition {
    * @param constructor makes an instance whenever an object is loaded. It declares the object's
    *     state and handlers, and may read the state, but may not change or send anything. A starting
    *     node also runs it once on an empty object with the id {@code 0}, to check what it declares
-   *     against earlier jars.
+   *     against earlier jars. If it throws there, the node warns and checks each object as it
+   *     loads. One that has stored a name which this jar has not declared, retired or moved then
+   *     waits for another jar.
    */
   <T> ObjectType<T> type(String name, Function<Context, T> constructor);
 

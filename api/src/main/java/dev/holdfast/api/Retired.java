@@ -13,7 +13,13 @@ import java.lang.annotation.Target;
  * <p>Each component and constant that is lost needs this in every later jar, and its name can never
  * be used again. A value that still holds such a constant cannot be read. One that holds such a
  * component can. Before it is overwritten or removed, it is copied as it is to the cell or map
- * {@code name#retired}, which a later jar may declare with the earlier record.
+ * {@code name#retired}, which a later jar may declare with the earlier record, to read or clear it:
+ * {@code self.cell("best#retired", OldBid.class)}. If that name is taken, the copy goes to {@code
+ * name#retired2}, and so on. Messages get no copies.
+ *
+ * <p>If a turn's copies exceed its 4 MiB, they are saved first and the turn runs again, so a copy
+ * can exist while its value is live. Clear a large copy in a turn that does not overwrite its
+ * value.
  *
  * <p>A jar that has not retired the component, whether it still has it or never had it, cannot use
  * the values that this record has stored.

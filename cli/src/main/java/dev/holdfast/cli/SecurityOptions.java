@@ -15,7 +15,7 @@ final class SecurityOptions {
    * Keeps strangers from reading traffic, joining the cluster or giving it commands. It is off
    * because it needs certificates, and without it a process stays on loopback. Turn it on whenever
    * other machines can reach a port. In one pair of runs it took 37% more CPU, and added 0.7 ms at
-   * the median (docs/security.md). See journal/security.md.
+   * the median. See journal/security.md.
    */
   @Option(
       names = "--tls",
