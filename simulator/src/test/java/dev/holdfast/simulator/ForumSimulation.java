@@ -9,6 +9,7 @@ import dev.holdfast.forum.Forums;
 import dev.holdfast.forum.Line;
 import dev.holdfast.forum.Words;
 import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.RequestHead;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Response;
@@ -56,6 +57,18 @@ final class ForumSimulation {
   private boolean isBusy = true;
 
   private record Question(String forum, String name, String path, List<String> answers) {}
+
+  private record Head(@Nullable String key) implements RequestHead {
+    @Override
+    public List<String> headerLines(String name) {
+      return key != null && name.equalsIgnoreCase(Words.KEY_HEADER) ? List.of(key) : List.of();
+    }
+
+    @Override
+    public String clientAddress() {
+      return LOCAL.clientAddress();
+    }
+  }
 
   private ForumSimulation(long seed, Options options) {
     dice = new Dice(seed);
@@ -151,12 +164,19 @@ final class ForumSimulation {
   }
 
   private void send(String method, String path, @Nullable String key, Consumer<String> answered) {
-    var routed = (Routed.ToObject) FORUMS.router().route(method, path, NO_BODY, key);
+    byte[] sent = key == null ? NO_BODY : key.getBytes(UTF_8);
+    var routed = (Routed.ToObject) FORUMS.router().route(method, path, sent, key, new Head(key));
     Consumer<Response> done =
         response -> {
           String body = new String(response.body(), UTF_8);
           Promise.WAITING_REPLIES.check(
               response.retryable() || response.status() == 200, () -> path + " got " + body);
+          if (response.status() == 200 && key != null && path.contains("/questions/")) {
+            require(
+                Promise.WAITING_REPLIES,
+                ForumAudit.faultInContentType(
+                    key, response.headers().first("Content-Type").orElse("")));
+          }
           if (response.status() == 200) {
             answered.accept(body);
           }
@@ -176,6 +196,10 @@ final class ForumSimulation {
   /** It declines some questions for good, and treats each attempt at the others by chance. */
   private void consultOracle(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
     String name = new String(attempt.body(), UTF_8).replace("\"", "");
+    CallTransport.Head head = attempt.head();
+    Promise.WAITING_REPLIES.check(
+        head != null && head.headers().first(Words.QUESTION_HEADER).orElse("").equals(name),
+        () -> "the call for " + name + " came with " + head);
     CallTransport.Outcome outcome;
     if (dice.chance(0.3)) {
       outcome =

@@ -1,5 +1,6 @@
 package dev.holdfast.forum;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.holdfast.api.Call;
@@ -26,9 +27,9 @@ import java.util.Map;
 final class Forum {
   private static final int PAGE_LINES = 5000;
 
-  private record Question(String name, PendingReply asker) {}
+  private record Question(String name, PendingReply asker, String contentType) {}
 
-  private record OpenCall(Call call, PendingReply asker) {}
+  private record OpenCall(Call call, Question question) {}
 
   private final Context self;
   private final Counter length;
@@ -63,10 +64,17 @@ final class Forum {
 
   Reply ask(Request request) {
     String name = request.path("name");
-    PendingReply asker = self.defer(millis(request, "reply"), text(Words.LATE));
-    CallRequest question =
-        CallRequest.post("/" + self.id()).withJson(name).withDeadline(millis(request, "call"));
-    calls.put(name, new OpenCall(oracle.start(question, new Question(name, asker)), asker));
+    String type =
+        Words.contentTypeOf(
+            request.header(Words.KEY_HEADER).orElse(""), new String(request.bytes(), UTF_8));
+    PendingReply asker = self.defer(millis(request, "reply"), answer(type, Words.LATE));
+    var question = new Question(name, asker, type);
+    CallRequest call =
+        CallRequest.post("/" + self.id())
+            .withHeader(Words.QUESTION_HEADER, name)
+            .withJson(name)
+            .withDeadline(millis(request, "call"));
+    calls.put(name, new OpenCall(oracle.start(call, question), question));
     impatience.set(name, millis(request, "cancel"), List.of());
     append(Kind.ASKED, name, "");
     return asker;
@@ -113,13 +121,11 @@ final class Forum {
   private void giveUp(String name) {
     OpenCall open = calls.get(name).orElseThrow();
     Cancellation result = self.cancel(open.call());
-    end(
-        new Question(name, open.asker()),
-        result == Cancellation.NO_EFFECT ? Words.NOT_DONE : Words.UNKNOWN);
+    end(open.question(), result == Cancellation.NO_EFFECT ? Words.NOT_DONE : Words.UNKNOWN);
   }
 
   private void end(Question question, String outcome) {
-    boolean inTime = self.reply(question.asker(), text(outcome));
+    boolean inTime = self.reply(question.asker(), answer(question.contentType(), outcome));
     append(inTime ? Kind.REPLIED : Kind.ENDED_LATE, question.name(), outcome);
   }
 
@@ -131,6 +137,10 @@ final class Forum {
 
   private static Duration millis(Request request, String name) {
     return Duration.ofMillis(request.query(name, 1000, 1, 60_000));
+  }
+
+  private static Reply answer(String contentType, String text) {
+    return Reply.bytes(200, contentType, text.getBytes(UTF_8));
   }
 
   private static Reply text(String text) {

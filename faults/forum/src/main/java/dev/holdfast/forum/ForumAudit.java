@@ -93,6 +93,13 @@ public final class ForumAudit {
         : Optional.of(name + " was told \"" + answer + "\" of " + lines);
   }
 
+  /** A question's header and body reach its handler, and each answer has the handler's header. */
+  public static Optional<String> faultInContentType(String name, String contentType) {
+    return contentType.equals(Words.contentTypeOf(name, name))
+        ? Optional.empty()
+        : Optional.of(name + " was answered with the content type " + contentType);
+  }
+
   /** A call on which the oracle acted is logged, and its author was not told that it had failed. */
   public Optional<String> faultInEffect(String name) {
     List<Line> lines = linesOf(name);

@@ -22,6 +22,7 @@ public final class Forums implements Application {
     app.type(TYPE, Forum::new)
         .socket("/forums/{id}/live/{name}", Forum::join)
         .post("/forums/{id}/questions/{name}", Forum::ask)
+        .withHeaders(Words.KEY_HEADER)
         .post("/forums/{id}/marks/{name}", Forum::mark)
         .get("/forums/{id}/log", Forum::log);
     app.type("echo", Echo::new).socket("/echoes/{id}", (echo, _) -> echo.join());

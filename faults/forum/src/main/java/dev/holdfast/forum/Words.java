@@ -10,6 +10,12 @@ public final class Words {
   /** A message that has the forum close its socket. */
   public static final String KICK = "kick";
 
+  /** The header that a question's handler reads. It and the body hold the question's name. */
+  public static final String KEY_HEADER = "Idempotency-Key";
+
+  /** The header in which a call to the oracle repeats its question's name. */
+  public static final String QUESTION_HEADER = "Forum-Question";
+
   // The answers to a question.
   static final String DONE = "done";
   static final String DECLINED = "declined";
@@ -23,6 +29,11 @@ public final class Words {
   public static String question(String forum, String name, RandomGenerator random) {
     return "/forums/%s/questions/%s?reply=%d&call=%d&cancel=%d"
         .formatted(forum, name, millis(random), millis(random), millis(random));
+  }
+
+  /** Returns the content type of a question's answer, which repeats what its handler has read. */
+  static String contentTypeOf(String keyHeader, String body) {
+    return "text/plain; key=" + keyHeader + "; body=" + body;
   }
 
   /** Returns whether the oracle declines a question for good, and so never acts on it. */

@@ -51,11 +51,14 @@ record ForumJudge(Findings findings) {
               it);
       case Exchange it when Answer.isDefinite(it.status()) && it.status() != 200 ->
           findings.add(Promise.CONTRACT, "a forum answers only 200", it);
-      case Exchange it when it.status() == 200 && segment(it, 3).equals("questions") ->
-          report(
-              Promise.WAITING_REPLIES,
-              auditOf.apply(segment(it, 2)).faultInAnswer(it.key(), it.response()),
-              it);
+      case Exchange it when it.status() == 200 && segment(it, 3).equals("questions") -> {
+        report(
+            Promise.WAITING_REPLIES,
+            auditOf.apply(segment(it, 2)).faultInAnswer(it.key(), it.response()),
+            it);
+        report(
+            Promise.WAITING_REPLIES, ForumAudit.faultInContentType(it.key(), it.contentType()), it);
+      }
       case Payment it when it.status() / 100 != 4 -> {
         String name = Json.parse(it.request()).asString();
         if (!Words.isDeclined(name)) {

@@ -172,7 +172,7 @@ public final class ForumLoad implements Load {
   private void ask() {
     var random = ThreadLocalRandom.current();
     String name = "q" + names.incrementAndGet();
-    Call question = Call.of("POST", Words.question(anyForum(), name, random), "").withKey(name);
+    Call question = Call.of("POST", Words.question(anyForum(), name, random), name).withKey(name);
     if (random.nextInt(3) == 0) {
       var _ = send(anyNode(), question, Duration.ofMillis(random.nextInt(10, 8000)));
     }
