@@ -28,6 +28,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to sockets and waiting replies in cases that a storm seldom or never brings. */
 class ForumStoriesTest {
@@ -93,6 +95,28 @@ class ForumStoriesTest {
         .containsExactly(Line.Kind.OPENED, Line.Kind.CLOSED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anIdleObjectHearsWithinTwentySecondsThatItsOnlySocketsNodeHasDied(boolean wasOwner) {
+    Machine owner = cluster.claimantOf(0).orElseThrow();
+    Machine entry =
+        cluster.machines().stream()
+            .filter(it -> it.equals(owner) == wasOwner)
+            .findFirst()
+            .orElseThrow();
+    var route = (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", NO_BODY, null);
+    var member = new ForumMember("f", "m", entry.node().orElseThrow(), route);
+    scheduler.runFor(seconds(60));
+    assertThat(member.isOpen()).isTrue();
+
+    entry.cutPower();
+    scheduler.runFor(seconds(20));
+
+    assertThat(Line.parseAll(send("GET", "/forums/f/log", null)))
+        .extracting(Line::kind)
+        .containsExactly(Line.Kind.OPENED, Line.Kind.CLOSED);
+  }
+
   private String post(String path) {
     return send("POST", path, "key");
   }
@@ -100,10 +124,9 @@ class ForumStoriesTest {
   private String send(String method, String path, @Nullable String key) {
     var answers = new ArrayList<Response>();
     var routed = (Routed.ToObject) FORUMS.router().route(method, path, NO_BODY, key);
-    cluster
-        .machines()
-        .getFirst()
-        .node()
+    cluster.machines().stream()
+        .flatMap(it -> it.node().stream())
+        .findFirst()
         .orElseThrow()
         .post(node -> node.submit(routed.request(), answers::add));
     assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(60))).isTrue();

@@ -55,6 +55,22 @@ class SocketCostTest {
   }
 
   @Test
+  void anIdleObjectWithAnOpenSocketWritesNothingForMinutes() {
+    ForumMember member = join();
+    scheduler.runFor(seconds(30));
+    long before = durablePosition();
+
+    scheduler.runFor(seconds(120));
+
+    assertThat(member.isOpen()).isTrue();
+    assertThat(durablePosition()).isEqualTo(before);
+
+    member.say();
+    scheduler.runFor(seconds(11));
+    assertThat(socketRows()).as("the summary, a session and a socket").isEqualTo(3);
+  }
+
+  @Test
   void whatHasBeenDeliveredIsDeletedAndTheLastSocketLeavesOneRow() {
     ForumMember member = join();
     IntStream.range(0, 1000).forEach(_ -> member.say());

@@ -97,7 +97,12 @@ public final class ShardEngine {
     keys = new RequestKeys(objects, head);
     replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
     sockets =
-        new ShardSockets(objects, node.socketSessions()::sendFrame, timeline(), isShortOfDisk);
+        new ShardSockets(
+            objects,
+            node.socketSessions()::sendFrame,
+            timeline(),
+            isShortOfDisk,
+            application.router().typesWithSockets());
     clerk = new Clerk(objects);
     queues = new ShardQueues(objects, origin.ordinalOf(tenure), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());

@@ -16,11 +16,11 @@ final class OwnerSession {
   /** The last stored delivery that the entry node has acknowledged. The worker reads it. */
   volatile long delivered;
 
-  /** The worker reads it. */
-  volatile long heardAtNanos;
+  /** The shard's count of seconds when its last batch came. The worker reads it. */
+  volatile long heardAtSecond;
 
-  /** When a {@link Sweep} first found it silent, if it has not been heard since. For the worker. */
-  @Nullable Long suspectedAtNanos;
+  /** That count when the last {@link SilenceEvent} that has passed the gate was offered. */
+  long sweptAtSecond;
 
   /** The last {@link InputBatch#attachment} that has been acted on. */
   long attachment;
@@ -32,10 +32,10 @@ final class OwnerSession {
   private long released;
   private long stored;
 
-  OwnerSession(long id, FrameSender frames, long nowNanos) {
+  OwnerSession(long id, FrameSender frames, long second) {
     this.id = id;
     this.frames = frames;
-    heardAtNanos = nowNanos;
+    heardAtSecond = second;
   }
 
   /** Begins a stream. Its first frame is sent even if it is empty. */

@@ -5,16 +5,19 @@ import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Sender;
-import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.queue.WakeRows;
+import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.timer.ShardTimers;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Sink;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -29,30 +32,43 @@ public final class ShardSockets {
   /** The method of a request that carries a session's inputs. No route has it. */
   public static final String METHOD = "SOCKET";
 
-  /** A session is forgotten after this silence, well after a {@link Sweep} has ended it. */
-  private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** A session that has sent nothing for this long, not even a heartbeat, is ended. */
+  private static final int SILENCE_SECONDS = 10;
+
+  /** It is remembered until its node has given up too, so that late repeats are still skipped. */
+  private static final int MEMORY_SECONDS = 30;
 
   private final ObjectHost host;
   private final FrameSender frames;
   private final String timeline;
   private final BooleanSupplier shortOfDisk;
-  private final Clock clock;
+  private final Set<String> types;
   private final Sink<Release> sink = this::release;
   private final ConcurrentMap<ObjectAddress, ConcurrentMap<Long, OwnerSession>> sessions =
       new ConcurrentHashMap<>();
 
   private long streams;
-  private long forgotAtNanos;
+  private long countedAtNanos;
 
-  /** While {@code shortOfDisk}, which workers ask, sockets are refused and messages wait. */
+  /** The seconds of this tenure. A pause counts as one, or it would end every session. */
+  private volatile long second;
+
+  /**
+   * @param shortOfDisk asked by workers. While it holds, sockets are refused and messages wait.
+   * @param types those whose objects may have sockets
+   */
   public ShardSockets(
-      ObjectHost host, FrameSender frames, String timeline, BooleanSupplier shortOfDisk) {
+      ObjectHost host,
+      FrameSender frames,
+      String timeline,
+      BooleanSupplier shortOfDisk,
+      Set<String> types) {
     this.host = host;
     this.frames = frames;
     this.timeline = timeline;
     this.shortOfDisk = shortOfDisk;
-    clock = host.ports().clock();
-    forgotAtNanos = clock.nanos();
+    this.types = types;
+    countedAtNanos = host.ports().clock().nanos();
   }
 
   /** For a constructor: declares the object's sockets. */
@@ -65,7 +81,7 @@ public final class ShardSockets {
     Consumer<String> onTimer =
         timer -> {
           if (timer.equals(Sweep.TIMER)) {
-            new Sweep(turn, this, ShardTimers.family(turn, name)).run(clock.nanos());
+            new Sweep(turn, this, ShardTimers.family(turn, name)).run();
           } else {
             onClose.accept(new Socket(timer));
           }
@@ -90,7 +106,7 @@ public final class ShardSockets {
     InputBatch batch = InputBatch.of(request);
     ObjectAddress object = request.object();
     OwnerSession session = sessionOf(object, batch.session());
-    session.heardAtNanos = clock.nanos();
+    session.heardAtSecond = second;
     session.delivered = Math.max(session.delivered, batch.delivered());
     if (batch.attachment() > session.attachment) {
       session.attachment = batch.attachment();
@@ -108,26 +124,62 @@ public final class ShardSockets {
     host.offer(object, new ReceiptEvent(this, session, batch, done));
   }
 
-  /** For the loop: forgets the sessions that have long been silent. */
+  /** For the loop: has silent sessions ended, and later forgets them. */
   public void tick(long nowNanos) {
-    if (nowNanos - forgotAtNanos >= MEMORY_NANOS / 10) {
-      forgotAtNanos = nowNanos;
-      for (ObjectAddress object : sessions.keySet()) {
-        sessions.computeIfPresent(
-            object,
-            (_, known) -> {
-              known.values().removeIf(it -> nowNanos - it.heardAtNanos >= MEMORY_NANOS);
-              return known.isEmpty() ? null : known;
-            });
-      }
+    if (nowNanos - countedAtNanos < TimeUnit.SECONDS.toNanos(1)) {
+      return;
     }
+    countedAtNanos = nowNanos;
+    long now = second + 1;
+    second = now;
+    if (now == 1 && !types.isEmpty()) {
+      host.read(this::inheritSessions, _ -> {});
+    }
+    sessions.forEach((object, known) -> {
+      if (known.values().stream().anyMatch(this::isSilent)) {
+        onSilence(object, known.values());
+      }
+    });
+  }
+
+  /** For any thread. */
+  boolean isSilent(OwnerSession session) {
+    return second - session.heardAtSecond >= SILENCE_SECONDS;
+  }
+
+  private void onSilence(ObjectAddress object, Collection<OwnerSession> known) {
+    long now = second;
+    if (known.stream()
+        .anyMatch(it -> isSilent(it) && it.sweptAtSecond - it.heardAtSecond < SILENCE_SECONDS)) {
+      host.offer(object, new SilenceEvent(this, () -> known.forEach(it -> it.sweptAtSecond = now)));
+    } else {
+      sessions.computeIfPresent(
+          object,
+          (_, byId) -> {
+            byId.values().removeIf(it -> now - it.heardAtSecond >= MEMORY_SECONDS);
+            return byId.isEmpty() ? null : byId;
+          });
+    }
+  }
+
+  /** On a worker. A node that died with the last owner would otherwise never be missed. */
+  private boolean inheritSessions(ShardStore store) {
+    WakeRows.forEach(
+        store,
+        0,
+        (object, _) -> {
+          if (types.contains(object.type())) {
+            SocketRows.sessionIdsIn(store, object).forEach(id -> sessionOf(object, id));
+          }
+        });
+    return true;
   }
 
   /** For any thread. A session that this tenure has not heard from counts as heard just now. */
   OwnerSession sessionOf(ObjectAddress object, long id) {
     return sessions
         .computeIfAbsent(object, _ -> new ConcurrentSkipListMap<>())
-        .computeIfAbsent(id, _ -> new OwnerSession(id, frames, clock.nanos()));
+        .computeIfAbsent(id, _ -> new OwnerSession(id, frames, second));
   }
 
   /** Returns whether the object still stands by the session that a batch is of. */

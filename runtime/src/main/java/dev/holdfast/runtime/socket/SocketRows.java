@@ -2,9 +2,13 @@ package dev.holdfast.runtime.socket;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ObjectState;
+import dev.holdfast.runtime.state.Rows;
+import dev.holdfast.runtime.state.ShardStore;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,7 @@ record SocketRows(ObjectState state) {
   private static final Key SOCKETS = Layout.SOCKETS.tag(2);
   private static final Key DELIVERIES = Layout.SOCKETS.tag(3);
   private static final byte[] OPEN = {1};
+  private static final int PAGE_ROWS = 64;
 
   /**
    * One row, which outlives the object's deletion so that no number is used twice.
@@ -75,6 +80,19 @@ record SocketRows(ObjectState state) {
     return state.scan(SESSIONS, SESSIONS.end(), Math.max(1, summary().sessions)).list().stream()
         .map(row -> Session.decode(Key.readNumber(row.getKey().after(SESSIONS)), row.getValue()))
         .toList();
+  }
+
+  /** Returns the ids of an object's stored sessions, without loading it. It may block. */
+  static List<Long> sessionIdsIn(ShardStore store, ObjectAddress object) {
+    Key prefix = Layout.qualify(object, SESSIONS);
+    var ids = new ArrayList<Long>();
+    Rows page;
+    do {
+      Key from = ids.isEmpty() ? prefix : prefix.number(ids.getLast()).successor();
+      page = store.scan(from, prefix.end(), PAGE_ROWS);
+      page.list().forEach(row -> ids.add(Key.readNumber(row.getKey().after(prefix))));
+    } while (page.isFull());
+    return ids;
   }
 
   void put(Session it) {

@@ -125,9 +125,6 @@ final class SocketTurn implements Participant {
       session = new Session(id, summary.last() + 1, shard.timeline(), 0, false);
       addFirst(new Directive.Born(id, session.birth()));
       rows.put(new Summary(family, summary.sessions() + 1, summary.trimmed(), summary.last()));
-      if (summary.sessions() == 0) {
-        Sweep.schedule(ShardTimers.family(turn, family));
-      }
     }
     rows.put(session.handling(input.number()));
   }
@@ -137,6 +134,9 @@ final class SocketTurn implements Participant {
     Summary summary = directives.isEmpty() ? Summary.NONE : rows.summary();
     if (summary.sessions() == 0) {
       return 0;
+    }
+    if (summary.trimmed() == summary.last()) {
+      Sweep.schedule(ShardTimers.family(turn, summary.family()));
     }
     long number = summary.last() + 1;
     rows.put(new Delivery(number, directives));

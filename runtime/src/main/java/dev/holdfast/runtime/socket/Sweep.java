@@ -6,12 +6,12 @@ import dev.holdfast.runtime.socket.SocketRows.Summary;
 import dev.holdfast.runtime.turn.Turn;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
- * The timer that an object has while it has sessions. It closes the sockets of nodes that have gone
- * silent, and deletes the deliveries that all the others have acknowledged.
+ * Closes the sockets of an object's silent sessions, and deletes the deliveries that all the others
+ * have acknowledged. A timer runs it while there are deliveries, and a {@link SilenceEvent} when a
+ * session falls silent, so an idle object writes next to nothing.
  */
 record Sweep(Turn turn, ShardSockets shard, Timers timers) {
   /** No socket has this id. */
@@ -19,8 +19,8 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
 
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
-  /** Two sweeps this far apart must find a session so long silent, so one pause here ends none. */
-  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+  /** An idle object keeps its timer, because a new owner finds it by the timer's wake row. */
+  private static final Duration IDLE_PERIOD = Duration.ofMinutes(15);
 
   /** What one turn deletes, of sockets and again of deliveries. */
   private static final int ROWS_MAX = 256;
@@ -29,7 +29,7 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
     timers.set(TIMER, PERIOD, List.of());
   }
 
-  void run(long nowNanos) {
+  void run() {
     var rows = new SocketRows(turn.state());
     Summary before = rows.summary();
     long acknowledged = before.last();
@@ -37,7 +37,7 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
     int room = ROWS_MAX;
     for (Session session : rows.sessions()) {
       OwnerSession known = shard.sessionOf(turn.address(), session.id());
-      if (session.isLiveIn(shard.timeline()) && !hasGone(known, nowNanos)) {
+      if (session.isLiveIn(shard.timeline()) && !shard.isSilent(known)) {
         acknowledged = Math.min(acknowledged, Math.max(known.delivered, session.birth() - 1));
         sessions++;
         continue;
@@ -58,18 +58,9 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
     if (room == 0 || trimmed < acknowledged) {
       timers.set(TIMER, Duration.ofMillis(1), List.of());
     } else if (sessions > 0) {
-      schedule(timers);
+      timers.set(TIMER, trimmed < before.last() ? PERIOD : IDLE_PERIOD, List.of());
+    } else {
+      timers.cancel(TIMER);
     }
-  }
-
-  private static boolean hasGone(OwnerSession session, long nowNanos) {
-    long heardAtNanos = session.heardAtNanos;
-    Long suspectedAtNanos = session.suspectedAtNanos;
-    if (suspectedAtNanos != null && heardAtNanos - suspectedAtNanos < 0) {
-      return nowNanos - suspectedAtNanos >= SILENCE_NANOS;
-    }
-    session.suspectedAtNanos =
-        nowNanos - heardAtNanos >= SILENCE_NANOS ? Long.valueOf(nowNanos) : null;
-    return false;
   }
 }
