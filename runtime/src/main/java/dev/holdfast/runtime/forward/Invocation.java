@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.forward;
 
+import dev.holdfast.runtime.reply.Await;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
@@ -20,7 +21,7 @@ public sealed interface Invocation {
 
   /** Returns whether it passes a crowd at its object, here as at the owner. */
   default boolean isUrgent() {
-    return this instanceof Request(var request) && request.isProbe();
+    return this instanceof Request(var request) && (request.isProbe() || request.method().equals(Await.METHOD));
   }
 
   /** Returns what to send when an earlier attempt may have run, or may yet. */

@@ -44,6 +44,12 @@ record AwaitEvent(Await await, DeferredReplies replies, ReplyNotifier notifier, 
     answer(turn, Problems.STOPPED);
   }
 
+  /** It finishes a request that was admitted. A node has one under way for each reply at most. */
+  @Override
+  public boolean isUrgent() {
+    return true;
+  }
+
   @Override
   public int weightBytes() {
     return WEIGHT_BYTES;

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class ReplyWaitersTest {
   private static final byte[] BODY = new byte[1 << 20];
 
-  private final ReplyWaiters waiters = new Rig().a.shards.replyWaiters();
+  private final Rig rig = new Rig();
+  private final ReplyWaiters waiters = rig.a.shards.replyWaiters();
   private final List<Response> answers = new ArrayList<>();
 
   @Test
@@ -32,6 +33,25 @@ class ReplyWaitersTest {
     crowd.get(1).run();
     var _ = add("hot", 100);
     assertThat(answers).as("two have given up, and the next has their room").hasSize(2);
+  }
+
+  @Test
+  void anOverloadedObjectRefusesNewWorkButNotAQuestionAboutAReply() {
+    ObjectRequest write = rig.post("x", _ -> "done");
+    var _ = rig.a.submit(write);
+    Runnable worker = rig.stallWorker();
+    rig.passMillis(500);
+    var _ = rig.b.send(write);
+    rig.passMillis(600);
+    for (int i = 0; i < 100; i++) {
+      assertThat(rig.b.send(write).status).isEqualTo(429);
+    }
+
+    var answer = rig.b.send(new Await(write.object(), "unknown", rig.b.self.node()).toRequest());
+    worker.run();
+    rig.settle();
+
+    assertThat(answer.body).contains("no longer has the reply");
   }
 
   private Runnable add(String id, int number) {
