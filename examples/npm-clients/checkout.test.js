@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
@@ -10,6 +10,7 @@ import { folderOf, startCluster, until } from "./cluster.js";
 
 const API_KEY = "sk_test_local";
 const SECRET = "whsec_local";
+const folder = folderOf("checkout");
 
 /** What the provider has done, once for each idempotency key. */
 const acts = [];
@@ -46,7 +47,6 @@ const pay = (node, order, card) =>
 const stateOf = async (order) => (await (await fetch(`${cluster.nodes[0].http}/orders/${order}`)).json()).state;
 
 before(async () => {
-  const folder = folderOf("checkout");
   writeFileSync(join(folder, "api-key"), API_KEY);
   writeFileSync(join(folder, "webhook-secret"), SECRET);
   await once(provider.listen(0, "127.0.0.1"), "listening");
@@ -83,6 +83,18 @@ test("a refund that stripe has signed is believed, and a forged one is not", asy
 
   assert.equal(await deliver(payload, sign()), 204);
   await until("the order is refunded", async () => (await stateOf("returned")) === "REFUNDED");
+});
+
+test("a backup has an open call's form, and neither it nor any log has the token", async () => {
+  const backup = join(folder, "backup");
+  let backingUp;
+  beforeAnswering = () => (backingUp ??= cluster.command("backup", backup));
+  assert.equal((await pay(cluster.nodes[0], "copied", "pm_card_copied")).ok, true);
+  await until("the order is paid", async () => (await stateOf("copied")) === "PAID");
+
+  const textIn = (path) => (statSync(path).isFile() ? readFileSync(path, "latin1") : readdirSync(path).map((it) => textIn(join(path, it))).join());
+  assert.ok(textIn(backup).includes("pm_card_copied"));
+  assert.ok(![backup, join(folder, "cluster", "logs")].some((dir) => textIn(dir).includes(API_KEY)));
 });
 
 test("one request is told paid, though its owner is killed after the capture and before its answer", async () => {

@@ -1,12 +1,13 @@
 // Starts a real cluster of three nodes that runs one of the examples.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdirSync, openSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 const root = join(import.meta.dirname, "../..");
 
@@ -43,6 +44,7 @@ export async function startCluster(example, folder, ...options) {
   const { nodes } = JSON.parse(readFileSync(description, "utf8"));
   return {
     nodes,
+    sparePorts: [ports.base + 97, ports.base + 98],
     /** Returns an object's owner, and the other nodes. */
     async placeOf(type, id) {
       const owner = await until(`${id} has an owner`, async () => {
@@ -51,6 +53,8 @@ export async function startCluster(example, folder, ...options) {
       });
       return { owner, others: nodes.filter((node) => node !== owner) };
     },
+    /** Runs one of the operator's commands. */
+    command: (...words) => promisify(execFile)(join(root, "holdfast"), [...words, `--admin=${new URL(nodes[0].admin).host}`]),
     kill: (node) => process.kill(node.pid, "SIGKILL"),
     async stop() {
       launcher.kill("SIGINT");

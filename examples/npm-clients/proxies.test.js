@@ -1,0 +1,99 @@
+// Runs the chat behind the proxies' settings that deploy/proxies recommends.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { WebSocket } from "ws";
+import { folderOf, startCluster, until } from "./cluster.js";
+
+const folder = folderOf("proxies");
+const nginxPaths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((it) => `${it}_temp_path ${it};`).join("");
+const proxies = [
+  {
+    name: "nginx",
+    file: "nginx.conf",
+    wrap: (settings) => `daemon off; pid nginx.pid; events {} http { access_log off; ${nginxPaths}\n${settings}}`,
+    flags: ["-p", folder, "-e", "nginx.log", "-c"],
+  },
+  { name: "haproxy", file: "haproxy.cfg", wrap: (settings) => settings, flags: ["-q", "-n", "100", "-f"] },
+];
+const missing = proxies.find(({ name }) => !existsSync(`/usr/sbin/${name}`));
+let cluster;
+
+async function start(proxy, port) {
+  const settings = readFileSync(join(import.meta.dirname, "../../deploy/proxies", proxy.file), "utf8")
+    .replace(/host(\d):7000/g, (_, n) => new URL(cluster.nodes[n - 1].http).host)
+    .replace(/(server n(\d) .*)port 7001/g, (_, line, n) => `${line}port ${new URL(cluster.nodes[n - 1].admin).port}`)
+    .replace("*:8080", `127.0.0.1:${port}`);
+  writeFileSync(join(folder, proxy.file), proxy.wrap(settings));
+  proxy.address = `127.0.0.1:${port}`;
+  proxy.process = spawn(`/usr/sbin/${proxy.name}`, [...proxy.flags, join(folder, proxy.file)], { stdio: "inherit" });
+  await until(`${proxy.name} listens`, () => proxy.process.exitCode !== null || fetch(`http://${proxy.address}/rooms`).catch(() => null));
+}
+
+async function enter(context, proxy, room, name) {
+  const socket = new WebSocket(`ws://${proxy.address}/rooms/${room}/live?name=${name}`);
+  const guest = { name, socket, heard: [], closed: new Promise((resolve) => socket.on("close", resolve)) };
+  socket.on("message", (data) => guest.heard.push(JSON.parse(data)));
+  socket.on("error", () => {});
+  context.after(() => socket.terminate());
+  await once(socket, "open");
+  return guest;
+}
+
+const goneFor = (guest) => guest.heard.filter((it) => it.is === "GONE").map((it) => it.guest);
+const linesOf = (guest) => guest.heard.filter((it) => it.text).map((it) => it.text);
+
+describe("behind a proxy", { skip: missing && `${missing.name} is not installed` }, () => {
+  before(async () => {
+    cluster = await startCluster("chat", folder);
+    await Promise.all(proxies.map((proxy, i) => start(proxy, cluster.sparePorts[i])));
+  });
+  after(() => (proxies.forEach((it) => it.process?.kill()), cluster?.stop()));
+
+  for (const proxy of proxies) {
+    test(`${proxy.name} passes on a refusal, messages, pings and both kinds of close`, async (t) => {
+      const [, refusal] = await once(new WebSocket(`ws://${proxy.address}/rooms/door/live?name=`), "unexpected-response");
+      assert.equal(refusal.resume().statusCode, 400);
+
+      const [ann, bob, eve] = await Promise.all(["ann", "bob", "eve"].map((name) => enter(t, proxy, proxy.name, name)));
+      bob.socket.send('{"text":"café"}');
+      await until("the line arrives", () => linesOf(ann).includes("café"));
+      ann.socket.ping("there?");
+      assert.equal(String((await once(ann.socket, "pong"))[0]), "there?");
+
+      eve.socket.send("not JSON");
+      assert.equal(await eve.closed, 1007);
+      bob.socket.terminate();
+      await until("both are seen to go", () => goneFor(ann).length === 2);
+    });
+  }
+
+  test("a node pings a quiet socket before either proxy would close it", async (t) => {
+    const guests = await Promise.all(proxies.map((proxy) => enter(t, proxy, "quiet", proxy.name)));
+    const firstEventOf = ({ socket, closed }) => Promise.race([once(socket, "ping").then(() => "ping"), closed]);
+
+    assert.deepEqual(await Promise.all(guests.map(firstEventOf)), ["ping", "ping"]);
+  });
+
+  test("when the owner's node dies only its own guests are closed, and they can come back", async (t) => {
+    const guests = [];
+    for (const proxy of proxies) {
+      for (const n of [1, 2, 3]) guests.push({ proxy, ...(await enter(t, proxy, "struck", proxy.name + n)) });
+    }
+
+    cluster.kill((await cluster.placeOf("room", "struck")).owner);
+    const isOpen = (guest) => guest.socket.readyState === WebSocket.OPEN;
+    await until("each proxy has lost one", () => guests.filter(isOpen).length === 4);
+    const lost = guests.filter((it) => !isOpen(it));
+    for (const { proxy, name } of lost) (await enter(t, proxy, "struck", `${name}again`)).socket.send('{"text":"back"}');
+
+    for (const stayer of guests.filter((it) => !lost.includes(it))) {
+      await until("the lost guests are gone", () => goneFor(stayer).length === 2 && linesOf(stayer).length === 2);
+      assert.deepEqual(goneFor(stayer).sort(), lost.map((it) => it.name).sort());
+    }
+  });
+});
