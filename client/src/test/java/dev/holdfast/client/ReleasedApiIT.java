@@ -1,11 +1,11 @@
 package dev.holdfast.client;
 
-import java.net.URL;
-import java.net.URLClassLoader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.invoke.MethodType;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A jar that was built against a release must still link. The examples cannot show that, because a
- * refactoring changes them together with the API. The list has the API, the client and the testkit of
- * 2a26d29. Add to it at each release, and remove a line only with a step in the changelog.
+ * refactoring changes them together with the API. The list has the API, the client and the testkit
+ * of 2a26d29. Add to it at each release, and remove a line only with a step in the changelog.
  */
 class ReleasedApiIT {
   @Test

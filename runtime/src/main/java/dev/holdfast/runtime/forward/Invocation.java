@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.forward;
 
-import dev.holdfast.runtime.reply.Await;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
@@ -9,6 +8,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.RequestDetails;
 import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.reply.Await;
 import org.jspecify.annotations.Nullable;
 
 /** Something to take to an object's owner. It has its effect once, however often it is taken. */
@@ -21,7 +21,8 @@ public sealed interface Invocation {
 
   /** Returns whether it passes a crowd at its object, here as at the owner. */
   default boolean isUrgent() {
-    return this instanceof Request(var request) && (request.isProbe() || request.method().equals(Await.METHOD));
+    return this instanceof Request(var request)
+        && (request.isProbe() || request.method().equals(Await.METHOD));
   }
 
   /** Returns what to send when an earlier attempt may have run, or may yet. */

@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.runtime.timer.ShardTimers;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.timer.ShardTimers;
 import dev.holdfast.runtime.turn.ExternalEvent;
 import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.turn.Turn;
