@@ -13,8 +13,8 @@ abstract sealed class AtomicWrite permits Batch, Table {
   private static final ThreadLocal<ByteBuffer> KEYS = directBuffers();
   private static final ThreadLocal<ByteBuffer> VALUES = directBuffers();
 
-  private final ByteBuffer directKey = KEYS.get();
-  private final ByteBuffer directValue = VALUES.get();
+  final ByteBuffer directKey = KEYS.get();
+  final ByteBuffer directValue = VALUES.get();
 
   /** A null value deletes. */
   final void write(Space space, byte[] key, byte @Nullable [] value) {
@@ -35,10 +35,10 @@ abstract sealed class AtomicWrite permits Batch, Table {
       write(space, row.key(), row.value());
       return;
     }
+    row.putKeyInto(directKey.clear().putInt(space.number())).flip();
+    row.putValueInto(directValue.clear()).flip();
     try {
-      put(
-          row.putKeyInto(directKey.clear().putInt(space.number())).flip(),
-          row.putValueInto(directValue.clear()).flip());
+      putDirect();
     } catch (RocksDBException e) {
       throw failure(e);
     }
@@ -46,7 +46,8 @@ abstract sealed class AtomicWrite permits Batch, Table {
 
   abstract void put(byte[] key, byte[] value) throws RocksDBException;
 
-  abstract void put(ByteBuffer key, ByteBuffer value) throws RocksDBException;
+  /** Puts the row that is in the direct buffers. */
+  abstract void putDirect() throws RocksDBException;
 
   abstract void delete(byte[] key) throws RocksDBException;
 

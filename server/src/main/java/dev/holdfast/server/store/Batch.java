@@ -1,6 +1,5 @@
 package dev.holdfast.server.store;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -27,8 +26,8 @@ final class Batch extends AtomicWrite {
   }
 
   @Override
-  void put(ByteBuffer key, ByteBuffer value) throws RocksDBException {
-    writes.put(key, value);
+  void putDirect() throws RocksDBException {
+    writes.put(directKey, directValue);
   }
 
   @Override

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Drain {
   /** A seek costs as much as writing about this many tombstones. */
-  private static final int TOMBSTONES_MIN = 16;
+  private static final int TOMBSTONES_MIN = 128;
 
   /** One stored row among a group's keys makes all of its tombstones necessary. */
-  private static final int TOMBSTONES_MAX = 256;
+  private static final int TOMBSTONES_MAX = 2048;
 
   private final Space space;
   private final AtomicWrite target;

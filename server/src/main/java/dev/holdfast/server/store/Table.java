@@ -1,8 +1,8 @@
 package dev.holdfast.server.store;
 
+import org.rocksdb.DirectSlice;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -17,6 +17,10 @@ final class Table extends AtomicWrite {
   private final Path path;
   private final SstFileWriter file;
   private final Function<RocksDBException, RuntimeException> failure;
+
+  // Given the buffers themselves, RocksDB would ask the JVM for their addresses with every row.
+  private final DirectSlice keySlice = new DirectSlice(directKey, 0);
+  private final DirectSlice valueSlice = new DirectSlice(directValue, 0);
 
   Table(Path path, SstFileWriter file, Function<RocksDBException, RuntimeException> failure) {
     this.path = path;
@@ -51,6 +55,8 @@ final class Table extends AtomicWrite {
    */
   void delete() throws IOException {
     file.close();
+    keySlice.close();
+    valueSlice.close();
     Files.deleteIfExists(path);
   }
 
@@ -76,8 +82,10 @@ final class Table extends AtomicWrite {
   }
 
   @Override
-  void put(ByteBuffer key, ByteBuffer value) throws RocksDBException {
-    file.put(key, value);
+  void putDirect() throws RocksDBException {
+    keySlice.setLength(directKey.limit());
+    valueSlice.setLength(directValue.limit());
+    file.put(keySlice, valueSlice);
   }
 
   @Override
