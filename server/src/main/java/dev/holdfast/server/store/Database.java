@@ -1,5 +1,6 @@
 package dev.holdfast.server.store;
 
+import org.rocksdb.MutableColumnFamilyOptions;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ final class Database implements AutoCloseable {
   private final RocksDB rocks;
   private final IteratorPool iterators;
   private final StoredPrefixes prefixes = new StoredPrefixes();
+  private final CompactionTrigger trigger = new CompactionTrigger();
   private final Diagnosis diagnosis;
 
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
@@ -50,6 +52,7 @@ final class Database implements AutoCloseable {
   private volatile Consumer<Throwable> onFailure = _ -> {};
   private volatile boolean isCompacting;
   private boolean closed;
+  private int triggerTables = CompactionTrigger.FEW_TABLES;
 
   private interface Operation<T extends @Nullable Object> {
     T run() throws RocksDBException, IOException;
@@ -78,16 +81,36 @@ final class Database implements AutoCloseable {
     return prefixes;
   }
 
+  /** Whoever writes a shard's changes must count them here. */
+  CompactionTrigger compactionTrigger() {
+    return trigger;
+  }
+
+  /** One thread calls it, once a second. */
+  void reviewCompactions() {
+    int tables = trigger.review();
+    if (tables != triggerTables) {
+      triggerTables = tables;
+      use(() -> {
+        rocks.setOptions(
+            MutableColumnFamilyOptions.builder().setLevel0FileNumCompactionTrigger(tables).build());
+        return rocks;
+      });
+    }
+  }
+
   boolean wasFoundCorrupt() {
     return diagnosis.wasFoundCorrupt();
   }
 
   byte @Nullable [] get(byte[] key) {
+    trigger.onRead();
     return this.<byte @Nullable []>use(() -> rocks.get(key));
   }
 
   /** Lends {@code reading} an iterator for keys of one space from {@code from} to {@code to}. */
   boolean read(byte[] from, byte[] to, Reading reading) {
+    trigger.onRead();
     return use(() -> {
       try (IteratorPool.Loan loan = iterators.borrow(from, to)) {
         return reading.run(loan.rows);

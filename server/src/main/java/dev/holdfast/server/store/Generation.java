@@ -130,6 +130,7 @@ final class Generation {
     for (Space space : spaces) {
       written += new Drain(space, target, database).writeAll(buffer(space).rows());
     }
+    database.compactionTrigger().onWritten(written);
     return written;
   }
 

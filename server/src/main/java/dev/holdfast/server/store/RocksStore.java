@@ -228,6 +228,7 @@ public final class RocksStore implements Store, AutoCloseable {
       checkedAtNanos = System.nanoTime();
       database.checkBackgroundWork();
       database.closeIdleIterators();
+      database.reviewCompactions();
     }
   }
 

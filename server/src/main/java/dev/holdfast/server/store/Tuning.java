@@ -43,6 +43,7 @@ final class Tuning implements AutoCloseable {
     boundMemory();
     makeMissesCheap();
     yieldToTheLog();
+    leaveCompactionsTime();
     staySmall();
   }
 
@@ -121,6 +122,14 @@ final class Tuning implements AutoCloseable {
     } catch (RocksDBException e) {
       throw new IllegalStateException("it was given no folder, and so nothing to fail on", e);
     }
+  }
+
+  /** However late a compaction begins, many more tables may come before writes are slowed. */
+  private void leaveCompactionsTime() {
+    options
+        .setLevel0FileNumCompactionTrigger(CompactionTrigger.FEW_TABLES)
+        .setLevel0SlowdownWritesTrigger(2 * CompactionTrigger.MANY_TABLES)
+        .setLevel0StopWritesTrigger(3 * CompactionTrigger.MANY_TABLES);
   }
 
   private void staySmall() {
