@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * Decides how many new tables gather before a compaction. Each spans all keys, so a compaction
  * rewrites the whole level below, however few there are. But until then each read must ask them
- * all. So only a store that writes much and reads little waits. See journal/what-the-store-costs.md.
+ * all. So only a store that writes much and reads little waits. See
+ * journal/what-the-store-costs.md.
  */
 final class CompactionTrigger {
   static final int FEW_TABLES = 4;

@@ -1,6 +1,5 @@
 package dev.holdfast.server.store;
 
-import org.rocksdb.MutableColumnFamilyOptions;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;

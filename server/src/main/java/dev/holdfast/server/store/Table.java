@@ -1,11 +1,11 @@
 package dev.holdfast.server.store;
 
-import org.rocksdb.DirectSlice;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
+import org.rocksdb.DirectSlice;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
