@@ -1,0 +1,277 @@
+"""Compares all that was seen with each show's final log."""
+import bisect
+import collections
+import itertools
+import json
+import math
+
+from crowd import RETRYABLE
+from history import Deletion, Exchange, Guest, History, Line, Order
+
+SAFETY = {
+    "F1": "Whatever a buyer, a reader, a socket or the bank saw is in the final log, which outlasts a restart of all",
+    "F2": "A read has every line that anybody had seen when it began",
+    "F3": "An order runs once. One that throws, or gets only 429, leaves no trace",
+    "F4": "Every wait for an order gets the one reply, with its header: a turn's if in time, or else the deadline's",
+    "F5": "A deadline's reply is never early, and reply() fails only after the deadline",
+    "F6": "A call has one key of its own and the same content in each attempt, and follows no redirect",
+    "F7": "A call ends once: with an answer that the bank gave, by cancellation, or after its deadline",
+    "F8": "A call is said to have had no effect only if each attempt that arrived got a 4xx",
+    "F9": "Every attempt has a token from the file, and no token is in a data folder, a log or a backup",
+    "F10": "A timer fires once and never early, unless it was cancelled, and then never",
+    "F11": "A timer never passes an answer that came in time to a call that it guards",
+    "F12": "No request passes a timer that guards nothing and is a second late",
+    "F13": "A socket hears the log from its opening on, once and in order, and to the end if it stays",
+    "F14": "What a socket says is handled once and in order, and its close once and last",
+    "F15": "A socket that the object closes hears all until then. One whose handler throws is closed, and its turn undone",
+    "F16": "A deletion leaves nothing, runs no handler, and gives a waiting buyer the deadline's reply",
+    "F17": "An account gets each ticket once and in order",
+    "F18": "Errors are the documented ones, and 429 and 503 have Retry-After",
+}
+TIMELINESS = {
+    "L1": "No node ends by itself, full strength returns within a minute, and all work ends",
+    "L2": "Away from faults, no attempt arrives over a second after its call's deadline or cancellation",
+    "L3": "Away from faults, no repeat comes before its Retry-After",
+    "L4": "Away from faults, a token is not used three seconds after it was replaced",
+    "L5": "A socket ends only as its guest or its object asks, and with that code, unless its own node is hurt",
+    "L6": "A socket's close is handled within 20 s in which no fault begins or ends",
+}
+IN_GOOD_TIME = 0.5
+SETTLING = 8  # For so many seconds after a fault has been healed, shards may still change hands.
+ENDS = ("answered", "expired", "cancelled")
+
+
+class Judge:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.counts: collections.Counter[str] = collections.Counter()
+        self.cover: collections.Counter[str] = collections.Counter()
+        self.breaches: dict[str, list[str]] = collections.defaultdict(list)
+        self.sightings: dict[str, list[tuple[float, int]]] = collections.defaultdict(list)
+        self.keys: dict[str, str] = {}
+        self.lines: dict[str, list[Line]] = collections.defaultdict(list)
+        for line in itertools.chain(*history.logs.values()):
+            self.lines[line.name].append(line)
+
+    def expect(self, promise: str, holds: object, *evidence: object) -> None:
+        self.counts[promise] += 1
+        if not holds:
+            self.breaches[promise].append(" | ".join(map(str, evidence)))
+
+    def lines_of(self, name: str, *kinds: str) -> list[Line]:
+        return [line for line in self.lines[name] if line.kind in kinds]
+
+    def is_calm(self, began: float, ended: float, node: str = "") -> bool:
+        near = [it for it in self.history.faults if it.began <= ended and began <= it.healed + SETTLING]
+        return not any(not node or node in it.touched or it.kind == "no majority" for it in near if it.kind != "calm")
+
+    def saw(self, show: str, at: float, line: Line) -> None:
+        self.expect("F1", self.history.logs[show][line.number - 1 : line.number] == [line], show, at, line)
+        self.sightings[show].append((at, line.number))
+
+    def run(self) -> None:
+        history = self.history
+        for order in history.orders.values():
+            if order.show in history.logs:
+                self.judge_order(order)
+        for guest in history.guests:
+            if guest.show in history.logs:
+                self.judge_guest(guest)
+        for deletion in history.deletions:
+            self.judge_deletion(deletion)
+        for show, log in history.logs.items():
+            self.judge_log(show, log)
+            self.judge_reads(show, [read for name, read in history.reads if name == show])
+        self.expect("F9", not history.files_with_token, history.files_with_token)
+        self.expect("L1", not history.troubles, history.troubles)
+
+    def judge_status(self, exchange: Exchange, *expected: int) -> None:
+        is_retryable = exchange.status in RETRYABLE and "Retry-After" in exchange.headers
+        self.expect("F18", is_retryable or exchange.status in (0, *expected), exchange)
+        self.cover[f"status {exchange.status}"] += 1
+
+    def judge_order(self, order: Order) -> None:
+        made, ends = self.lines_of(order.name, "ordered"), self.lines_of(order.name, *ENDS)
+        may_run = not order.terms.fails and any(it.status != 429 for it in order.waits if it.method == "POST")
+        self.expect("F3", len(made) <= may_run, order, made)
+        for wait in order.waits:
+            self.judge_status(wait, *[500] if order.terms.fails else [200, 202], *[404] * (wait.method == "GET"))
+        for cancel in order.cancels:
+            self.judge_status(cancel, 200)
+        for exchange in order.waits + order.cancels:
+            if exchange.status == 200:
+                self.saw(order.show, exchange.ended, Line(**json.loads(exchange.body)))
+        if not made:
+            return self.expect(
+                "F1", not order.attempts and not any(it.status in (200, 202) for it in order.waits), order
+            )
+        self.expect("F7", len(ends) == 1, order, ends)
+        if ends:
+            self.judge_waits(order, made[0], ends[0])
+            self.judge_attempts(order, made[0], ends[0])
+            self.judge_end(order, made[0], ends[0])
+            self.judge_timer(order, made[0], ends[0])
+
+    def judge_waits(self, order: Order, made: Line, end: Line) -> None:
+        deadline, is_late = made.millis + order.terms.replyMillis, bool(self.lines_of(order.name, "too late to reply"))
+        self.expect("F5", end.millis >= deadline if is_late else end.millis <= deadline, order, made, end)
+        for wait in order.waits:
+            if wait.status in (200, 202):
+                is_right = (
+                    wait.status == 202 if is_late else wait.status == 200 and Line(**json.loads(wait.body)) == end
+                )
+                self.expect(
+                    "F4", is_right and wait.headers.get("Order") == order.name, wait, order, self.lines[order.name]
+                )
+            if wait.status == 202:
+                self.expect("F5", wait.ended * 1000 >= deadline, wait, order, made)
+            if wait.status == 404:
+                self.expect("F2", all(wait.sent <= it.arrived for it in order.attempts), wait, order)
+
+    def judge_attempts(self, order: Order, made: Line, end: Line) -> None:
+        last_start = made.at + (order.terms.callMillis or math.inf) / 1000
+        if end.kind == "cancelled":
+            last_start = min([last_start] + [it.ended for it in order.waits if it.status == 200])
+        for attempt in order.attempts:
+            self.sightings[order.show].append((attempt.arrived, made.number))
+            is_own_key = (
+                attempt.key == order.attempts[0].key and self.keys.setdefault(attempt.key, order.name) == order.name
+            )
+            self.expect(
+                "F6",
+                is_own_key and attempt.content == ("PUT", "/charges", str(made.number), f"show={order.show}"),
+                order,
+                made,
+            )
+            self.expect("F9", attempt.token in self.history.tokens_withdrawn, attempt)
+            if self.is_calm(attempt.arrived, attempt.arrived):
+                self.expect("L2", attempt.arrived < last_start + 1, attempt.arrived - last_start, order, made, end)
+                self.expect("L4", attempt.arrived < self.history.tokens_withdrawn.get(attempt.token, 0) + 3, attempt)
+        for earlier, later in itertools.pairwise(order.attempts):
+            if earlier.status == 429 and self.is_calm(earlier.arrived, later.arrived):
+                self.expect("L3", later.arrived >= earlier.answering + earlier.retry_after, earlier, later)
+
+    def judge_end(self, order: Order, made: Line, end: Line) -> None:
+        effect, _, answer = end.detail.partition(" ")
+        self.cover[f"{end.kind}, effect: {effect}"] += 1
+        if end.kind == "answered":
+            self.expect(
+                "F7",
+                answer in [f"{it.status} {it.receipt}" for it in order.attempts if it.status in (200, 402)],
+                order,
+                end,
+            )
+        if end.kind == "expired":
+            self.expect("F7", 0 < order.terms.callMillis <= end.millis - made.millis, order, made, end)
+        if effect == "no":
+            self.expect("F8", all(400 <= it.status < 500 for it in order.attempts), order, made, end)
+
+    def judge_timer(self, order: Order, made: Line, end: Line) -> None:
+        fired, due = self.lines_of(order.name, "fired"), made.millis + order.terms.timerMillis
+        if order.terms.endCancelsTimer:
+            is_once = len(fired) <= 1 and all(it.number < end.number for it in fired)
+        else:
+            is_once = len(fired) == 1
+        self.expect("F10", is_once and all(it.millis >= due for it in fired), order, self.lines[order.name])
+        in_time = [
+            it
+            for it in order.attempts
+            if it.status in (200, 402)
+            and it.answered < due / 1000 - IN_GOOD_TIME
+            and not any(
+                cut.cuts_bank and cut.began <= due / 1000 and it.arrived <= cut.healed for cut in self.history.faults
+            )
+        ]
+        if in_time and order.terms.guards != "none":
+            self.expect("F11", all(end.number < it.number for it in fired), order, self.lines[order.name])
+            self.cover["timers that waited for a missed answer"] += end.millis > due
+
+    def judge_guest(self, guest: Guest) -> None:
+        for at, line in guest.heard:
+            self.saw(guest.show, at, line)
+        heard, said = [line for _, line in guest.heard], self.lines_of(guest.name, "said")
+        opened, closed = self.lines_of(guest.name, "opened"), self.lines_of(guest.name, "closed")
+        self.expect("F13", not heard or heard[0] in opened, guest, heard[:1])
+        for earlier, later in itertools.pairwise(heard):
+            self.expect("F13", later.number == earlier.number + 1, guest, earlier, later)
+        handled = [line.detail for line in said]
+        self.expect("F14", handled == guest.said[: len(handled)], guest, handled, guest.said)
+        self.expect(
+            "F14", sorted(it.detail for it in opened) == sorted(it.detail for it in closed), guest, opened, closed
+        )
+        self.expect("F1", opened or not guest.opened, guest)
+        if not (guest.opened and closed):
+            return
+        self.expect("F14", self.lines[guest.name][-1].kind == "closed", guest, self.lines[guest.name][-2:])
+        if guest.ending == "stay" and guest.left:
+            last = max(it.number for it in self.history.logs[guest.show] if it.kind != "closed")
+            self.expect("F13", heard and heard[-1].number >= last, guest, heard[-1:], last)
+            self.expect("F14", handled == guest.said, guest, handled[-1:], guest.said[-1:])
+        if guest.ending in ("kick", "throw"):
+            is_whole = guest.code != 4000 or (handled[-1:] == ["kick"] and heard[-1:] == said[-1:])
+            self.expect("F15", is_whole and not {"throw", "too late"} & set(handled), guest, said[-2:], heard[-2:])
+        if self.is_calm(guest.began, guest.ended, guest.node):
+            self.expect("L5", guest.left or guest.code == {"kick": 4000, "throw": 1011}.get(guest.ending), guest)
+            self.cover["sockets that outlived a fault elsewhere"] += not self.is_calm(
+                guest.began + SETTLING, guest.ended
+            )
+        since = max([guest.ended] + [it.healed for it in self.history.faults if it.began < closed[-1].at])
+        self.expect("L6", closed[-1].at < since + 20, guest, closed)
+
+    def judge_deletion(self, deletion: Deletion) -> None:
+        order, guest, done = deletion.order, deletion.guest, deletion.request[-1]
+        self.expect("F16", done.status == 204 and not deletion.remains and order.waits[-1].status == 202, deletion)
+        self.expect("F16", any(it.status == 402 for it in order.attempts), "its call was given up", deletion)
+        if self.is_calm(guest.began, guest.ended or done.ended + 60, guest.node):
+            self.expect("L5", guest.code == 1001, deletion)
+
+    def judge_log(self, show: str, log: list[Line]) -> None:
+        self.expect("F1", [it.number for it in log] == list(range(1, len(log) + 1)), show, "has a gap")
+        self.expect("F1", self.history.logs_after_restart[show] == log, show, "changed in the restart")
+        paid = [it.name for it in log if it.kind == "answered" and " 200 " in it.detail]
+        for expected, ticket in itertools.zip_longest(paid, [it.name for it in self.history.tickets[show]]):
+            self.expect("F17", ticket == expected, show, expected, ticket)
+        latest_request = 0.0
+        for line in log:
+            if line.kind == "ordered":
+                latest_request = max(latest_request, min(it.sent for it in self.history.orders[line.name].waits))
+            if line.kind == "fired" and (terms := self.history.orders[line.name].terms).guards == "none":
+                due = self.lines_of(line.name, "ordered")[0].at + terms.timerMillis / 1000
+                self.expect(
+                    "F12",
+                    latest_request <= due + 1,
+                    show,
+                    line,
+                    f"was passed {latest_request - due:.3f} s after its time",
+                )
+
+    def judge_reads(self, show: str, reads: list[Exchange]) -> None:
+        for read in reads:
+            self.judge_status(read, 200)
+        pages = [(read, json.loads(read.body)) for read in reads if read.status == 200]
+        for read, page in pages:
+            for line in page["lines"]:
+                self.saw(show, read.ended, Line(**line))
+        seen = sorted(self.sightings[show])
+        highest = list(itertools.accumulate((number for _, number in seen), max, initial=0))
+        for read, page in pages:
+            known = highest[bisect.bisect_left(seen, (read.sent, 0))]
+            self.expect("F2", page["length"] >= known, show, read, f"line {known} had been seen")
+
+    def report(self) -> int:
+        """Prints the verdicts, and returns the exit status."""
+        for promise, text in (SAFETY | TIMELINESS).items():
+            breaches = self.breaches[promise]
+            verdict = f"BROKEN {len(breaches)} of" if breaches else "held" if self.counts[promise] else "NOT SEEN"
+            print(f"{promise:4} {verdict} {self.counts[promise]:,}: {text}")
+            for evidence in breaches[:3]:
+                print("       ", evidence[:2000])
+        print("; ".join(f"{what}: {count:,}" for what, count in sorted(self.cover.items())))
+        print(
+            f"{self.counts['F18']:,} requests, {len(self.history.guests):,} sockets, {len(self.history.faults)} faults"
+        )
+        if any(self.breaches[it] for it in SAFETY):
+            return 1
+        if any(self.breaches[it] for it in TIMELINESS):
+            return 3
+        return 0 if all(self.counts[it] for it in SAFETY | TIMELINESS) else 2
