@@ -46,6 +46,7 @@ final class Table {
   long lastWrite;
 
   @Nullable TableFilter filter;
+  @Nullable ReadAhead readAhead;
 
   private final KeyHash hash;
   private RowSet rows;

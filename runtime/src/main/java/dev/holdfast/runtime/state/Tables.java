@@ -25,6 +25,10 @@ final class Tables {
   private static final int READ_AHEAD_ROWS = 16;
 
   private static final int READ_AHEAD_BYTES = 4 << 10;
+  // What one window of a table's ReadAhead may take: a part of the cache, and no more than this.
+  private static final int WINDOW_PART = 32;
+  private static final int WINDOW_BYTES_MAX = 64 << 10;
+
   private static final int LOADED_CELLS_BYTES = 64 << 10;
   private static final int MISSES_UNTIL_FILTER = 16;
   private static final long FILTERS_BYTES_MAX = 136 << 20;
@@ -106,6 +110,9 @@ final class Tables {
     }
     byte[] value = table.get(key);
     if (value != RowSet.UNKNOWN) {
+      if (table.readAhead != null) {
+        scanAhead(table, table.readAhead, table.readAhead.afterHit(key));
+      }
       return value;
     }
     if ((table.filter != null && table.filter.rulesOut(key)) || known.contains(key)) {
@@ -286,7 +293,29 @@ final class Tables {
       cache(table, key, stored);
       trim();
     }
+    if (stored != null && !Layout.isRequestKey(key)) {
+      table.readAhead = table.readAhead == null ? new ReadAhead() : table.readAhead;
+      scanAhead(table, table.readAhead, table.readAhead.afterRead(key));
+    }
     return stored;
+  }
+
+  /** It stays out of the known ranges, where the store may still have rows that were cleared. */
+  private void scanAhead(Table table, ReadAhead ahead, ReadAhead.@Nullable Window window) {
+    if (window == null) {
+      return;
+    }
+    Key from = knownFrom(window.from());
+    Key to = known.nextBound(from).min(window.to()).min(table.end);
+    if (from.isBelow(to)) {
+      var read = new Rows(window.rows());
+      long bytesMax = Math.min(rowBytesMax / WINDOW_PART, WINDOW_BYTES_MAX);
+      store.scan(
+          from, to, (key, value) -> read.add(key, value) && !read.endIf(read.bytes() >= bytesMax));
+      read.list().forEach(row -> cache(table, row.getKey(), row.getValue()));
+      ahead.onScanned(read.reached(to), read.list().size());
+      trim();
+    }
   }
 
   /**
