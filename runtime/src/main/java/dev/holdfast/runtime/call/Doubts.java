@@ -7,6 +7,8 @@ import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.state.Key;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * their numbers. Any other has a row, which only the call's end deletes. For the object's worker.
  */
 final class Doubts {
+  private static final int LATER_ROWS_MAX = 1 << 14;
+
 
   private final Books books;
   private final Lane lane;
@@ -23,7 +27,10 @@ final class Doubts {
   /** No open call below this is of the present life. */
   private Key lifeFrom = Index.START;
 
-  /** No call above this has a row, so most calls are known to be in no doubt without a read. */
+  /** The calls with a row that are above {@link #rowsThrough}, and perhaps a few with none. */
+  private final Set<ItemNumber> laterRows = new HashSet<>();
+
+  /** Calls up to this may have a row. Any other is known to be in no doubt without a read. */
   private ItemNumber rowsThrough;
 
   /** Null while it is not known. */
@@ -64,7 +71,7 @@ final class Doubts {
 
   /** Returns false only if the call of this number, if there is one, is in no doubt. */
   boolean mayContain(ItemNumber number) {
-    return !isEmpty() && (isInherited(number) || !number.isAfter(rowsThrough));
+    return !isEmpty() && (isInherited(number) || mayHaveRow(number));
   }
 
   boolean contain(PendingCall call) {
@@ -92,7 +99,7 @@ final class Doubts {
   /** Puts an open call in doubt, unless it is already. */
   void add(PendingCall call, Doubt cause) {
     if (!contain(call)) {
-      rowsThrough = call.number().isAfter(rowsThrough) ? call.number() : rowsThrough;
+      remember(call.number());
       rows.add(keyOf(call.number(), call.stored()), new Encoder(1).choice(cause).toBytes());
       addUndoubted(-1);
       forgetFirst();
@@ -103,6 +110,8 @@ final class Doubts {
   boolean onEnded(PendingCall call) {
     if (hasRow(call)) {
       rows.remove(keyOf(call.number(), call.stored()));
+      books.onUndo(() -> laterRows.add(call.number()));
+      laterRows.remove(call.number());
     } else if (!isInherited(call.number())) {
       addUndoubted(-1);
       return false;
@@ -164,8 +173,20 @@ final class Doubts {
 
   private boolean hasRow(PendingCall call) {
     return !rows.isEmpty()
-        && !call.number().isAfter(rowsThrough)
+        && mayHaveRow(call.number())
         && rows.get(keyOf(call.number(), call.stored())) != null;
+  }
+
+  private boolean mayHaveRow(ItemNumber number) {
+    return !number.isAfter(rowsThrough) || laterRows.contains(number);
+  }
+
+  private void remember(ItemNumber number) {
+    if (laterRows.size() >= LATER_ROWS_MAX) {
+      laterRows.forEach(it -> rowsThrough = it.isAfter(rowsThrough) ? it : rowsThrough);
+      laterRows.clear();
+    }
+    laterRows.add(number);
   }
 
   private long undoubted() {
