@@ -3,6 +3,7 @@ package dev.holdfast.runtime.forward;
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.port.ObjectRequest;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +47,9 @@ final class PendingInvocation {
     this.startedAtNanos = startedAtNanos;
   }
 
-  /** Returns the key by which its client would repeat it, if the client gave one. */
-  @Nullable String clientsKey() {
-    return errand instanceof Invocation.Request(var request) && request.mayHaveDuplicates()
-        ? request.idempotencyKey()
-        : null;
+  /** Returns the client's request, or null if this is a message or an answer. */
+  @Nullable ObjectRequest request() {
+    return errand instanceof Invocation.Request(var request) ? request : null;
   }
 
   /** A caller takes "not run" to be true of every attempt, so it is said only if it is. */

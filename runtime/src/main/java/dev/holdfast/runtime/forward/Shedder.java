@@ -2,7 +2,9 @@ package dev.holdfast.runtime.forward;
 
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjIntConsumer;
@@ -14,39 +16,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class Shedder {
   /** A few seconds of one node's refusals in a surge. */
-  private static final int REMEMBERED_KEYS = 1 << 16;
+  private static final int REMEMBERED = 1 << 18;
 
   private final Map<ObjectAddress, Quota> quotas = new ConcurrentHashMap<>();
 
-  /** The hashes of refused keys. A race or a collision only changes how soon one is refused. */
-  private volatile int[] refusedKeys = {};
+  /** The fingerprints of refused requests. A race or a collision only changes who goes first. */
+  private volatile int[] refused = {};
 
   /** How many more of an object's requests its throttle wants, and what was refused meanwhile. */
   static final class Quota {
     final AtomicInteger wanted = new AtomicInteger(Integer.MAX_VALUE);
     final AtomicInteger refused = new AtomicInteger();
-    final AtomicInteger refusedKeyless = new AtomicInteger();
     private final AtomicInteger refusedWrites = new AtomicInteger();
   }
 
-  /** A request that has been refused before is left to the throttle, which rations refusals. */
+  /** A request that has been refused before is left to the throttle, which lets it go first. */
   boolean refuses(ObjectRequest request) {
     Quota quota = quotas.isEmpty() ? null : quotas.get(request.object());
-    String key = request.idempotencyKey();
     if (quota == null
         || request.isListing()
         || quota.wanted.getAndDecrement() > 0
-        || wasRefused(key)) {
+        || wasRefused(request)) {
       return false;
     }
     quota.refused.incrementAndGet();
-    if (key == null) {
-      quota.refusedKeyless.incrementAndGet();
-    }
     if (!request.readOnly()) {
       quota.refusedWrites.incrementAndGet();
     }
-    onRefused(key);
+    onRefused(request);
     return true;
   }
 
@@ -63,24 +60,40 @@ final class Shedder {
     quotas.forEach((object, quota) -> taker.accept(object, quota.refusedWrites.getAndSet(0)));
   }
 
-  void onRefused(@Nullable String key) {
-    if (key != null) {
-      int[] hashes = refusedKeys;
-      if (hashes.length == 0) {
-        hashes = new int[REMEMBERED_KEYS];
-        refusedKeys = hashes;
+  void onRefused(@Nullable ObjectRequest request) {
+    if (request != null) {
+      int[] all = refused;
+      if (all.length == 0) {
+        all = new int[REMEMBERED];
+        refused = all;
       }
-      hashes[slotOf(key)] = key.hashCode();
+      int fingerprint = fingerprintOf(request);
+      all[slotOf(fingerprint)] = fingerprint;
     }
   }
 
-  boolean wasRefused(@Nullable String key) {
-    int[] hashes = refusedKeys;
-    return key != null && hashes.length > 0 && hashes[slotOf(key)] == key.hashCode();
+  boolean wasRefused(@Nullable ObjectRequest request) {
+    int[] all = refused;
+    if (request == null || all.length == 0) {
+      return false;
+    }
+    int fingerprint = fingerprintOf(request);
+    return all[slotOf(fingerprint)] == fingerprint;
+  }
+
+  /** A client repeats a request under the same key, or if it gave none, with the same content. */
+  private static int fingerprintOf(ObjectRequest request) {
+    return hasClientsKey(request)
+        ? Objects.hashCode(request.idempotencyKey())
+        : Objects.hash(request.target(), request.caller(), Arrays.hashCode(request.body()));
+  }
+
+  static boolean hasClientsKey(@Nullable ObjectRequest request) {
+    return request != null && request.idempotencyKey() != null && request.mayHaveDuplicates();
   }
 
   /** Fibonacci hashing, since keys that count upward have hashes that do. */
-  private static int slotOf(String key) {
-    return (key.hashCode() * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(REMEMBERED_KEYS - 1);
+  private static int slotOf(int fingerprint) {
+    return (fingerprint * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(REMEMBERED - 1);
   }
 }

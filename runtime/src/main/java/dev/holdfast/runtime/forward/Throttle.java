@@ -24,9 +24,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the owner decides that an object is overloaded, so those that wait are refused only while
  * it refuses too. That is done at once, since a refusal that waits holds a connection, and behind a
- * proxy's pool it only moves the queue outside. But clients that ignore {@code Retry-After} would
- * spin, and take the cores that the owner needs. So while refused requests keep returning, answers
- * must earn the refusals.
+ * proxy's pool it only moves the queue outside.
+ *
+ * <p>A request that returns after a refusal goes before the newcomers, or some clients would lose
+ * every draw. Answers must earn a second refusal, since clients that ignore {@code Retry-After}
+ * would otherwise spin, and take the cores that the owner needs.
  */
 final class Throttle {
   private static final double WIDENING_PER_ANSWER = 0.125;
@@ -44,8 +46,8 @@ final class Throttle {
 
   private static final int SAVED_REFUSALS_MAX = 256;
 
-  /** A refused client that tries a node at random is seldom recognised, so it stands for many. */
-  private static final int RATIONED_PER_RETURN = 20;
+  /** A request with no key may only look like a return, so it waits behind at most so many widths. */
+  private static final int WIDTHS_BEFORE_KEYLESS_MAX = 8;
 
   /** So that one stray refusal holds nobody else back. */
   private static final int FIRST_WIDTH = 16;
@@ -101,7 +103,7 @@ final class Throttle {
     boolean refused = outcome instanceof Refused(Refusal reason) && showsOverload(reason);
     if (refused) {
       open(invocation.object, nowNanos);
-      shedder.onRefused(invocation.clientsKey());
+      shedder.onRefused(invocation.request());
     }
     Window window = windowOf(invocation);
     if (window == null) {
@@ -141,7 +143,10 @@ final class Throttle {
 
   /** A verdict lapses with its owner, which may have been paused and not overloaded at all. */
   void lift() {
-    windows.values().forEach(window -> window.waiting.forEach(onward));
+    for (Window window : windows.values()) {
+      window.returns.forEach(onward);
+      window.newcomers.forEach(onward);
+    }
     windows.keySet().forEach(shedder::close);
     windows.clear();
   }
@@ -157,17 +162,17 @@ final class Throttle {
 
   /** One object's limit, and the invocations that wait for a place within it. */
   final class Window {
-    private final ArrayDeque<PendingInvocation> waiting = new ArrayDeque<>();
+    private final ArrayDeque<PendingInvocation> returns = new ArrayDeque<>();
+    private final ArrayDeque<PendingInvocation> newcomers = new ArrayDeque<>();
     private final Shedder.Quota quota;
     private double places = FIRST_WIDTH;
     private int inFlight;
     private double trials;
     private double answersUntilDoubling = ANSWERS_UNTIL_DOUBLING;
 
-    /** How many refusals have been earned, and how many of the next ones must be. */
+    /** How many refusals have been earned. */
     private double earned = SAVED_REFUSALS_MAX;
 
-    private int rationed;
 
     private long refusesUntilNanos;
     private long passedAtNanos;
@@ -180,11 +185,8 @@ final class Throttle {
     }
 
     private void add(PendingInvocation invocation) {
-      waiting.add(invocation);
+      (shedder.wasRefused(invocation.request()) ? returns : newcomers).add(invocation);
       onArrivals(1);
-      if (shedder.wasRefused(invocation.clientsKey())) {
-        rationed = Math.min(rationed + RATIONED_PER_RETURN, waiting.size() + SAVED_REFUSALS_MAX);
-      }
     }
 
     private void onArrivals(double count) {
@@ -198,7 +200,7 @@ final class Throttle {
     }
 
     private void onAnswered() {
-      boolean isInUse = width() < 2 * (inFlight + waiting.size()) + UNUSED_WIDTH_MAX;
+      boolean isInUse = width() < 2 * (inFlight + waiting()) + UNUSED_WIDTH_MAX;
       double widening = --answersUntilDoubling < 0 ? 1 : WIDENING_PER_ANSWER;
       places += 1 + (isInUse ? widening : 0);
       earned = Math.min(earned + REFUSALS_PER_ANSWER, SAVED_REFUSALS_MAX);
@@ -206,16 +208,17 @@ final class Throttle {
 
     /** Returns whether the window is over. */
     private boolean drain(long nowNanos) {
-      onArrivals(quota.refused.getAndSet(0));
-      earned = Math.max(0, earned - quota.refusedKeyless.getAndSet(0));
-      letGo(nowNanos);
+      int shed = quota.refused.getAndSet(0);
+      onArrivals(shed);
+      earned = Math.max(0, earned - shed);
+      letGo(returns, nowNanos);
+      letGo(newcomers, nowNanos);
       // Half, since more are on their way to the loop. One, or nobody would be there to probe with.
-      boolean sheds = isRefusing(nowNanos) && rationed == 0 && earned >= 1;
-      quota.wanted.set(sheds ? (int) width() / 2 + 1 - waiting.size() : Integer.MAX_VALUE);
-      return waiting.isEmpty() && nowNanos - neededAtNanos >= MEMORY_NANOS;
+      quota.wanted.set(isRefusing(nowNanos) ? (int) width() / 2 + 1 - waiting() : Integer.MAX_VALUE);
+      return waiting() == 0 && nowNanos - neededAtNanos >= MEMORY_NANOS;
     }
 
-    private void letGo(long nowNanos) {
+    private void letGo(ArrayDeque<PendingInvocation> waiting, long nowNanos) {
       // Whoever is told an outcome may offer another invocation at once.
       for (int left = waiting.size(); left > 0; left--) {
         PendingInvocation oldest = waiting.element();
@@ -225,7 +228,7 @@ final class Throttle {
           finish.accept(waiting.remove(), Miss.UNKNOWN);
         } else if (mayPass(nowNanos)) {
           pass(waiting.remove(), nowNanos);
-        } else if (mayRefuse(oldest, nowNanos)) {
+        } else if (isRefusing(nowNanos) && mayRefuse(waiting, nowNanos)) {
           refuse(waiting.remove());
         } else {
           neededAtNanos = nowNanos;
@@ -252,22 +255,27 @@ final class Throttle {
     }
 
     /** A window's worth is kept, to fill the places that the next answers will free. */
-    private boolean mayRefuse(PendingInvocation oldest, long nowNanos) {
-      return isRefusing(nowNanos)
-          && (nowNanos - oldest.startedAtNanos >= WAIT_FOR_REFUSAL_NANOS_MAX
-              || (waiting.size() > width() && earned >= costOfRefusing(oldest)));
+    private boolean mayRefuse(ArrayDeque<PendingInvocation> waiting, long nowNanos) {
+      PendingInvocation oldest = waiting.element();
+      if (nowNanos - oldest.startedAtNanos >= WAIT_FOR_REFUSAL_NANOS_MAX) {
+        return true;
+      } else if (waiting == newcomers) {
+        return waiting() > width();
+      }
+      return earned >= 1
+          ? returns.size() > width()
+          : returns.size() > WIDTHS_BEFORE_KEYLESS_MAX * width()
+              && !Shedder.hasClientsKey(oldest.request());
     }
 
     private void refuse(PendingInvocation invocation) {
-      earned = Math.max(0, earned - costOfRefusing(invocation));
-      rationed = Math.max(0, rationed - 1);
-      shedder.onRefused(invocation.clientsKey());
+      earned = Math.max(0, earned - 1);
+      shedder.onRefused(invocation.request());
       finish.accept(invocation, new Refused(Refusal.THROTTLED));
     }
 
-    /** Without a key of its client's, nobody can tell whether it is a return. */
-    private int costOfRefusing(PendingInvocation invocation) {
-      return rationed > 0 || invocation.clientsKey() == null ? 1 : 0;
+    private int waiting() {
+      return returns.size() + newcomers.size();
     }
 
     private double width() {

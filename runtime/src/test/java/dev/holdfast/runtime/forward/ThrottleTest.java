@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,11 +25,13 @@ class ThrottleTest {
 
   private final List<PendingInvocation> sent = new ArrayList<>();
   private final List<Outcome> endedHere = new ArrayList<>();
+  private final List<PendingInvocation> refusedHere = new ArrayList<>();
   private int waiting;
   private long now;
   private int buyers;
   private boolean buyersHaveKeys = true;
   private boolean buyersReturn;
+  private boolean requestsDiffer;
   private boolean shedsEarly;
   private final Shedder shedder = new Shedder();
   private final Throttle throttle =
@@ -40,7 +42,8 @@ class ThrottleTest {
             waiting--;
             sent.add(invocation);
           },
-          (_, outcome) -> {
+          (invocation, outcome) -> {
+            refusedHere.add(invocation);
             waiting--;
             endedHere.add(outcome);
           });
@@ -193,14 +196,35 @@ class ThrottleTest {
     assertThat(endedHere).isNotEmpty().containsOnly(Miss.UNKNOWN);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aBacklogOfClientsWithoutKeysIsGoneWithinTenTicksToo() {
     buyersHaveKeys = false;
     play(50, 3000, 0);
 
-    assertThat(play(10, 300, 300)).as("the known bug is gone").isGreaterThan(300);
-    Assumptions.abort("known bug: journal/bugs/clients-without-keys-in-an-overload.md");
+    assertThat(play(10, 300, 300)).isEqualTo(300);
+  }
+
+  @Test
+  void aTenfoldCrowdWithoutKeysIsRefusedAtOnceIfItsRequestsDiffer() {
+    buyersHaveKeys = false;
+    requestsDiffer = true;
+    play(50, 3000, 300);
+
+    assertThat(waiting).isLessThanOrEqualTo(360);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBuyerWhoReturnsGoesBeforeTheNewcomers(boolean keyed) {
+    buyersHaveKeys = keyed;
+    requestsDiffer = true;
+    play(50, 3000, 300);
+    var again = new PendingInvocation(refusedHere.getLast().errand, _ -> {}, now);
+    IntStream.range(0, 1500).forEach(_ -> offer(HOT));
+    throttle.offer(again);
+    pass(1500);
+
+    assertThat(sent).first().isSameAs(again);
   }
 
   @Test
@@ -256,6 +280,6 @@ class ThrottleTest {
 
   private ObjectRequest requestTo(ObjectAddress object) {
     String key = "buyer-" + (buyersReturn ? buyers++ % 1000 : buyers++);
-    return new ObjectRequest(object, "POST", "/", new byte[0], key, buyersHaveKeys);
+    return new ObjectRequest(object, "POST", requestsDiffer ? "/" + key : "/", new byte[0], key, buyersHaveKeys);
   }
 }
