@@ -19,6 +19,7 @@ import dev.holdfast.runtime.port.Limits;
  *
  * <p>A new owner that inherits a queue is given a request's deadline to catch up. It may be cold,
  * and most of that queue may be waiting for a connection, where it cannot see that queue drain.
+ * So is an object that has stalled, until it has served all who would usually have come meanwhile.
  */
 public final class CoDel {
   /** A crowd is never held to fewer. Twice as many that wait a little are a slow host's doing. */
@@ -38,6 +39,12 @@ public final class CoDel {
   /** A queue is draining if it has fallen to this part of its length within two spans. */
   private static final double DRAINED = 0.95;
 
+  /** Demand that is this part of the usual still counts as usual. */
+  private static final double USUAL_PART = 0.95;
+
+  /** A backlog of more than so many intervals' arrivals takes too long to work off. */
+  private static final int OWED_INTERVALS_MAX = 2;
+
   private final Limits limits;
   private final long ownedSinceNanos;
   private int length;
@@ -56,6 +63,10 @@ public final class CoDel {
 
   /** How many spans in a row were above the target. One whose wait was short counts for less. */
   private double lateSpans;
+
+  // Arrivals a nanosecond while the object kept up, and how far it has since fallen behind that.
+  private double usualRate;
+  private double owed;
 
   private boolean inherited;
   private boolean dropping;
@@ -131,7 +142,10 @@ public final class CoDel {
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
     long ownedNanos = nowNanos - ownedSinceNanos;
     inherited |= late && ownedNanos < INHERITING_INTERVALS * limits.burstNanos();
-    if (isLate() && !draining && (!inherited || ownedNanos >= limits.deadlineNanos())) {
+    settleOwed(spanNanos, late);
+    boolean catchingUp =
+        owed > 0 && lateSpans * limits.burstNanos() < SPANS_PER_INTERVAL * limits.deadlineNanos();
+    if (isLate() && !draining && !catchingUp && (!inherited || ownedNanos >= limits.deadlineNanos())) {
       dropping = true;
       droppedAtNanos = nowNanos;
     }
@@ -140,6 +154,16 @@ public final class CoDel {
     spanBusyNanos = 0;
     spanLengths = 0;
     spanServed = 0;
+  }
+
+  private void settleOwed(long spanNanos, boolean late) {
+    owed = Math.max(0, owed + USUAL_PART * usualRate * spanNanos - spanServed);
+    if (owed > usualRate * OWED_INTERVALS_MAX * limits.burstNanos()) {
+      owed = 0;
+      usualRate = 0;
+    } else if (owed == 0 && !late) {
+      usualRate += ((double) spanServed / spanNanos - usualRate) / SPANS_PER_INTERVAL;
+    }
   }
 
   /** The first arrival is having its turn, so a second may wait however long that takes. */

@@ -28,6 +28,29 @@ class CoDelTest {
   }
 
   @Test
+  void aHiccupIsWorkedOffWithNoRefusalThoughItsQueueIsOutside() {
+    play(LONG_AGO, 0, 4000, millis -> millis >= 5000 && millis < 5800 ? 1 : 26);
+
+    assertThat(firstRefusalMillis).isNegative();
+    assertThat(queued).isZero();
+  }
+
+  @Test
+  void theBacklogOfALongStallIsShed() {
+    play(LONG_AGO, 0, 4000, millis -> millis >= 5000 && millis < 10_000 ? 1 : 26);
+
+    assertThat(firstRefusalMillis).isBetween(6000, 7500);
+  }
+
+  @Test
+  void anObjectThatStaysALittleTooSlowShedsWhenItsTimeIsUp() {
+    play(LONG_AGO, 0, 4000, millis -> millis < 5000 ? 26 : 18);
+
+    assertThat(firstRefusalMillis).isBetween(6000, 16_000);
+    assertThat(queued).isLessThan(18 * 50);
+  }
+
+  @Test
   void aNewOwnerMayFallFurtherBehindWhileItIsCold() {
     play(0, 14_000, UNLIMITED, millis -> millis < 2000 ? 10 : 30);
 
