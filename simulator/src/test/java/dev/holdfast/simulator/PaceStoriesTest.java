@@ -13,6 +13,7 @@ import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.WorkCosts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -183,6 +184,8 @@ class PaceStoriesTest extends Stories {
     machines().forEach(Machine::kill);
     pass(seconds(10));
     machines().forEach(machine -> machine.drive().slowSyncs(millis(100)));
+    // Turns that take no time could all be over before the watcher's probe came.
+    machines().forEach(machine -> machine.setCosts(new WorkCosts(0, millis(1), 0)));
     machines().forEach(Machine::start);
 
     var watcher = world.addWatcher(rush, awaitOwnerOtherThan(null));
