@@ -18,8 +18,8 @@ import dev.holdfast.runtime.port.Limits;
  * disk any faster.
  *
  * <p>A new owner that inherits a queue is given a request's deadline to catch up. It may be cold,
- * and most of that queue may be waiting for a connection, where it cannot see that queue drain.
- * So is an object that has stalled, until it has served all who would usually have come meanwhile.
+ * and most of that queue may be waiting for a connection, where it cannot see that queue drain. So
+ * is an object that has stalled, until it has served all who would usually have come meanwhile.
  */
 public final class CoDel {
   /** A crowd is never held to fewer. Twice as many that wait a little are a slow host's doing. */
@@ -145,7 +145,10 @@ public final class CoDel {
     settleOwed(spanNanos, late);
     boolean catchingUp =
         owed > 0 && lateSpans * limits.burstNanos() < SPANS_PER_INTERVAL * limits.deadlineNanos();
-    if (isLate() && !draining && !catchingUp && (!inherited || ownedNanos >= limits.deadlineNanos())) {
+    if (isLate()
+        && !draining
+        && !catchingUp
+        && (!inherited || ownedNanos >= limits.deadlineNanos())) {
       dropping = true;
       droppedAtNanos = nowNanos;
     }

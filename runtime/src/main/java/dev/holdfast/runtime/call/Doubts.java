@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Doubts {
   private static final int LATER_ROWS_MAX = 1 << 14;
 
-
   private final Books books;
   private final Lane lane;
   private final Index rows;

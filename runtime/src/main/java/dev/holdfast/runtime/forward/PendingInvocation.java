@@ -2,8 +2,8 @@ package dev.holdfast.runtime.forward;
 
 import dev.holdfast.runtime.forward.Outcome.Miss;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.Refusal;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

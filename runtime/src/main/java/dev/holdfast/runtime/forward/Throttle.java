@@ -46,7 +46,9 @@ final class Throttle {
 
   private static final int SAVED_REFUSALS_MAX = 256;
 
-  /** A request with no key may only look like a return, so it waits behind at most so many widths. */
+  /**
+   * A request with no key may only look like a return, so it waits behind at most so many widths.
+   */
   private static final int WIDTHS_BEFORE_KEYLESS_MAX = 8;
 
   /** So that one stray refusal holds nobody else back. */
@@ -173,7 +175,6 @@ final class Throttle {
     /** How many refusals have been earned. */
     private double earned = SAVED_REFUSALS_MAX;
 
-
     private long refusesUntilNanos;
     private long passedAtNanos;
     private long neededAtNanos;
@@ -214,7 +215,8 @@ final class Throttle {
       letGo(returns, nowNanos);
       letGo(newcomers, nowNanos);
       // Half, since more are on their way to the loop. One, or nobody would be there to probe with.
-      quota.wanted.set(isRefusing(nowNanos) ? (int) width() / 2 + 1 - waiting() : Integer.MAX_VALUE);
+      quota.wanted.set(
+          isRefusing(nowNanos) ? (int) width() / 2 + 1 - waiting() : Integer.MAX_VALUE);
       return waiting() == 0 && nowNanos - neededAtNanos >= MEMORY_NANOS;
     }
 

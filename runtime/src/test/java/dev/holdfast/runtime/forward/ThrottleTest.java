@@ -280,6 +280,7 @@ class ThrottleTest {
 
   private ObjectRequest requestTo(ObjectAddress object) {
     String key = "buyer-" + (buyersReturn ? buyers++ % 1000 : buyers++);
-    return new ObjectRequest(object, "POST", requestsDiffer ? "/" + key : "/", new byte[0], key, buyersHaveKeys);
+    return new ObjectRequest(
+        object, "POST", requestsDiffer ? "/" + key : "/", new byte[0], key, buyersHaveKeys);
   }
 }

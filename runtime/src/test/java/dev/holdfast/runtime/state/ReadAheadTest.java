@@ -3,7 +3,6 @@ package dev.holdfast.runtime.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Changes;
-import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.MemoryStore;
 import java.util.Random;
