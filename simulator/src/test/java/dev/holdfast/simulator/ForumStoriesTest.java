@@ -1,5 +1,10 @@
 package dev.holdfast.simulator;
 
+import dev.holdfast.simulator.world.FakeNetwork;
+import java.util.function.BiConsumer;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.forum.ForumAudit;
+import org.junit.jupiter.params.provider.EnumSource;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -71,8 +76,7 @@ class ForumStoriesTest {
     List<Machine> voters = record.electors().stream().map(cluster::machine).toList();
     Machine entry =
         cluster.machines().stream().filter(it -> !voters.contains(it)).findAny().orElseThrow();
-    var route = (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", NO_BODY, null);
-    var member = new ForumMember("f", "m", entry.node().orElseThrow(), route);
+    ForumMember member = join("m", entry);
     scheduler.runFor(seconds(1));
     List<DataFolder> images = voters.stream().map(it -> it.folder().image()).toList();
     member.say();
@@ -104,8 +108,7 @@ class ForumStoriesTest {
             .filter(it -> it.equals(owner) == wasOwner)
             .findFirst()
             .orElseThrow();
-    var route = (Routed.ToSocket) FORUMS.router().route("GET", "/forums/f/live/m", NO_BODY, null);
-    var member = new ForumMember("f", "m", entry.node().orElseThrow(), route);
+    ForumMember member = join("m", entry);
     scheduler.runFor(seconds(60));
     assertThat(member.isOpen()).isTrue();
 
@@ -115,6 +118,56 @@ class ForumStoriesTest {
     assertThat(Line.parseAll(send("GET", "/forums/f/log", null)))
         .extracting(Line::kind)
         .containsExactly(Line.Kind.OPENED, Line.Kind.CLOSED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSocketThatItsObjectHasGivenUpHearsNothingMoreWhenItsNodeReturns(FakeNetwork.Cut how) {
+    loseTouchWithASocket((entry, voter) -> {
+      cluster.network().cut(entry, voter, how);
+      cluster.network().cut(voter, entry, how);
+    });
+  }
+
+  @Test
+  void aSocketWhoseNodeCanHearButNotSpeakHearsNothingAfterItsClose() {
+    loseTouchWithASocket((entry, voter) ->
+        cluster.network().cut(entry, voter, FakeNetwork.Cut.HOLDS));
+  }
+
+  /** The fault lasts long enough for the owner to end the session, but not for its node to. */
+  private void loseTouchWithASocket(BiConsumer<NodeId, NodeId> fault) {
+    Machine owner = cluster.claimantOf(0).orElseThrow();
+    var voters = cluster.coordinator().record(0).electors();
+    Machine entry =
+        cluster.machines().stream().filter(it -> !voters.contains(it.id())).findAny().orElseThrow();
+    ForumMember talker = join("talker", owner);
+    ForumMember lost = join("lost", entry);
+    scheduler.runFor(seconds(1));
+
+    voters.forEach(voter -> fault.accept(entry.id(), voter));
+    for (int i = 0; i < 160; i++) {
+      talker.say();
+      scheduler.runFor(millis(100));
+    }
+    cluster.network().healAll();
+    for (int i = 0; i < 12_000 && lost.isOpen(); i++) {
+      talker.say();
+      scheduler.runFor(millis(1) / 4);
+    }
+
+    assertThat(lost.isOpen()).isFalse();
+    scheduler.runFor(seconds(1));
+    var log = new ArrayList<Line>();
+    while (log.size() < talker.lastHeard()) {
+      log.addAll(Line.parseAll(send("GET", "/forums/f/log?after=" + log.size(), null)));
+    }
+    assertThat(new ForumAudit(log).faultInSocket("lost", 0, lost.heard, 0)).isEmpty();
+  }
+
+  private ForumMember join(String name, Machine entry) {
+    var route = FORUMS.router().route("GET", "/forums/f/live/" + name, NO_BODY, null);
+    return new ForumMember("f", name, entry.node().orElseThrow(), (Routed.ToSocket) route);
   }
 
   private String post(String path) {

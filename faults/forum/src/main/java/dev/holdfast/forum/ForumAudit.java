@@ -41,7 +41,7 @@ public final class ForumAudit {
   }
 
   /**
-   * A socket hears the log from its own opening on, with no gap and no repeat, and what it says is
+   * A socket hears the log from its own opening until before its close, with no gap and no repeat, and what it says is
    * logged once and in order.
    *
    * @param said how many sayings it sent
@@ -61,6 +61,9 @@ public final class ForumAudit {
           ? line.number() != last
           : last == 0 ? !isOwnOpening : line.number() != last + 1) {
         return Optional.of(name + " heard " + line + " after line " + last);
+      }
+      if (line.kind() == Kind.CLOSED && line.detail().equals(heard.getFirst().detail())) {
+        return Optional.of(name + " heard of its own close, in " + line);
       }
       last = line.number();
     }

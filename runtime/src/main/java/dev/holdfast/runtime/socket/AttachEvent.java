@@ -19,12 +19,20 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
   public void run(Turn turn) {
     var rows = new SocketRows(turn.state());
     SocketRows.Session stored = rows.session(session.id);
+    if (!shard.isLive(batch, stored)) {
+      // What an ended session has missed is gone, so a stream would show its sockets a gap.
+      return;
+    }
     SocketRows.Summary summary = rows.summary();
     var missed = new ArrayList<Delivery>();
-    if (stored != null && shard.isLive(batch, stored)) {
+    if (stored == null) {
+      // The batch may be a late one, from before a birth that has since ended.
+      missed.add(new Delivery(0, List.of(new Directive.Born(session.id, 0))));
+    } else {
       long passed = Math.max(summary.trimmed(), Math.max(batch.delivered(), stored.birth() - 1));
       if (!collect(rows, passed, missed)) {
         rows.put(stored.ended());
+        shard.emit(turn, new Release.Detach(turn.address(), session));
         return;
       }
     }

@@ -48,6 +48,12 @@ final class OwnerSession {
     stored = attach.stored();
   }
 
+  void detach() {
+    flush();
+    node = null;
+    next = StreamPosition.NONE;
+  }
+
   /** Adds this session's part of a delivery to the stream, if there is one. */
   void add(Delivery delivery) {
     if (node == null) {

@@ -23,6 +23,9 @@ sealed interface Release {
       ObjectAddress object, OwnerSession session, NodeId node, List<Delivery> missed, long stored)
       implements Release {}
 
+  /** The end of an ended session's stream, or its closed sockets would still get broadcasts. */
+  record Detach(ObjectAddress object, OwnerSession session) implements Release {}
+
   /** A receipt for a session whose stored row has {@code handled}. */
   record Answer(ObjectAddress object, OwnerSession session, long handled, Sender done)
       implements Release {}
@@ -34,7 +37,7 @@ sealed interface Release {
     return switch (this) {
       case Turned turned -> turned.delivery.weightBytes();
       case Attach attach -> 64 + attach.missed.stream().mapToInt(Delivery::weightBytes).sum();
-      case Answer _, Ended _ -> 64;
+      case Detach _, Answer _, Ended _ -> 64;
     };
   }
 }

@@ -218,6 +218,7 @@ public final class ShardSockets {
             attach
                 .session()
                 .attach(new StreamPosition(host.tenure().epoch(), ++streams, 0), attach);
+        case Release.Detach(_, OwnerSession session) -> session.detach();
         case Release.Answer(_, OwnerSession session, long handled, Sender done) -> {
           session.onReleased(handled);
           done.accept(new Outcome.Answered(session.receipt().toResponse()));

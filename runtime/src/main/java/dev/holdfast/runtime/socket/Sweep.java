@@ -42,6 +42,7 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
         sessions++;
         continue;
       }
+      shard.emit(turn, new Release.Detach(turn.address(), known));
       List<SocketId> sockets = room == 0 ? List.of() : rows.socketsOf(session.id(), room);
       sockets.forEach(SocketTurn.of(turn, shard)::forget);
       room -= sockets.size();
