@@ -1,17 +1,14 @@
 package dev.holdfast.simulator;
 
-import dev.holdfast.simulator.world.FakeNetwork;
-import java.util.function.BiConsumer;
-import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.forum.ForumAudit;
-import org.junit.jupiter.params.provider.EnumSource;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.forum.ForumAudit;
 import dev.holdfast.forum.Forums;
 import dev.holdfast.forum.Line;
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
@@ -24,16 +21,19 @@ import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.FakeNetwork;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to sockets and waiting replies in cases that a storm seldom or never brings. */
@@ -131,8 +131,8 @@ class ForumStoriesTest {
 
   @Test
   void aSocketWhoseNodeCanHearButNotSpeakHearsNothingAfterItsClose() {
-    loseTouchWithASocket((entry, voter) ->
-        cluster.network().cut(entry, voter, FakeNetwork.Cut.HOLDS));
+    loseTouchWithASocket(
+        (entry, voter) -> cluster.network().cut(entry, voter, FakeNetwork.Cut.HOLDS));
   }
 
   /** The fault lasts long enough for the owner to end the session, but not for its node to. */

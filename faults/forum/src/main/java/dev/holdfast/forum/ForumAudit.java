@@ -41,8 +41,8 @@ public final class ForumAudit {
   }
 
   /**
-   * A socket hears the log from its own opening until before its close, with no gap and no repeat, and what it says is
-   * logged once and in order.
+   * A socket hears the log from its own opening until before its close, with no gap and no repeat,
+   * and what it says is logged once and in order.
    *
    * @param said how many sayings it sent
    * @param lastedThrough if it stayed open until all was quiet, the log's length then, or else 0

@@ -16,7 +16,10 @@ sealed interface Directive {
   /** Returns the session that it is for. */
   long session();
 
-  /** The object has stored the session, which later batches must name by this number too. The number 0 says that it is not stored. A node that has been told another ends the session. */
+  /**
+   * The object has stored the session, which later batches must name by this number too. The number
+   * 0 says that it is not stored. A node that has been told another ends the session.
+   */
   record Born(long session, long birth) implements Directive {}
 
   /** Completes the handshake that was the session's input with the number {@code input}. */
