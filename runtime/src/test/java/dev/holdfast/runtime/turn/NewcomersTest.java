@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.port.ObjectAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
@@ -31,6 +33,16 @@ class NewcomersTest {
   }
 
   @Test
+  void aStreamOfAnotherTypeDoesNotHideThatAnObjectHasComeBack() {
+    advance("x");
+    loadOthers(0, 20 * Newcomers.COUNT_MAX);
+    assertThat(advance("x")).isEqualTo("[1,2]");
+
+    loadOthers(20 * Newcomers.COUNT_MAX, 22 * Newcomers.COUNT_MAX);
+    assertThat(advance("x")).isEqualTo("[2,3]");
+  }
+
+  @Test
   void anObjectWhoseWriteTheStoreLacksIsNotEvicted() {
     rig.log.folds = false;
     advance("x");
@@ -38,6 +50,15 @@ class NewcomersTest {
     useStrangersOnce(2 * Newcomers.COUNT_MAX);
 
     assertThat(advance("x")).isEqualTo("[2,2]");
+  }
+
+  private void loadOthers(int from, int to) {
+    for (int i = from; i < to; i++) {
+      var other = new ObjectAddress("other", Integer.toHexString(i * 0x9E3779B9));
+      rig.tenant().objects().deliver(other, (Chore) _ -> {});
+      rig.settle();
+    }
+    rig.passMillis(10);
   }
 
   private void useStrangersOnce(int count) {
