@@ -166,6 +166,10 @@ public final class ShardQueues implements Companion.Keeper {
     waker.setAlarm(object, outlet, millis);
   }
 
+  void clearTimersAlarm(ObjectQueues object) {
+    waker.clearAlarm(object.turn().address(), Outlet.TIMERS, object::isClosed);
+  }
+
   private void count(ObjectAddress object, List<Lane> lanes) {
     for (Lane lane : lanes) {
       Outlet outlet = factoryOf(lane.kind()).outletOf(object, lane);

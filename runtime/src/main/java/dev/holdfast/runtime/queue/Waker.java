@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import java.util.function.BooleanSupplier;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.ObjectHost;
@@ -106,6 +107,15 @@ final class Waker {
   /** For any thread: has an object woken at a time, unless it will be earlier. */
   void setAlarm(ObjectAddress object, Outlet outlet, long millis) {
     host.soon(() -> lineOf(outlet).agenda.add(object, millis, shard.isActive(object)));
+  }
+
+  /** For any thread. Once the activation that asks is closed, the alarm may be its successor's. */
+  void clearAlarm(ObjectAddress object, Outlet outlet, BooleanSupplier isClosed) {
+    host.soon(() -> {
+      if (!isClosed.getAsBoolean()) {
+        lineOf(outlet).agenda.remove(object);
+      }
+    });
   }
 
   /** E9: an object whose work is due keeps its place in the line. */
