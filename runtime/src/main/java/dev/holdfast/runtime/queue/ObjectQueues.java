@@ -324,7 +324,10 @@ public final class ObjectQueues implements Companion {
       if (millis < link.alarmMillis && (millis > nowMillis || link.share.heldBytes() == 0)) {
         link.alarmMillis = millis;
         shard.setAlarm(turn.address(), link.outlet, millis);
-      } else if (millis == Lane.NEVER && link.alarmMillis != Lane.NEVER && link.outlet == Outlet.TIMERS && it.lane.dueMillis() == Lane.NEVER) {
+      } else if (millis == Lane.NEVER
+          && link.alarmMillis != Lane.NEVER
+          && link.outlet == Outlet.TIMERS
+          && it.lane.dueMillis() == Lane.NEVER) {
         // Most time-outs are cancelled, and waking a quiet object costs far more than saying so.
         link.alarmMillis = millis;
         shard.clearTimersAlarm(this);

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.queue;
 
-import java.util.function.BooleanSupplier;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.ObjectHost;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**

@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.turn;
 
 import java.util.HashMap;
-import java.util.Map;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 
 /**

@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.turn;
 
-import dev.holdfast.runtime.queue.Chore;
-import dev.holdfast.runtime.port.ObjectAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.rig.Rig;
 import org.junit.jupiter.api.Test;
 
