@@ -12,12 +12,14 @@ import importlib
 import os
 import pickle
 import random
+import re
 import resource
 import shutil
 import subprocess
 import sys
 import tempfile
 import traceback
+from datetime import datetime
 from pathlib import Path
 from time import time as now
 from types import SimpleNamespace
@@ -44,6 +46,13 @@ def build_application(folder: Path) -> Path:
     )
     subprocess.run([tools / "jar", "cf", jar, "-C", classes, "."], check=True)
     return jar
+
+
+def takeovers(folder: Path, shard: int) -> list[float]:
+    """Reads from the nodes' logs when the shard changed hands, which the balancer causes too."""
+    claim = re.compile(rf"^(\S+) .* Claimed \(shard@epoch\): .*\b{shard}@", re.MULTILINE)
+    moments = [it for log in folder.glob("n*.log") for it in claim.findall(log.read_text())]
+    return [datetime.fromisoformat(it).timestamp() for it in moments]
 
 
 async def read_logs(crowd: Crowd, kind: str = "shows") -> dict[str, list[Line]]:
@@ -96,6 +105,8 @@ async def record(cluster: Any, folder: Path, options: argparse.Namespace) -> His
         cluster.start(*cluster.nodes)
         await asyncio.to_thread(nemesis.recover, "the closing kill of all")
         history.logs_after_restart = await read_logs(crowd)
+    for show in SHOWS:
+        history.takeovers[show] = takeovers(folder, cluster.insist("GET", f"/objects/show/{show}", admin=True)["shard"])
     history.faults = [
         Fault(it.kind, it.began, it.healed, it.touched, it.about.get("provider", False)) for it in nemesis.faults
     ]

@@ -1,6 +1,7 @@
 """What was sent and seen in one run. Times are seconds since 1970, on the clock that the nodes use too.
 
-A sending is dated before it happens and a sighting after, so a recorder that is short of CPU accuses nobody.
+A sending is dated before it happens and a sighting after, so a recorder that is short of CPU can
+only make something seem late.
 """
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -115,6 +116,7 @@ class History:
     deletions: list[Deletion] = field(default_factory=list)
     tokens_withdrawn: dict[str, float] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
+    takeovers: dict[str, list[float]] = field(default_factory=dict)
     troubles: list[str] = field(default_factory=list)
     logs: dict[str, list[Line]] = field(default_factory=dict)
     logs_after_restart: dict[str, list[Line]] = field(default_factory=dict)

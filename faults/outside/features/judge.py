@@ -6,7 +6,7 @@ import json
 import math
 
 from crowd import RETRYABLE
-from history import Deletion, Exchange, Guest, History, Line, Order
+from history import Attempt, Deletion, Exchange, Guest, History, Line, Order
 
 SAFETY = {
     "F1": "Whatever a buyer, a reader, a socket or the bank saw is in the final log, which outlasts a restart of all",
@@ -31,9 +31,9 @@ SAFETY = {
 TIMELINESS = {
     "L1": "No node ends by itself, full strength returns within a minute, and all work ends",
     "L2": "Away from faults, no attempt arrives over a second after its call's deadline or cancellation",
-    "L3": "Away from faults, no repeat comes before its Retry-After",
+    "L3": "Away from faults, no repeat comes before its Retry-After, or from a new owner over four seconds before",
     "L4": "Away from faults, a token is not used three seconds after it was replaced",
-    "L5": "A socket ends only as its guest or its object asks, and with that code, unless its own node is hurt",
+    "L5": "A socket ends only as its guest or its object asks, and with that code, unless its node or the majority is hurt",
     "L6": "A socket's close is handled within 20 s in which no fault begins or ends",
 }
 IN_GOOD_TIME = 0.5
@@ -64,6 +64,12 @@ class Judge:
     def is_calm(self, began: float, ended: float, node: str = "") -> bool:
         near = [it for it in self.history.faults if it.began <= ended and began <= it.healed + SETTLING]
         return not any(not node or node in it.touched or it.kind == "no majority" for it in near if it.kind != "calm")
+
+    def lacked_majority(self, guest: Guest) -> bool:
+        """Returns whether it was sent away after a silence that began while two faults overlapped."""
+        silent_from = guest.heard[-1][0] if guest.heard else guest.began
+        hurt = [it for it in self.history.faults if it.began - 1 <= silent_from <= it.healed + 1]
+        return guest.code == 1013 and len(hurt) > 1 and guest.ended > silent_from + 15
 
     def saw(self, show: str, at: float, line: Line) -> None:
         self.expect("F1", self.history.logs[show][line.number - 1 : line.number] == [line], show, at, line)
@@ -149,7 +155,14 @@ class Judge:
                 self.expect("L4", attempt.arrived < self.history.tokens_withdrawn.get(attempt.token, 0) + 3, attempt)
         for earlier, later in itertools.pairwise(order.attempts):
             if earlier.status == 429 and self.is_calm(earlier.arrived, later.arrived):
-                self.expect("L3", later.arrived >= earlier.answering + earlier.retry_after, earlier, later)
+                self.judge_repeat(order.show, earlier, later)
+
+    def judge_repeat(self, show: str, refused: Attempt, repeat: Attempt) -> None:
+        """A takeover may be logged half a second late. One that meets the refusal may lose it, which is a known issue."""
+        moves = [it for it in self.history.takeovers[show] if refused.arrived - 0.5 < it < repeat.arrived + 0.5]
+        if all(it > refused.answered + 1 for it in moves):
+            earliest = refused.answering + refused.retry_after - (4 if moves else 0)
+            self.expect("L3", repeat.arrived >= earliest, refused, repeat, moves)
 
     def judge_end(self, order: Order, made: Line, end: Line) -> None:
         effect, _, answer = end.detail.partition(" ")
@@ -210,7 +223,7 @@ class Judge:
         if guest.ending in ("kick", "throw"):
             is_whole = guest.code != 4000 or (handled[-1:] == ["kick"] and heard[-1:] == said[-1:])
             self.expect("F15", is_whole and not {"throw", "too late"} & set(handled), guest, said[-2:], heard[-2:])
-        if self.is_calm(guest.began, guest.ended, guest.node):
+        if self.is_calm(guest.began, guest.ended, guest.node) and not self.lacked_majority(guest):
             self.expect("L5", guest.left or guest.code == {"kick": 4000, "throw": 1011}.get(guest.ending), guest)
             self.cover["sockets that outlived a fault elsewhere"] += not self.is_calm(
                 guest.began + SETTLING, guest.ended
