@@ -138,11 +138,11 @@ def everything() -> list[object]:
     return [holds(), tickets(), seats, [ask("GET", f"/shows/s{number}") for number in range(SHOWS)]]
 
 
-def verify(what: str, state: list[object], answers: object, answered: set[tuple[str, str, str]]) -> None:
+def verify(what: str, state: list[object], answers: list[Any], answered: set[tuple[str, str, str]]) -> None:
     assert everything() == state, "all reads give what they gave"
-    assert (
-        sell(range(HOLDS)) == answers and everything() == state
-    ), "each key gives its first answer, and changes nothing"
+    changed = [(first, again) for first, again in zip(answers, sell(range(HOLDS))) if first != again]
+    assert not changed, f"each key gives its first answer, but {len(changed)} buyers got others: {changed[:3]}"
+    assert everything() == state, "repeats change nothing"
     earlier, Provider.is_open = holds(), True
     unanswered = {call for call in Provider.keys if call[1:] in earlier} - answered
     granted = sum(status == 201 for each in sell(range(HOLDS, HOLDS + 100)) for status, _ in each)

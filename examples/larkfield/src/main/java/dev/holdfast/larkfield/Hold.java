@@ -1,5 +1,6 @@
 package dev.holdfast.larkfield;
 
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ record Hold(
     DECLINED,
     EXPIRED,
     RELEASED
+  }
+
+  Hold {
+    timeline = Objects.requireNonNullElse(timeline, ""); // The earliest stored holds have none.
   }
 
   static Hold of(Requests.NewHold request, long version, String timeline) {
