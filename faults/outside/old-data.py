@@ -92,20 +92,30 @@ def cluster(checkout: Path, folder: Path, *flags: str) -> Iterator[list[int]]:
             launcher.terminate()
 
 
-def buy(number: int) -> list[tuple[int, Any]]:
-    """Takes a seat, tries for it again, and may give it back, each under a key."""
+def keeps_refusals() -> bool:
+    """The earliest builds kept only what had changed a show, so their data has no refusal to repeat."""
+    path, first, second = "/shows/probe/holds", {"buyer": "pays", "seats": [0]}, {"buyer": "pays", "seats": [1]}
+    ask("PUT", "/shows/probe", {"seats": 2})
+    ask("POST", path, first)
+    refusal = ask("POST", path, first, "refused")
+    ask("POST", path, second)
+    return ask("POST", path, first, "refused") == refusal
+
+
+def buy(number: int, tries: int) -> list[tuple[int, Any]]:
+    """Takes a seat, may try for it again, and may give it back, each under a key."""
     path, buyer = f"/shows/s{number % SHOWS}/holds", ["waits", "poor", "fickle", *["pays"] * 7][number % 10]
     body = {"buyer": buyer, "seats": [number], "account": f"a{number % ACCOUNTS}"}
-    answers = [ask("POST", path, body, f"first-{number}"), ask("POST", path, body, f"second-{number}")]
+    answers = [ask("POST", path, body, f"try-{each}-{number}") for each in range(tries)]
     assert answers[0][0] == 201, answers
     if buyer == "fickle":
         answers.append(ask("DELETE", f"{path}/{answers[0][1]['hold']}", key=f"release-{number}"))
     return answers
 
 
-def sell(numbers: range) -> list[list[tuple[int, Any]]]:
+def sell(numbers: range, tries: int = 2) -> list[list[tuple[int, Any]]]:
     with ThreadPoolExecutor(8) as pool:
-        return list(pool.map(buy, numbers))
+        return list(pool.map(lambda number: buy(number, tries), numbers))
 
 
 def holds() -> dict[tuple[str, str], Any]:
@@ -138,9 +148,9 @@ def everything() -> list[object]:
     return [holds(), tickets(), seats, [ask("GET", f"/shows/s{number}") for number in range(SHOWS)]]
 
 
-def verify(what: str, state: list[object], answers: list[Any], answered: set[tuple[str, str, str]]) -> None:
+def verify(what: str, tries: int, state: list[object], answers: list[Any], answered: set[tuple[str, str, str]]) -> None:
     assert everything() == state, "all reads give what they gave"
-    changed = [(first, again) for first, again in zip(answers, sell(range(HOLDS))) if first != again]
+    changed = [(first, again) for first, again in zip(answers, sell(range(HOLDS), tries)) if first != again]
     assert not changed, f"each key gives its first answer, but {len(changed)} buyers got others: {changed[:3]}"
     assert everything() == state, "repeats change nothing"
     earlier, Provider.is_open = holds(), True
@@ -179,7 +189,9 @@ def main() -> None:
     with cluster(old, folder / "data") as nodes:
         for number in range(SHOWS):
             ask("PUT", f"/shows/s{number}", {"seats": 60_000, "holdMillis": 3_600_000})
-        answers = sell(range(HOLDS))
+        tries = 2 if keeps_refusals() else 1
+        print("Tries for each seat:", tries, flush=True)
+        answers = sell(range(HOLDS), tries)
         until("the sale settles", is_settled)
         state = everything()
         subprocess.run([old / "holdfast", "backup", folder / "backup"], check=True)
@@ -187,11 +199,11 @@ def main() -> None:
             os.kill(pid, signal.SIGKILL)
     answered = set(Provider.answered)
     with cluster(new, folder / "restored", app, f"--restore={folder}/backup"):
-        verify("backup", state, answers, answered)
+        verify("backup", tries, state, answers, answered)
     if not options.backup_only:
         Provider.is_open, Provider.answered = False, set(answered)
         with cluster(new, folder / "data", app):
-            verify("data folders", state, answers, answered)
+            verify("data folders", tries, state, answers, answered)
     shutil.rmtree(folder)
 
 
