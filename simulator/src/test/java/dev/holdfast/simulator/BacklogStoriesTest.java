@@ -127,6 +127,21 @@ class BacklogStoriesTest extends Stories {
   }
 
   @Test
+  void aNewOwnerSoonShedsTheCrowdOfALongOutage() {
+    doors.remove(a);
+    a.kill();
+    b.pause();
+    sellFor(seconds(4));
+
+    b.resume();
+    machines().forEach(machine -> machine.setCosts(new WorkCosts(micros(40), millis(1), 0)));
+    long refused = world.story.countOf(Moment.REFUSED_OVERLOADED);
+    sellFor(seconds(4));
+
+    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED)).isGreaterThan(refused + 1000);
+  }
+
+  @Test
   void aLoadBeyondTheCapacityFailsTheCheck() {
     a.setCosts(new WorkCosts(COSTS.eventNanos(), 10 * COSTS.turnNanos(), COSTS.readNanos()));
 

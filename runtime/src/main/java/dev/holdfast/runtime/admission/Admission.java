@@ -38,6 +38,9 @@ public final class Admission {
    * @param stuck whether others already wait behind a turn that shows no sign of ending
    */
   public boolean isOverloaded(boolean stuck, long nowNanos) {
+    if (shard.followsOutage) {
+      queue.forgoGrace();
+    }
     boolean overloaded = stuck || queue.refuses(nowNanos);
     if (overloaded) {
       shard.node.onOverload(nowNanos);

@@ -68,6 +68,7 @@ public final class CoDel {
   private double usualRate;
   private double owed;
 
+  private boolean hasGrace = true;
   private boolean inherited;
   private boolean dropping;
   private long droppedAtNanos;
@@ -102,6 +103,11 @@ public final class CoDel {
     }
     served += arrivals;
     busyNanos += nanos;
+  }
+
+  /** Has an inherited queue judged like any other. */
+  void forgoGrace() {
+    hasGrace = false;
   }
 
   /** Judges an arrival. */
@@ -143,12 +149,11 @@ public final class CoDel {
     long ownedNanos = nowNanos - ownedSinceNanos;
     inherited |= late && ownedNanos < INHERITING_INTERVALS * limits.burstNanos();
     settleOwed(spanNanos, late);
+    double lateNanos = lateSpans * limits.burstNanos() / SPANS_PER_INTERVAL;
     boolean catchingUp =
-        owed > 0 && lateSpans * limits.burstNanos() < SPANS_PER_INTERVAL * limits.deadlineNanos();
-    if (isLate()
-        && !draining
-        && !catchingUp
-        && (!inherited || ownedNanos >= limits.deadlineNanos())) {
+        (owed > 0 && lateNanos < limits.deadlineNanos())
+            || (inherited && hasGrace && ownedNanos < limits.deadlineNanos());
+    if (isLate() && !draining && !catchingUp) {
       dropping = true;
       droppedAtNanos = nowNanos;
     }

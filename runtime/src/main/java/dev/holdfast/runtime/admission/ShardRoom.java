@@ -9,6 +9,7 @@ public final class ShardRoom {
   final Budget results;
   final Budget busyObjects;
   final long ownedSinceNanos;
+  boolean followsOutage;
   private final Ownership tenure;
 
   private volatile boolean logHasRoom = true;
@@ -33,6 +34,11 @@ public final class ShardRoom {
       logTakesNewWrites = takesNewWrites;
       logHasRoom = hasRoom;
     }
+  }
+
+  /** The shard was out for so long that its objects may not work off their backlogs whole. */
+  public void onOutage() {
+    followsOutage = true;
   }
 
   /** An object's size is known only once it is loaded, so those admitted have a margin to grow. */

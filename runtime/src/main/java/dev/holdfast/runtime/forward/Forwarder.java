@@ -38,6 +38,7 @@ public final class Forwarder {
   private final Peer self;
   private final ShardMap map;
   private final Detours network;
+  private final Reception reception;
   private final RuntimePorts ports;
   private final Limits limits;
   private final Gathering gathering;
@@ -48,6 +49,10 @@ public final class Forwarder {
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
   private final ArrayDeque<Route> throttled = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
+
+
+  /** When each shard was last found to be out. It is kept a moment, for whoever serves it next. */
+  private final Map<Integer, Long> outages = new LinkedHashMap<>();
 
   private final Shedder shedder = new Shedder();
   private Consumer<NodeId> heardIndirectly = _ -> {};
@@ -67,6 +72,7 @@ public final class Forwarder {
     this.self = self;
     this.map = map;
     this.network = network;
+    this.reception = reception;
     this.ports = ports;
     this.limits = limits;
     gathering = new Gathering(self.node(), network, ports.clock(), limits.feedFanOut());
@@ -133,6 +139,10 @@ public final class Forwarder {
       route.tick(nowNanos);
     }
     routes.values().removeIf(Route::isEmpty);
+    if (!outages.isEmpty()) {
+      outages.values().removeIf(atNanos -> nowNanos - atNanos > Route.OUTAGE_NANOS);
+      outages.keySet().forEach(reception::onOutage);
+    }
     responder.tick(nowNanos, limits.deadlineNanos());
     gathering.tick(nowNanos);
     resequencer.tick(nowNanos);
@@ -184,6 +194,10 @@ public final class Forwarder {
   /** Has {@code listener} told of each node whose frame has come through a gatherer. */
   void onHeardIndirectly(Consumer<NodeId> listener) {
     heardIndirectly = listener;
+  }
+
+  void onOutage(int shard, long nowNanos) {
+    outages.put(shard, nowNanos);
   }
 
   void inquireSoon(Route route) {

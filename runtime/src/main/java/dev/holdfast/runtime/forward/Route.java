@@ -36,6 +36,9 @@ final class Route {
 
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** No takeover leaves errands without any outcome for this long. */
+  static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private final int shard;
   private final long deadlineNanos;
   private final Throttle throttle;
@@ -55,6 +58,8 @@ final class Route {
   private boolean drainsSoon;
   private long inquiredAtNanos;
   private long heardAtNanos;
+  private long answeredAtNanos;
+  private boolean answered; // since the last tick
   private boolean heard; // from the owner, since the last tick
 
   /** Whether the errands in {@link #sent} that were not turned back may never be answered. */
@@ -76,6 +81,7 @@ final class Route {
     this.forwarder = forwarder;
     inquiredAtNanos = nowNanos;
     heardAtNanos = nowNanos;
+    answeredAtNanos = nowNanos;
     if (hint != null) {
       epoch = hint.epoch();
       owner = hint.owner() == null ? null : hint.owner().node();
@@ -109,6 +115,7 @@ final class Route {
     } else {
       sent.remove(attempt);
       heard = true;
+      answered = true;
       invocation.outstanding = false;
       end(invocation, outcome);
     }
@@ -154,6 +161,12 @@ final class Route {
       heardAtNanos = nowNanos;
     }
     PendingInvocation oldest = oldest();
+    if (answered || isEmpty()) {
+      answered = false;
+      answeredAtNanos = nowNanos;
+    } else if (nowNanos - answeredAtNanos >= OUTAGE_NANOS) {
+      forwarder.onOutage(shard, nowNanos);
+    }
     // One that is cancelled has no owner to end it meanwhile, and must not keep its room.
     while (oldest != null
         && (nowNanos - oldest.startedAtNanos >= deadlineNanos

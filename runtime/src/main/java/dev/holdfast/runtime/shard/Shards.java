@@ -117,6 +117,14 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     Objects.requireNonNull(serving(shard)).receive(errand, done);
   }
 
+  @Override
+  public void onOutage(int shard) {
+    ShardEngine engine = serving(shard);
+    if (engine != null) {
+      engine.objects().room().onOutage();
+    }
+  }
+
   /** Returns a shard's tenant, if this node is serving it. */
   public @Nullable ShardEngine serving(int shard) {
     return served.get(shard);
