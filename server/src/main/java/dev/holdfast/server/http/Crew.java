@@ -1,6 +1,7 @@
 package dev.holdfast.server.http;
 
 import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Decides how many of a server's own threads are at work. A load that one thread can carry costs
@@ -16,9 +17,14 @@ final class Crew implements LoadGauge {
   private static final double EASY = 0.5;
   private static final double IDLE = 0.1;
 
+  /** So many between two reviews are a surge. */
+  private static final int REFUSALS_MAX = 2500;
+
+  private final LongAdder refusals = new LongAdder();
   private final int threads;
   private volatile int atWork;
   private volatile double cores;
+  private volatile boolean inSurge;
   private long reviewedAtNanos;
   private long busyNanos;
   private boolean pressed;
@@ -36,9 +42,17 @@ final class Crew implements LoadGauge {
     return own < working ? own : Math.floorMod(serial / threads, working);
   }
 
-  /** How many cores the threads took between the last two reviews. */
+  /**
+   * How many cores the threads' clients may take, going by the time between the last two reviews. A
+   * surge has no bound, or its connections would move to the loop and back each second.
+   */
   double cores() {
-    return cores;
+    return inSurge ? Double.POSITIVE_INFINITY : cores;
+  }
+
+  @Override
+  public void onRefusal() {
+    refusals.increment();
   }
 
   @Override
@@ -54,6 +68,7 @@ final class Crew implements LoadGauge {
           pressed || cores < IDLE
               ? threads
               : Math.clamp((long) Math.ceil(cores / EASY), 1, threads);
+      inSurge = refusals.sumThenReset() > REFUSALS_MAX;
       reviewedAtNanos = nowNanos;
       busyNanos = 0;
       pressed = false;

@@ -38,6 +38,16 @@ class CrewTest {
     assertThat(atWork()).isEqualTo(4);
   }
 
+  @Test
+  void aSurgeNeverLooksSmallEnoughForTheLoop() {
+    IntStream.range(0, 10_000).forEach(_ -> crew.onRefusal());
+    work(25, 0.1);
+    assertThat(crew.cores()).isInfinite();
+
+    work(25, 0.1);
+    assertThat(crew.cores()).isLessThan(0.5);
+  }
+
   /** Reports a share of a core for each of the four threads, whichever of them really had it. */
   private void work(int reports, double share) {
     for (int i = 0; i < reports; i++) {
