@@ -12,11 +12,11 @@ from pathlib import Path
 OUTAGE = "--duration 58s --at 3s:provider-down:30s"
 KINDS = {
     "outage": OUTAGE,
-    "outage-takeover": f"{OUTAGE} --at 18s:kill-owner:60s --overlap",
+    "outage-takeover": f"{OUTAGE} --at 18s:kill-owner:36s --overlap",
     "majority": "--duration 28s --at 4s:pause-majority:10s --refusals count",
     "majority-returning": "--duration 36s --at 4s:pause-majority:10s",
-    "surge": "--duration 30s --at 4s:surge=5x:20s --connections 8000 --refusals count",
-    "surge-returning": "--duration 36s --at 4s:surge=5x:3s --connections 8000",
+    "surge": "--duration 30s --at 4s:surge=5x:20s --refusals count",
+    "surge-returning": "--duration 36s --at 4s:surge=5x:3s",
 }
 
 # Each has its unit, and the places in a second's line whose numbers add up to it.

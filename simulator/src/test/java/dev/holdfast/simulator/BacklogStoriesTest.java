@@ -134,11 +134,11 @@ class BacklogStoriesTest extends Stories {
     sellFor(seconds(4));
 
     b.resume();
-    machines().forEach(machine -> machine.setCosts(new WorkCosts(micros(40), millis(1), 0)));
+    machines().forEach(machine -> machine.setCosts(new WorkCosts(micros(40), micros(700), 0)));
     long refused = world.story.countOf(Moment.REFUSED_OVERLOADED);
     sellFor(seconds(4));
 
-    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED)).isGreaterThan(refused + 1000);
+    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED)).isGreaterThan(refused + 15_000);
   }
 
   @Test
