@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.admission;
 
 import dev.holdfast.runtime.port.Limits;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Says whether an object is overloaded, after Nichols and Jacobson's controlled delay. For the loop
@@ -45,6 +46,11 @@ public final class CoDel {
   /** A backlog of more than so many intervals' arrivals takes too long to work off. */
   private static final int OWED_INTERVALS_MAX = 2;
 
+  private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  /** However slow a service is, its caller goes on at its usual rate, and stays this busy. */
+  private static final double BUSY_WHILE_CONGESTED_MIN = 0.4;
+
   private final Limits limits;
   private final long ownedSinceNanos;
   private int length;
@@ -72,11 +78,13 @@ public final class CoDel {
   private boolean inherited;
   private boolean dropping;
   private long droppedAtNanos;
+  private volatile long congestedUntilNanos;
 
   CoDel(Limits limits, long ownedSinceNanos) {
     this.limits = limits;
     this.ownedSinceNanos = ownedSinceNanos;
     spanBeganNanos = ownedSinceNanos;
+    congestedUntilNanos = ownedSinceNanos;
   }
 
   /** An arrival has joined the queue. */
@@ -105,6 +113,14 @@ public final class CoDel {
     busyNanos += nanos;
   }
 
+  /**
+   * For any thread: the object's calls queue up behind its turns. While it sheds, it then takes no
+   * more than they carry. The surplus would come back as time-outs, long after the crowd had gone.
+   */
+  public void onCongestion(long nowNanos) {
+    congestedUntilNanos = nowNanos + CONGESTION_NANOS;
+  }
+
   /** Has an inherited queue judged like any other. */
   void forgoGrace() {
     hasGrace = false;
@@ -118,11 +134,18 @@ public final class CoDel {
     dropping &= nowNanos - droppedAtNanos < limits.burstNanos();
     // Past the deadline, the choice is only between a 429 now and a 503 then.
     boolean refuses =
-        dropping ? length >= target : isLate() && length >= servedIn(limits.deadlineNanos());
+        dropping ? length >= target || outrunsItsCalls(nowNanos) : isLate() && length >= servedIn(limits.deadlineNanos());
     if (refuses) {
       droppedAtNanos = nowNanos;
     }
     return refuses;
+  }
+
+  private boolean outrunsItsCalls(long nowNanos) {
+    long spanNanos = nowNanos - spanBeganNanos;
+    return nowNanos - congestedUntilNanos < 0
+        && spanBusyNanos > BUSY_WHILE_CONGESTED_MIN * spanNanos
+        && USUAL_PART * spanServed > usualRate * spanNanos;
   }
 
   private void endSpan(long nowNanos) {
@@ -169,7 +192,7 @@ public final class CoDel {
     if (owed > usualRate * OWED_INTERVALS_MAX * limits.burstNanos()) {
       owed = 0;
       usualRate = 0;
-    } else if (owed == 0 && !late) {
+    } else if (owed == 0 && !late && !dropping) {
       usualRate += ((double) spanServed / spanNanos - usualRate) / SPANS_PER_INTERVAL;
     }
   }

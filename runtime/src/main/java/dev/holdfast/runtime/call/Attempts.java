@@ -300,6 +300,9 @@ final class Attempts {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
     attempt.slot.kind().onAnswer(ranAtNanos);
+    if (slots.isCongested(attempt.slot)) {
+      attempt.call.caller().onCongestion(ranAtNanos);
+    }
 
     if (attempt.room.tryResize(body.length)) {
       attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);

@@ -38,6 +38,11 @@ final class CallQueue {
     callers.computeIfAbsent(call.caller(), _ -> new ArrayDeque<>(2)).add(call);
   }
 
+  int countOf(Caller caller) {
+    ArrayDeque<PendingCall> calls = callers.get(caller);
+    return calls == null ? 0 : calls.size();
+  }
+
   boolean isEmpty() {
     while (!callers.isEmpty()) {
       ArrayDeque<PendingCall> first = callers.firstEntry().getValue();

@@ -72,6 +72,10 @@ final class Caller {
     return unposted.size() == 1;
   }
 
+  void onCongestion(long nowNanos) {
+    queues.postbox().onCongestion(nowNanos);
+  }
+
   void post() {
     queues.postbox().postAll(unposted);
     unposted = new ArrayList<>();

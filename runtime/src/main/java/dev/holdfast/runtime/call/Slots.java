@@ -24,6 +24,11 @@ final class Slots {
    */
   private static final int BACKLOG_SLOTS_ASSURED = 512;
 
+  /** So many of a caller's new calls that wait, in parts of the slots and at least, are congestion. */
+  private static final int CONGESTED_PART = 4;
+
+  private static final int CONGESTED_MIN = 256;
+
   private final int concurrency;
 
   /** In the order of their next turns. */
@@ -80,6 +85,12 @@ final class Slots {
       }
     }
     return null;
+  }
+
+  /** Returns whether a call that has been answered leaves many of its caller's new ones waiting. */
+  boolean isCongested(Slot slot) {
+    return slot.kind.newCalls.countOf(slot.call.caller())
+        > Math.max(CONGESTED_MIN, concurrency / CONGESTED_PART);
   }
 
   void giveBack(Slot slot) {

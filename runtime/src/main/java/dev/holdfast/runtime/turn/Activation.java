@@ -87,6 +87,11 @@ final class Activation implements Postbox, Supervised {
     }
   }
 
+  @Override
+  public void onCongestion(long nowNanos) {
+    admission.queue().onCongestion(nowNanos);
+  }
+
   /** For the worker: has the loop take the batches that are sealed. */
   void handBack() {
     ports.loop().execute(() -> host.collectAtFlush(this));

@@ -23,4 +23,7 @@ public interface Postbox {
   default void wake() {
     postAll(List.of());
   }
+
+  /** Reports that the object's calls queue up, though their service takes them as fast as it may. */
+  void onCongestion(long nowNanos);
 }

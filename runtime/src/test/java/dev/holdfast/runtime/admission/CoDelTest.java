@@ -173,6 +173,42 @@ class CoDelTest {
     assertThat(queued).isBetween(1_900, 2_000);
   }
 
+  @Test
+  void aCrowdIsAdmittedOnlyAsFastAsItsCallsGoOut() {
+    assertThat(admitWithCalls(5000, 100, 30)).isBetween(29_000, 31_000);
+  }
+
+  @Test
+  void aSlowServiceNeitherStopsItsCallerNorProlongsAnOverload() {
+    assertThat(admitWithCalls(3000, 5, 1)).isEqualTo(5000);
+    assertThat(admitWithCalls(5000, 100, 1)).isGreaterThan(19_000);
+    assertThat(admitWithCalls(3000, 5, 1)).isEqualTo(5000);
+    assertThat(admitWithCalls(5000, 40, 1)).isEqualTo(40_000);
+    assertThat(admitWithCalls(5000, 100, 1)).isGreaterThan(40_000);
+    assertThat(admitWithCalls(3000, 40, 1)).isEqualTo(40_000);
+  }
+
+  /** Returns the last second's turns of an object that can run 50 a millisecond, with a call each. */
+  private int admitWithCalls(int millis, int duePerMilli, int callsPerMilli) {
+    int lately = 0;
+    int calls = 0;
+    for (int left = millis; left > 0; left--) {
+      for (int i = 0; i < duePerMilli && queued < 4000 && !queue.refuses(now); i++, queued++) {
+        queue.onQueued();
+      }
+      now += MILLI;
+      int turns = Math.min(queued, 50);
+      queued -= turns;
+      queue.onWork(turns * MILLI / 50, turns);
+      lately += left <= 1000 ? turns : 0;
+      calls = Math.clamp(calls + turns - callsPerMilli, 0, 4000);
+      if (calls > 2000) {
+        queue.onCongestion(now);
+      }
+    }
+    return lately;
+  }
+
   /**
    * Plays 20 s, a millisecond at a time. Those who are due wait outside while all the clients'
    * connections are in use.
