@@ -134,7 +134,9 @@ public final class CoDel {
     dropping &= nowNanos - droppedAtNanos < limits.burstNanos();
     // Past the deadline, the choice is only between a 429 now and a 503 then.
     boolean refuses =
-        dropping ? length >= target || outrunsItsCalls(nowNanos) : isLate() && length >= servedIn(limits.deadlineNanos());
+        dropping
+            ? length >= target || outrunsItsCalls(nowNanos)
+            : isLate() && length >= servedIn(limits.deadlineNanos());
     if (refuses) {
       droppedAtNanos = nowNanos;
     }

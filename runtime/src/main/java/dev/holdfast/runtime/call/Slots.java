@@ -24,7 +24,9 @@ final class Slots {
    */
   private static final int BACKLOG_SLOTS_ASSURED = 512;
 
-  /** So many of a caller's new calls that wait, in parts of the slots and at least, are congestion. */
+  /**
+   * So many of a caller's new calls that wait, in parts of the slots and at least, are congestion.
+   */
   private static final int CONGESTED_PART = 4;
 
   private static final int CONGESTED_MIN = 256;

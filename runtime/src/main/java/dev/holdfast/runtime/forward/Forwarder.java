@@ -50,7 +50,6 @@ public final class Forwarder {
   private final ArrayDeque<Route> throttled = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
-
   /** When each shard was last found to be out. It is kept a moment, for whoever serves it next. */
   private final Map<Integer, Long> outages = new LinkedHashMap<>();
 

@@ -8,6 +8,8 @@ public interface Reception {
   /** Runs an errand whose shard is being served, and reports its outcome once, perhaps inline. */
   void receive(int shard, Invocation errand, Sender done);
 
-  /** Clients have lately waited for a shard far longer than a takeover takes. It may not be served. */
+  /**
+   * Clients have lately waited for a shard far longer than a takeover takes. It may not be served.
+   */
   void onOutage(int shard);
 }

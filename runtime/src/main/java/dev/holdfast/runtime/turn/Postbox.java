@@ -24,6 +24,8 @@ public interface Postbox {
     postAll(List.of());
   }
 
-  /** Reports that the object's calls queue up, though their service takes them as fast as it may. */
+  /**
+   * Reports that the object's calls queue up, though their service takes them as fast as it may.
+   */
   void onCongestion(long nowNanos);
 }

@@ -188,7 +188,9 @@ class CoDelTest {
     assertThat(admitWithCalls(3000, 40, 1)).isEqualTo(40_000);
   }
 
-  /** Returns the last second's turns of an object that can run 50 a millisecond, with a call each. */
+  /**
+   * Returns the last second's turns of an object that can run 50 a millisecond, with a call each.
+   */
   private int admitWithCalls(int millis, int duePerMilli, int callsPerMilli) {
     int lately = 0;
     int calls = 0;
