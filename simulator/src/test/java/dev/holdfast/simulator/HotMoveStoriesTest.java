@@ -1,19 +1,19 @@
 package dev.holdfast.simulator;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import dev.holdfast.simulator.world.FakeNetwork.Frame;
-import dev.holdfast.simulator.users.Errand;
-import dev.holdfast.simulator.core.Moment;
 import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,10 +1,10 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.cluster.ReplicaId;
-import java.util.Comparator;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import java.util.Comparator;
 
 /**
  * Pauses a shard that has swamped its owner, while it is copied to a larger node. An owner that

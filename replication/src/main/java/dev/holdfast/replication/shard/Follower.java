@@ -1,6 +1,5 @@
 package dev.holdfast.replication.shard;
 
-import java.util.function.BiConsumer;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.NodeId;
@@ -12,6 +11,7 @@ import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a copy of the owner's log, and acknowledges what is synced. Learners do the same. */

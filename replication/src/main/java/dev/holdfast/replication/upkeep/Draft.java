@@ -1,6 +1,5 @@
 package dev.holdfast.replication.upkeep;
 
-import java.util.HashMap;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -10,6 +9,7 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -68,7 +68,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
   private int silentTicks;
   private int unusedTicks;
 
-  Connection(Links links, Histories histories, Departures departures, Channel channel, @Nullable Link dialledFor) {
+  Connection(
+      Links links,
+      Histories histories,
+      Departures departures,
+      Channel channel,
+      @Nullable Link dialledFor) {
     this.histories = histories;
     this.departures = departures;
     this.links = links;

@@ -1,6 +1,5 @@
 package dev.holdfast.server.link;
 
-import dev.holdfast.server.loop.Linger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -11,6 +10,7 @@ import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
+import dev.holdfast.server.loop.Linger;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
