@@ -107,6 +107,7 @@ Read these first. The sections after this one list every file by topic, includin
 ## Storage
 
 - [Sorted runs and prefix filters](sorted-runs-and-prefix-filters.md): cheap applies, and cheap loads of absent objects.
+- [What the store costs](what-the-store-costs.md), and [loading without it](loading-without-the-store.md).
 - [Old backups](old-backups.md): restoring every earlier format.
 - [The write-ahead log](write-ahead-log.md): recycled segments, direct I/O, and telling a tear from damage.
 - [The state store](state-store.md): RocksDB, the first design of folds, and what counts as damage.

@@ -48,7 +48,7 @@ Two runs at cd9bc481, of 6,000 holds a second on five nodes and ten cores, with 
 | µs a ticket | 17 | 69 | 4 | 13 | 37 | 17 | **148** |
 
 So the 70 is missed. Carrying and logging a ticket now cost about 20 µs, and the show's own thread 6. The rest is a cold object's: its load takes up to 28, of which 18 are RocksDB's seek, and its first turn 15.
-A new account writes six rows or so, on each of three replicas, and compactions write them again. The next design to try is one row for all of a small object, read by a point lookup. It has not been built.
+A new account writes six rows or so, on each of three replicas, and compactions write them again. The next design to try is one row for all of a small object, read by a point lookup. It has not been built: [images of evicted objects](loading-without-the-store.md) made it needless.
 
 On the show's thread, receipts took 3% of the full sale, mostly in cache misses. Looking all of a turn's messages up first, in one short loop, took their time from 15% of `Show.hold`'s to 10% in `simulate engine`.
 
