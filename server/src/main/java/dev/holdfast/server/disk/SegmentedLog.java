@@ -1,5 +1,6 @@
 package dev.holdfast.server.disk;
 
+import dev.holdfast.server.process.Knob;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.WriteAheadLog;
@@ -103,14 +104,18 @@ public final class SegmentedLog implements WriteAheadLog {
     Precedence.carryRequests();
     try {
       boolean open = true;
+      long began = System.nanoTime();
       while (open) {
         var batch = new ArrayList<Request>();
         batch.add(requests.take());
+        long pace = Knob.on('s') ? 1_000_000 : Knob.on('S') ? 1_500_000 : 0;
+        began = System.nanoTime();
         requests.drainTo(batch);
         open = !batch.removeIf(request -> request == CLOSE);
         write(batch);
         if (open) {
           loop.execute(() -> batch.forEach(request -> request.synced().run()));
+          java.util.concurrent.locks.LockSupport.parkNanos(began + pace - System.nanoTime() - 50_000);
         }
       }
     } catch (Throwable failure) {

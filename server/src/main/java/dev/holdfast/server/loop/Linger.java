@@ -1,5 +1,6 @@
 package dev.holdfast.server.loop;
 
+import dev.holdfast.server.process.Knob;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -63,6 +64,9 @@ public final class Linger {
   /** Sleeps for what is left of the time, after a burst that took {@code burstNanos}. */
   void after(long burstNanos) {
     long nanosMax = longestNanos.getAsLong();
+    if (nanosMax == 125_000) {
+ nanosMax *= Knob.on('l') ? 2 : Knob.on('L') ? 4 : 1;
+}
     if (nanosMax > 0) {
       int requests =
           Math.min(
