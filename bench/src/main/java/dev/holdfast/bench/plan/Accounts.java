@@ -47,7 +47,7 @@ public final class Accounts {
 
   public int of(int show, long buyer) {
     double draw = (Hashes.mix(buyer) >>> 11) * 0x1p-53;
-    if (draw >= customers.share() || Buyer.isPreloaded(buyer)) return NONE;
+    if (draw >= customers.share() || Phase.lacks('t') || Buyer.isPreloaded(buyer)) return NONE;
     int rank = popularity.rankAt(draw / customers.share());
     return before + 1 + (rank - 1) * workers + Math.floorMod(show, workers);
   }

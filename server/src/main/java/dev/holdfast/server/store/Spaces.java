@@ -64,7 +64,6 @@ final class Spaces implements StoreReader {
 
   void fold(List<Fold> shardFolds) {
     long began = System.nanoTime();
-    dump(shardFolds);
     for (Fold fold : shardFolds) {
       Space space = live.computeIfAbsent(fold.shard(), _ -> newSpace());
       long before = sorter.changes();
@@ -120,16 +119,6 @@ final class Spaces implements StoreReader {
         database.memoryBytes() + writeBack.memoryBytes());
   }
 
-  private java.io.DataOutputStream out;
-  private void dump(List<Fold> folds) {
-    if (System.getenv("DUMP") == null) return;
-    try {
-      if (out == null) out = new java.io.DataOutputStream(new java.io.BufferedOutputStream(new java.io.FileOutputStream(System.getenv("DUMP") + "/" + ProcessHandle.current().pid() + "-" + System.nanoTime()), 1 << 18));
-      out.writeLong(System.currentTimeMillis());
-      out.writeInt(folds.size());
-      for (Fold f : folds) { out.writeInt(f.shard()); out.writeInt(f.changes().size()); for (byte[] c : f.changes()) { out.writeInt(c.length); out.write(c); } }
-    } catch (java.io.IOException e) { throw new IllegalStateException(e); }
-  }
   private Space newSpace() {
     newest = newest.next();
     return newest;
