@@ -1,5 +1,7 @@
 package dev.holdfast.bench.record;
 
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -9,8 +11,8 @@ import java.util.Set;
 
 /**
  * For each tenth of a second, what became of the hot show's requests that were sent to each node.
- * That is enough to tell whether the p99 met its goal with any nodes left out, at far less cost
- * than a histogram for each node. A node is given by its place in the run's list of nodes.
+ * Its coarse histograms tell whether the p99 met its goal with any nodes left out, and roughly by
+ * how much it missed. A node is given by its place in the run's list of nodes.
  */
 public final class NodeCounts {
   /** The goal for the buyers' p99. A request that takes longer is slow. */
@@ -20,15 +22,25 @@ public final class NodeCounts {
 
   private static final long SLICE_MICROS = RunClock.SECOND_MICROS / SLICES_PER_SECOND;
 
+  /** The longest wait of each bucket. One of them ends at the goal. */
+  private static final long[] BOUNDS_MICROS =
+      LongStream.of(3, 5, 7, 10, 15, 20, 30, 50, 70, 100, 150, 200, 300, 500, 700, 1000, 2000, 5000, Integer.MAX_VALUE).map(millis -> millis * 1000).toArray();
+
   /** The sum over some slices and nodes. */
   public static final class Count {
-    private long requests;
-    private long slow;
+    private final int[] waits = new int[BOUNDS_MICROS.length];
     private long failedAttempts;
     private long slowestMicros;
 
     public boolean metGoal() {
-      return slow * 100 <= requests;
+      return p99BoundMicros() <= GOAL_MICROS;
+    }
+
+    /** The p99 is at most this, and above the bound of the bucket before. */
+    public long p99BoundMicros() {
+      int bucket = 0;
+      while (waitsFrom(bucket + 1) * 100 > waitsFrom(0)) bucket++;
+      return Math.min(BOUNDS_MICROS[bucket], slowestMicros);
     }
 
     /** The attempts that got a 429, a 503 or no answer. */
@@ -40,9 +52,12 @@ public final class NodeCounts {
       return slowestMicros;
     }
 
+    private long waitsFrom(int bucket) {
+      return Arrays.stream(waits, bucket, waits.length).asLongStream().sum();
+    }
+
     private void add(Count other) {
-      requests += other.requests;
-      slow += other.slow;
+      Arrays.setAll(waits, bucket -> waits[bucket] + other.waits[bucket]);
       failedAttempts += other.failedAttempts;
       slowestMicros = Math.max(slowestMicros, other.slowestMicros);
     }
@@ -53,8 +68,7 @@ public final class NodeCounts {
   /** Notes the end of a request that was first sent to {@code node}. */
   public void record(int node, long dueMicros, long atMicros) {
     var count = countOf((int) (dueMicros / SLICE_MICROS), node);
-    count.requests++;
-    count.slow += atMicros - dueMicros > GOAL_MICROS ? 1 : 0;
+    count.waits[bucketOf(atMicros - dueMicros)]++;
     count.slowestMicros = Math.max(count.slowestMicros, atMicros - dueMicros);
   }
 
@@ -79,7 +93,7 @@ public final class NodeCounts {
   public long slowRequests() {
     return byNodeBySlice.values().stream()
         .flatMap(byNode -> byNode.values().stream())
-        .mapToLong(count -> count.slow)
+        .mapToLong(count -> count.waitsFrom(bucketOf(GOAL_MICROS) + 1))
         .sum();
   }
 
@@ -93,8 +107,7 @@ public final class NodeCounts {
       for (var node : slice.getValue().entrySet()) {
         out.writeInt(slice.getKey());
         out.writeInt(node.getKey());
-        out.writeLong(node.getValue().requests);
-        out.writeLong(node.getValue().slow);
+        for (int waits : node.getValue().waits) out.writeInt(waits);
         out.writeLong(node.getValue().failedAttempts);
         out.writeLong(node.getValue().slowestMicros);
       }
@@ -105,11 +118,16 @@ public final class NodeCounts {
   void read(DataInputStream in) throws IOException {
     for (int slice = in.readInt(); slice >= 0; slice = in.readInt()) {
       var count = countOf(slice, in.readInt());
-      count.requests = in.readLong();
-      count.slow = in.readLong();
+      for (int i = 0; i < count.waits.length; i++) count.waits[i] = in.readInt();
       count.failedAttempts = in.readLong();
       count.slowestMicros = in.readLong();
     }
+  }
+
+  private static int bucketOf(long waitMicros) {
+    int bucket = 0;
+    while (waitMicros > BOUNDS_MICROS[bucket]) bucket++;
+    return bucket;
   }
 
   private Count countOf(int slice, int node) {

@@ -58,6 +58,13 @@ record Recovery(Findings findings, int from, int to, int doneSecond) {
         .mapToLong(count -> count.slowestMicros() / 1000);
   }
 
+  /** An upper bound of each second's p99. */
+  LongStream p99BoundsMillis(Set<Integer> nodesLeftOut) {
+    return IntStream.range(from, to)
+        .mapToLong(second -> sum(second, second + 1, nodesLeftOut).p99BoundMicros())
+        .map(micros -> Math.ceilDiv(micros, 1000));
+  }
+
   private NodeCounts.Count sum(int fromSecond, int toSecond, Set<Integer> nodesLeftOut) {
     return findings
         .nodeCounts()
