@@ -276,7 +276,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         renewReader();
       }
     } else if (!owesUs
-        && waitedNanos > (thread.isDraining() ? elapsedNanos : limits.idle().toNanos())) {
+        && waitedNanos > thread.idleNanosMax()) {
       hangUp();
     }
   }

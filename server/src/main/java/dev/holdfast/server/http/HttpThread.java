@@ -20,6 +20,12 @@ final class HttpThread {
   /** How long a stalled client may keep memory for want of which others are being refused. */
   private static final Duration PATIENCE_UNDER_PRESSURE = Duration.ofSeconds(1);
 
+  /**
+   * Closing an idle connection destroys a request that is on its way. A pool turns to its idle
+   * connections just as a drain ends its busy ones, so it gets this long to learn of the stop.
+   */
+  static final Duration DRAIN_NOTICE = Duration.ofSeconds(1);
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Loop loop;
@@ -34,6 +40,7 @@ final class HttpThread {
   private long reportedAtNanos = System.nanoTime();
   private long reportedCpuNanos;
   private boolean draining;
+  private long drainingSinceNanos;
 
   HttpThread(
       Loop loop,
@@ -145,9 +152,19 @@ final class HttpThread {
     return draining;
   }
 
+  /** Returns for how long a connection may now be idle. */
+  long idleNanosMax() {
+    return draining && System.nanoTime() - drainingSinceNanos > DRAIN_NOTICE.toNanos()
+        ? TICK_NANOS
+        : limits.idle().toNanos();
+  }
+
   /** Makes each connection's next request its last. Returns whether all have been seen off. */
   boolean drain() {
-    draining = true;
+    if (!draining) {
+      draining = true;
+      drainingSinceNanos = System.nanoTime();
+    }
     return connections.all().stream().allMatch(HttpConnection::isDone);
   }
 

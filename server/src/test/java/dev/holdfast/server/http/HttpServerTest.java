@@ -433,6 +433,19 @@ class HttpServerTest {
   }
 
   @Test
+  void aDrainGivesNoticeEvenToAConnectionThatHasLongBeenIdle() throws Exception {
+    RawClient idle = start();
+    idle.get("/done").read();
+    Thread.sleep(Duration.ofNanos(2 * HttpThread.TICK_NANOS));
+    long start = System.nanoTime();
+
+    server.drain(LONG);
+
+    assertThat(idle.isAtEnd()).isTrue();
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(HttpThread.DRAIN_NOTICE);
+  }
+
+  @Test
   void requestsThatOutlastTheDrainAreAnsweredWith503() throws Exception {
     RawClient client = start().send("GET /later/1 HTTP/1.1\r\n\r\nGET /now HTTP/1.1\r\n\r\n");
     Runnable tooLate = deferred.take();
