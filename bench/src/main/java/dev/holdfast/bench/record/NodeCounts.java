@@ -1,13 +1,13 @@
 package dev.holdfast.bench.record;
 
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * For each tenth of a second, what became of the hot show's requests that were sent to each node.
@@ -24,7 +24,28 @@ public final class NodeCounts {
 
   /** The longest wait of each bucket. One of them ends at the goal. */
   private static final long[] BOUNDS_MICROS =
-      LongStream.of(3, 5, 7, 10, 15, 20, 30, 50, 70, 100, 150, 200, 300, 500, 700, 1000, 2000, 5000, Integer.MAX_VALUE).map(millis -> millis * 1000).toArray();
+      LongStream.of(
+              3,
+              5,
+              7,
+              10,
+              15,
+              20,
+              30,
+              50,
+              70,
+              100,
+              150,
+              200,
+              300,
+              500,
+              700,
+              1000,
+              2000,
+              5000,
+              Integer.MAX_VALUE)
+          .map(millis -> millis * 1000)
+          .toArray();
 
   /** The sum over some slices and nodes. */
   public static final class Count {

@@ -275,8 +275,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         refuse(TOO_SLOW);
         renewReader();
       }
-    } else if (!owesUs
-        && waitedNanos > thread.idleNanosMax()) {
+    } else if (!owesUs && waitedNanos > thread.idleNanosMax()) {
       hangUp();
     }
   }
