@@ -46,6 +46,12 @@ final class CallLane implements Runner, Guarded {
   private final UrgentCalls urgent = new UrgentCalls();
   private boolean retriesGoNext;
 
+  /**
+   * Since when the backlog could have been read. If it were always due, a new owner would read all
+   * the calls that it has inherited before it answered one request.
+   */
+  private long backlogDueMillis = Lane.NEVER;
+
   /** The series and the tenure never change while the activation lives. */
   private @Nullable String handlePrefix;
 
@@ -87,6 +93,11 @@ final class CallLane implements Runner, Guarded {
     }
     boolean hasRetry = outbox.hasDueRetry(nowMillis);
     if (!(hasRetry || outbox.hasReady()) || !outbox.hasRoomForBacklog(true)) {
+      backlogDueMillis = Lane.NEVER;
+      return null;
+    }
+    backlogDueMillis = Math.min(backlogDueMillis, nowMillis);
+    if (backlogDueMillis > dueByMillis) {
       return null;
     }
     boolean retries = hasRetry && (retriesGoNext || !outbox.hasReady());
