@@ -1,5 +1,6 @@
 package dev.holdfast.bench.cluster;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -139,10 +140,8 @@ public final class OwnCluster implements Target {
     closed = true;
     launcher.descendants().forEach(processes::add);
     // The launcher goes last: until its children are gone, only it can tell that they are.
-    for (var process : processes.reversed()) {
-      process.destroyForcibly();
-      process.onExit().completeOnTimeout(process, 10, TimeUnit.SECONDS).join();
-    }
+    killAll(processes.stream().filter(process -> process.pid() != launcher.pid()).toList());
+    killAll(List.of(launcher.toHandle()));
     try {
       keepLogs();
       deleteTree(folder);
@@ -150,6 +149,15 @@ public final class OwnCluster implements Target {
     } catch (IOException | UncheckedIOException e) {
       System.err.println("bench: could not clean up " + folder + ": " + e);
     }
+  }
+
+  /** Not one by one, since a node's own child counts as alive until that node has gone too. */
+  private static void killAll(List<ProcessHandle> doomed) {
+    doomed.forEach(ProcessHandle::destroyForcibly);
+    doomed.stream()
+        .map(process -> process.onExit().completeOnTimeout(process, 10, TimeUnit.SECONDS))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   private void keepLogs() throws IOException {
