@@ -39,5 +39,6 @@ and refused the rest, at a median wait of 25 to 80 ms. Every answer was right. T
   Reading gathered frames last in each burst covered only one direction. Now a frame that skips numbers *and* came by a new way waits for the others (`Resequencer`). We did not repeat that sale.
 - **That wait first began when the frame came,** and so added 150 ms each way to the 300 that a paused gatherer costs. A story failed on it. It now counts from the old way's last frame.
 - **Invitations kept a sender on a gatherer that could no longer reach the owner,** for 800 ms. Only those who were just heard are now invited.
+- **The last request of a crowd took 20 to 30 ms,** where the others took 4 to 10, and a story failed on it. By reading: with no more traffic a bundle leaves only at the next tick, and that late departure made the next frame wait for a tick too. The 3 ms now count from when a bundle was due.
 
 **Tests.** `GatheringStoriesTest` kills, pauses and cuts off a gatherer in six ways, and kills the owner. No buyer tries twice, and all are answered.

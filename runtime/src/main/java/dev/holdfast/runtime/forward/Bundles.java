@@ -16,7 +16,7 @@ final class Bundles {
   private static final int FRAMES_MAX = 6;
   private static final int BYTES_MAX = 16 << 10;
 
-  /** Counted from the last bundle, so a lone frame does not wait at all. */
+  /** Counted from when the last bundle was due, so a lone frame does not wait at all. */
   private static final long NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(3);
 
   private final Network network;
@@ -25,7 +25,7 @@ final class Bundles {
   private static final class Bundle {
     final List<byte[]> frames = new ArrayList<>();
     int bytes;
-    long sentAtNanos;
+    long lastDueAtNanos;
     long wantedAtNanos;
   }
 
@@ -38,7 +38,7 @@ final class Bundles {
     Bundle bundle = byNode.get(to);
     if (bundle == null) {
       bundle = new Bundle();
-      bundle.sentAtNanos = nowNanos - NANOS_MAX;
+      bundle.lastDueAtNanos = nowNanos - NANOS_MAX;
       byNode.put(to, bundle);
     }
     bundle.wantedAtNanos = nowNanos;
@@ -70,11 +70,14 @@ final class Bundles {
       int count = bundle.frames.size();
       if (count >= FRAMES_MAX
           || bundle.bytes >= BYTES_MAX
-          || (count > 0 && nowNanos - bundle.sentAtNanos >= NANOS_MAX)) {
+          || (count > 0 && nowNanos - bundle.lastDueAtNanos >= NANOS_MAX)) {
         bundle.frames.forEach(frame -> network.send(to, Network.Lane.LIVE, frame));
         bundle.frames.clear();
         bundle.bytes = 0;
-        bundle.sentAtNanos = nowNanos;
+        // As a crowd ebbs, a bundle leaves only at a tick. The next must not wait for that delay.
+        long lateNanos =
+            Math.min(nowNanos - bundle.lastDueAtNanos - NANOS_MAX, nowNanos - bundle.wantedAtNanos);
+        bundle.lastDueAtNanos = nowNanos - Math.max(0, lateNanos);
       }
     });
   }
