@@ -4,26 +4,29 @@
     bench/untuned.py                                # every case
     bench/untuned.py --checkout ../older chat tls   # some, on another commit's nodes
 
-Each case has a cluster of its own. They warm up side by side, and are then timed in turn.
+Each case has a cluster of its own. They warm up side by side, under a crowd, and are then timed in turn.
 """
 import argparse
 import base64
 import http.client
 import itertools
 import json
+import multiprocessing
 import os
 import queue
 import shutil
 import ssl
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from multiprocessing.synchronize import Barrier, Lock
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -34,6 +37,7 @@ HERE = Path(__file__).resolve().parent
 BASE_PORT, PORTS_PER_CASE = 17000, 50
 START_SECONDS_MAX = 120
 MEGABYTE = 1_000_000
+WARMING_THREADS = 6
 
 # What to time, by name. Each step is given a number that it has not had before.
 Steps = dict[str, Callable[[int], None]]
@@ -44,10 +48,11 @@ class Cluster:
 
     def __init__(self, checkout: Path, folder: Path, port: int, cleanup: ExitStack) -> None:
         self.checkout, self.folder, self.port, self.cleanup = checkout, folder, port, cleanup
-        self.connections: list[http.client.HTTPConnection] = []
+        self.connections: dict[tuple[int, str], http.client.HTTPConnection] = {}
+        self.addresses: list[str] = []
+        self.credentials: str | None = None
         self.pids: list[int] = []
         self.sent = 0
-        folder.mkdir()
 
     def start(self, *options: str) -> None:
         log = self.folder / "cluster.log"
@@ -62,9 +67,10 @@ class Cluster:
             require(process.poll() is None and time.monotonic() < deadline, log.read_text())
             time.sleep(0.2)
         described = json.loads((self.folder / "cluster/cluster.json").read_text())
+        self.credentials = described.get("tls")
         for node in described["nodes"]:
             self.pids.append(node["pid"])
-            self.connections.append(connect(urlsplit(node["http"]).netloc, described.get("tls")))
+            self.addresses.append(urlsplit(node["http"]).netloc)
 
     def jar(self, sources: Path, application: str) -> str:
         """Compiles against the checkout's own API."""
@@ -81,7 +87,10 @@ class Cluster:
 
     def send(self, method: str, path: str, body: bytes | None = None) -> bytes:
         self.sent += 1
-        connection = self.connections[self.sent % len(self.connections)]
+        line = threading.get_ident(), self.addresses[self.sent % len(self.addresses)]
+        if line not in self.connections:
+            self.connections[line] = connect(line[1], self.credentials)
+        connection = self.connections[line]
         key = {"Idempotency-Key": uuid.uuid4().hex} if method == "POST" else {}
         connection.request(method, path, body, {"Content-Type": "application/json"} | key)
         response = connection.getresponse()
@@ -128,25 +137,28 @@ def chat(cluster: Cluster) -> Steps:
     def say(number: int) -> None:
         line = {"author": "ann", "text": f"line {number} " * 10}
         said = cluster.ask("POST", f"/rooms/r{number % 100}/lines", line)
-        require(said["number"] == number // 100 + 1)
+        require(said["text"] == line["text"])
 
     def read(number: int) -> None:
         lines = cluster.ask("GET", f"/rooms/r{number % 100}/lines")["lines"]
         require(lines[0]["text"].startswith(f"line {number % 100} "))
 
-    for number in range(5_000):  # Fills each room's first page.
-        say(number)
+    # Fills each room's first page, and says its first line first.
+    with ThreadPoolExecutor(WARMING_THREADS) as pool:
+        list(pool.map(say, range(100)))
+        list(pool.map(say, range(100, 5_000)))
     return {"a line": lambda number: say(5_000 + number), "50 lines read": read}
 
 
 def transfers(cluster: Cluster) -> Steps:
-    receipts: queue.Queue[Any] = queue.Queue()
+    receipts = {f"a{account}": queue.Queue[Any]() for account in range(1_000)}
 
     class Filing(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def do_POST(self) -> None:
-            receipts.put(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            receipt = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+            receipts[receipt["from"]].put(receipt["transfer"])
             self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\n{"id":"r"}')
 
     service = ThreadingHTTPServer(("127.0.0.1", cluster.port), Filing)
@@ -154,14 +166,13 @@ def transfers(cluster: Cluster) -> Steps:
     sources = cluster.checkout / "examples/transfers/src/main/java"
     cluster.start("--app", cluster.jar(sources, "dev.holdfast.transfers.Bank"),
                   "--set", f"receipts=http://127.0.0.1:{cluster.port}")
-    for account in range(1_000):
-        cluster.ask("PUT", f"/accounts/a{account}", {"cents": 1_000_000})
+    for account in receipts:
+        cluster.ask("PUT", f"/accounts/{account}", {"cents": 1_000_000})
 
     def transfer(number: int) -> None:
         payer, payee = f"a{number % 1_000}", f"a{(7 * number + 1) % 1_000}"
-        cluster.ask("POST", f"/accounts/{payer}/transfers", {"to": payee, "cents": 1})
-        receipt = receipts.get(timeout=10)
-        require(receipt["from"] == payer and receipt["transfer"]["state"] == "DONE")
+        sent = cluster.ask("POST", f"/accounts/{payer}/transfers", {"to": payee, "cents": 1})
+        require(receipts[payer].get(timeout=10) == sent | {"state": "DONE"})
 
     return {"until the receipt": transfer}
 
@@ -177,6 +188,8 @@ def values(cluster: Cluster, *options: str) -> Steps:
     def read(number: int) -> None:
         require(cluster.send("GET", f"/shelves/one/texts/{number % 10}") == texts[number % 10])
 
+    for name in range(10):
+        write(name)
     return {"1 MB written": write, "1 MB read": read}
 
 
@@ -206,13 +219,50 @@ CASES: dict[str, Callable[[Cluster], Steps]] = {
 }
 
 
-def repeat(step: Callable[[int], None], first: int, seconds: float) -> list[float]:
+def repeat(step: Callable[[int], None], numbers: Iterator[int], seconds: float) -> list[float]:
     """Returns how long each step took, in milliseconds, from the quickest up."""
     times = [time.perf_counter()]
     while times[-1] - times[0] < seconds:
-        step(first + len(times) - 1)
+        step(next(numbers))
         times.append(time.perf_counter())
     return sorted(1e3 * (end - start) for start, end in itertools.pairwise(times))
+
+
+def warm_up(steps: Steps, numbers: Iterator[int], seconds: float) -> None:
+    with ThreadPoolExecutor(WARMING_THREADS) as pool:
+        for step in steps.values():
+            list(pool.map(lambda _: repeat(step, numbers, seconds / len(steps)),
+                          range(WARMING_THREADS)))
+
+
+def measure(case: str, cluster: Cluster, options: argparse.Namespace,
+            together: Barrier, turn: Lock) -> None:
+    numbers = itertools.count()
+    try:
+        steps = CASES[case](cluster)
+        # Gigabytes of large values would leave compactions running while others are timed.
+        warm_up(steps, numbers, options.warmup / (4 if case.endswith("values") else 1))
+    finally:
+        together.wait()  # A case that has failed must not keep the others waiting.
+    with turn:
+        cluster.connections.clear()  # The nodes may have closed them meanwhile.
+        for name, step in steps.items():
+            repeat(step, numbers, options.seconds / 3)
+            before = cluster.cpu_seconds()
+            took = repeat(step, numbers, options.seconds)
+            cpu = 1e3 * (cluster.cpu_seconds() - before) / len(took)
+            print(f"{case + ': ' + name:31} {took[len(took) // 2]:7.2f}"
+                  f" {took[len(took) * 99 // 100]:7.2f} {cpu:11.2f} {len(took):7}", flush=True)
+
+
+def run(case: str, options: argparse.Namespace, together: Barrier, turn: Lock) -> None:
+    with tempfile.TemporaryDirectory(prefix="holdfast-untuned-") as folder, ExitStack() as cleanup:
+        port = BASE_PORT + PORTS_PER_CASE * list(CASES).index(case)
+        cluster = Cluster(options.checkout.resolve(), Path(folder), port, cleanup)
+        try:
+            measure(case, cluster, options, together, turn)
+        finally:
+            together.wait()  # Deleting a cluster's files would slow the others' syncs.
 
 
 def main() -> None:
@@ -220,32 +270,22 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*", help=f"any of {', '.join(CASES)}. Default: all")
     parser.add_argument("--checkout", type=Path, default=HERE.parent, help="whose nodes to run")
-    parser.add_argument("--warmup", type=float, default=8, help="seconds for each row")
+    parser.add_argument("--warmup", type=float, default=20, help="seconds for each case")
     parser.add_argument("--seconds", type=float, default=2, help="for which each row is timed")
     options = parser.parse_args()
     if not set(options.cases) <= set(CASES):
         parser.error(f"the cases are {', '.join(CASES)}")
     subprocess.run([options.checkout.resolve() / "holdfast", "build"], check=True)
-    with tempfile.TemporaryDirectory(prefix="holdfast-untuned-") as folder, ExitStack() as cleanup:
-
-        def prepare(case: str) -> tuple[str, Cluster, Steps, list[int]]:
-            port = BASE_PORT + PORTS_PER_CASE * list(CASES).index(case)
-            cluster = Cluster(options.checkout.resolve(), Path(folder, case), port, cleanup)
-            steps = CASES[case](cluster)
-            done = [len(repeat(step, 0, options.warmup)) for step in steps.values()]
-            return case, cluster, steps, done
-
-        with ThreadPoolExecutor(len(CASES)) as pool:
-            prepared = list(pool.map(prepare, options.cases or CASES))
-        print("milliseconds                        p50     p99  nodes' CPU   count")
-        for case, cluster, steps, done in prepared:
-            for (name, step), first in zip(steps.items(), done):
-                first += len(repeat(step, first, options.seconds / 4))
-                before = cluster.cpu_seconds()
-                took = repeat(step, first, options.seconds)
-                cpu = 1e3 * (cluster.cpu_seconds() - before) / len(took)
-                print(f"{case + ': ' + name:31} {took[len(took) // 2]:7.2f}"
-                      f" {took[len(took) * 99 // 100]:7.2f} {cpu:11.2f} {len(took):7}", flush=True)
+    cases = options.cases or list(CASES)
+    together, turn = multiprocessing.Barrier(len(cases)), multiprocessing.Lock()
+    processes = [multiprocessing.Process(target=run, args=(case, options, together, turn))
+                 for case in cases]
+    print("milliseconds                        p50     p99  nodes' CPU   count", flush=True)
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    sys.exit(any(process.exitcode for process in processes))
 
 
 if __name__ == "__main__":
