@@ -2,9 +2,10 @@
 """Times what Holdfast was not tuned for, one request at a time, and checks each answer. For Linux.
 
     bench/untuned.py                                # every case
-    bench/untuned.py --checkout ../older chat tls   # some, on another commit's nodes
+    bench/untuned.py --against ../older chat tls    # some, in turn with another commit
 
-Each case has a cluster of its own. They warm up side by side, under a crowd, and are then timed in turn.
+Each case has a cluster of its own. They warm up side by side, under a crowd, and are then
+timed in short turns, so that a busy machine slows both commits alike.
 """
 import argparse
 import base64
@@ -38,6 +39,7 @@ BASE_PORT, PORTS_PER_CASE = 17000, 50
 START_SECONDS_MAX = 120
 MEGABYTE = 1_000_000
 WARMING_THREADS = 6
+ROUNDS = 10
 
 # What to time, by name. Each step is given a number that it has not had before.
 Steps = dict[str, Callable[[int], None]]
@@ -220,12 +222,12 @@ CASES: dict[str, Callable[[Cluster], Steps]] = {
 
 
 def repeat(step: Callable[[int], None], numbers: Iterator[int], seconds: float) -> list[float]:
-    """Returns how long each step took, in milliseconds, from the quickest up."""
+    """Returns how long each step took, in milliseconds."""
     times = [time.perf_counter()]
     while times[-1] - times[0] < seconds:
         step(next(numbers))
         times.append(time.perf_counter())
-    return sorted(1e3 * (end - start) for start, end in itertools.pairwise(times))
+    return [1e3 * (end - start) for start, end in itertools.pairwise(times)]
 
 
 def warm_up(steps: Steps, numbers: Iterator[int], seconds: float) -> None:
@@ -238,49 +240,56 @@ def warm_up(steps: Steps, numbers: Iterator[int], seconds: float) -> None:
 def measure(case: str, cluster: Cluster, options: argparse.Namespace,
             together: Barrier, turn: Lock) -> None:
     numbers = itertools.count()
-    try:
-        steps = CASES[case](cluster)
-        # Gigabytes of large values would leave compactions running while others are timed.
-        warm_up(steps, numbers, options.warmup / (4 if case.endswith("values") else 1))
-    finally:
-        together.wait()  # A case that has failed must not keep the others waiting.
-    with turn:
-        cluster.connections.clear()  # The nodes may have closed them meanwhile.
-        for name, step in steps.items():
-            repeat(step, numbers, options.seconds / 3)
-            before = cluster.cpu_seconds()
-            took = repeat(step, numbers, options.seconds)
-            cpu = 1e3 * (cluster.cpu_seconds() - before) / len(took)
-            print(f"{case + ': ' + name:31} {took[len(took) // 2]:7.2f}"
-                  f" {took[len(took) * 99 // 100]:7.2f} {cpu:11.2f} {len(took):7}", flush=True)
+    steps = CASES[case](cluster)
+    # Gigabytes of large values would leave compactions running while others are timed.
+    warm_up(steps, numbers, options.warmup / (4 if case.endswith("values") else 1))
+    cluster.connections.clear()
+    took: dict[str, list[float]] = {name: [] for name in steps}
+    cpu_seconds = dict.fromkeys(steps, 0.0)
+    for _ in range(ROUNDS):
+        together.wait()
+        with turn:
+            for name, step in steps.items():
+                repeat(step, numbers, options.seconds / ROUNDS / 4)
+                cpu_seconds[name] -= cluster.cpu_seconds()
+                took[name] += repeat(step, numbers, options.seconds / ROUNDS)
+                cpu_seconds[name] += cluster.cpu_seconds()
+    together.wait()
+    for name, times in took.items():
+        times.sort()
+        print(f"{case + ': ' + name:29} {times[len(times) // 2]:6.2f}"
+              f" {times[len(times) * 99 // 100]:6.2f} {1e3 * cpu_seconds[name] / len(times):6.2f}"
+              f" {len(times):6}  {cluster.checkout.name}\n", end="", flush=True)
 
 
-def run(case: str, options: argparse.Namespace, together: Barrier, turn: Lock) -> None:
+def run(case: str, checkout: Path, port: int, options: argparse.Namespace,
+        together: Barrier, turn: Lock) -> None:
     with tempfile.TemporaryDirectory(prefix="holdfast-untuned-") as folder, ExitStack() as cleanup:
-        port = BASE_PORT + PORTS_PER_CASE * list(CASES).index(case)
-        cluster = Cluster(options.checkout.resolve(), Path(folder), port, cleanup)
         try:
-            measure(case, cluster, options, together, turn)
-        finally:
-            together.wait()  # Deleting a cluster's files would slow the others' syncs.
+            measure(case, Cluster(checkout, Path(folder), port, cleanup), options, together, turn)
+        except Exception:
+            together.abort()  # Or the other cases would wait for this one.
+            raise
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="*", help=f"any of {', '.join(CASES)}. Default: all")
-    parser.add_argument("--checkout", type=Path, default=HERE.parent, help="whose nodes to run")
+    parser.add_argument("--against", type=Path, action="append", default=[], help="a checkout")
     parser.add_argument("--warmup", type=float, default=20, help="seconds for each case")
     parser.add_argument("--seconds", type=float, default=2, help="for which each row is timed")
     options = parser.parse_args()
     if not set(options.cases) <= set(CASES):
         parser.error(f"the cases are {', '.join(CASES)}")
-    subprocess.run([options.checkout.resolve() / "holdfast", "build"], check=True)
-    cases = options.cases or list(CASES)
-    together, turn = multiprocessing.Barrier(len(cases)), multiprocessing.Lock()
-    processes = [multiprocessing.Process(target=run, args=(case, options, together, turn))
-                 for case in cases]
-    print("milliseconds                        p50     p99  nodes' CPU   count", flush=True)
+    checkouts = [HERE.parent, *(other.resolve() for other in options.against)]
+    for checkout in checkouts:
+        subprocess.run([checkout / "holdfast", "build"], check=True)
+    trials = list(itertools.product(options.cases or CASES, checkouts))
+    shared = options, multiprocessing.Barrier(len(trials)), multiprocessing.Lock()
+    processes = [multiprocessing.Process(target=run, args=(*trial, port, *shared))
+                 for trial, port in zip(trials, itertools.count(BASE_PORT, PORTS_PER_CASE))]
+    print("milliseconds                     p50    p99    CPU  count", flush=True)
     for process in processes:
         process.start()
     for process in processes:
