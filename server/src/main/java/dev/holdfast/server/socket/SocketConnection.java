@@ -159,6 +159,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
         .setAutoRead(state == State.CLOSING || (state == State.OPEN && !window.isFull()));
   }
 
+  /** Returns whether a frame has come since the last tick. */
+  boolean hasJustSpoken() {
+    return silentTicks == 0;
+  }
+
   /** Pings keep proxies from closing a quiet socket, and find a client that has vanished. */
   void tick() {
     keepWithinBounds();
@@ -224,6 +229,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void onMessage(boolean text, byte[] payload) {
+    thread.countMessage();
     window.onReceived(payload.length);
     thread.toNode(() -> node.receive(text, payload));
     if (window.isFull()) {

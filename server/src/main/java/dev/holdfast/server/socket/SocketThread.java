@@ -1,5 +1,6 @@
 package dev.holdfast.server.socket;
 
+import dev.holdfast.server.loop.Linger;
 import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.server.feed.Frames;
@@ -22,6 +23,12 @@ final class SocketThread implements AutoCloseable {
   /** What a hand-over weighs besides its payload. */
   private static final int TASK_BYTES = 64;
 
+  /** A busy thread would otherwise be woken for each message. See journal/two-way-sockets.md. */
+  private static final long LINGER_NANOS_MAX = 500_000;
+
+  /** So many messages a second count towards the {@link Linger} as one request in hand. */
+  private static final int MESSAGES_PER_REQUEST = 500;
+
   private final Loop loop = new Loop("socket");
   private final Courier<Runnable> toNode;
   private final Courier<Runnable> fromNode;
@@ -38,6 +45,11 @@ final class SocketThread implements AutoCloseable {
   /** The last payload that the node's loop handed over, which others may share. */
   private byte @Nullable [] lastQueued;
 
+  private int messagesSinceTick;
+
+  /** How busy the last tick's second was, in requests in hand. */
+  private int load;
+
   private byte @Nullable [] lastFramed;
   private boolean lastWasText;
   private @Nullable ByteBuf lastFrame;
@@ -47,7 +59,8 @@ final class SocketThread implements AutoCloseable {
     loop.afterEachBurst(this::flush);
     toNode = new Courier<>(loop, nodeLoop, Runnable::run);
     fromNode = new Courier<>(nodeLoop, loop, Runnable::run);
-    loop.every(TICK_NANOS, () -> List.copyOf(connections).forEach(SocketConnection::tick));
+    loop.every(TICK_NANOS, this::tick);
+    loop.linger(new Linger(LINGER_NANOS_MAX, () -> load));
   }
 
   /** For any thread: takes a channel that no thread has, and asks its object to accept it. */
@@ -92,6 +105,10 @@ final class SocketThread implements AutoCloseable {
     return true;
   }
 
+  void countMessage() {
+    messagesSinceTick++;
+  }
+
   void flushLater(SocketConnection connection) {
     unflushed.add(connection);
   }
@@ -105,6 +122,14 @@ final class SocketThread implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+  }
+
+  /** One or two clients are no crowd, however fast they talk, so they never wait for company. */
+  private void tick() {
+    int speakers = (int) connections.stream().filter(SocketConnection::hasJustSpoken).count();
+    load = Math.min(speakers, messagesSinceTick / MESSAGES_PER_REQUEST);
+    messagesSinceTick = 0;
+    List.copyOf(connections).forEach(SocketConnection::tick);
   }
 
   /** A broadcast is framed once. */
