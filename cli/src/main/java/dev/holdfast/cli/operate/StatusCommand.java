@@ -5,8 +5,11 @@ import dev.holdfast.host.release.Rollout;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
 import dev.holdfast.server.admin.SteadyHealth;
+import dev.holdfast.server.admin.TroubledCalls;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,16 +21,25 @@ import picocli.CommandLine.Mixin;
       "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping"
           + " or the coordinator is out of reach,"
           + " 5 if an object is quarantined, suspended, stuck, backlogged or waiting, an"
-          + " event is parked or a node has lately run out of heap, and otherwise with 0."
+          + " event is parked or a node has lately run out of heap, and otherwise with 0.",
+      "It also reports outside calls that keep failing, which do not change how it exits."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int SHORT = 3;
   private static final int SHUT = 4;
   private static final int HELD_UP = 5;
+
+  /** A call that has failed fewer times is likely to succeed with no help. */
+  private static final int FAILED_ATTEMPTS_MIN = 10;
+
   private static final Duration HANDOVER_TIME_MAX = Duration.ofSeconds(3);
   private static final Duration CENSUS_PAUSE = Duration.ofMillis(250);
 
-  record Status(@JsonUnwrapped ClusterHealth health, Parked application, Rollout releases) {}
+  record Status(
+      @JsonUnwrapped ClusterHealth health,
+      Parked application,
+      Rollout releases,
+      List<TroubledCalls.Call> failingCalls) {}
 
   @Mixin AdminPort admin;
 
@@ -39,7 +51,13 @@ public final class StatusCommand implements Callable<Integer> {
     Parked parked = admin.get("/parked", Parked.class);
     Rollout rollout = admin.get("/releases", Rollout.class);
     String heldUp = ParkedText.summary(parked);
-    report.result(new Status(health, parked, rollout), StatusText.of(health, rollout) + heldUp);
+    List<TroubledCalls.Call> failing =
+        admin.get("/calls", TroubledCalls.class).calls().stream()
+            .filter(it -> it.attempts() >= FAILED_ATTEMPTS_MIN)
+            .toList();
+    report.result(
+        new Status(health, parked, rollout, failing),
+        StatusText.of(health, rollout) + heldUp + textOf(failing));
     if (health.unservedShards() > 0) {
       return SHUT;
     }
@@ -50,6 +68,15 @@ public final class StatusCommand implements Callable<Integer> {
       return SHORT;
     }
     return heldUp.isEmpty() ? 0 : HELD_UP;
+  }
+
+  private static String textOf(List<TroubledCalls.Call> failing) {
+    return failing.stream()
+        .max(Comparator.comparingLong(TroubledCalls.Call::attempts))
+        .map(it ->
+            "\nCalls keep failing. One from %s to %s has had %d attempts: %s. See holdfast calls.\n"
+                .formatted(it.object(), it.destination(), it.attempts(), it.lastFailure()))
+        .orElse("");
   }
 
   private ClusterHealth steadyHealth() throws IOException, InterruptedException {

@@ -1,10 +1,14 @@
 package dev.holdfast.cli.operate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.host.release.Rollout;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
+import dev.holdfast.server.admin.TroubledCalls;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +23,32 @@ class StatusCommandTest {
   @CsvSource({"true,false,0", "true,true,5", "false,false,3", "false,true,3"})
   void noRollingRestartIsToldToGoOnWithoutTheCoordinator(
       boolean coordinatorUp, boolean heldUp, int exit) throws Exception {
+    assertThat(status(coordinatorUp, heldUp)).isEqualTo(exit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "273,true"})
+  void aCallIsReportedOnceItKeepsFailing(int attempts, boolean isReported) throws Exception {
+    var call =
+        new TroubledCalls.Call("order/7", "c", "bank", "/", "k", 1, attempts, "status 400", "");
+    var printed = new ByteArrayOutputStream();
+    PrintStream stdout = System.out;
+    System.setOut(new PrintStream(printed, true, UTF_8));
+    try {
+      assertThat(status(true, false, call)).isZero();
+    } finally {
+      System.setOut(stdout);
+    }
+
+    assertThat(
+            printed
+                .toString(UTF_8)
+                .contains("from order/7 to bank has had " + attempts + " attempts: status 400"))
+        .isEqualTo(isReported);
+  }
+
+  private static int status(boolean coordinatorUp, boolean heldUp, TroubledCalls.Call... calls)
+      throws Exception {
     ClusterHealth health = FakeAdminPort.health(coordinatorUp, "active", 1, 0);
     List<String> outOfMemory = heldUp ? List.of("n1") : List.of();
     var parked = new Parked(List.of(), 0, List.of(), 0, outOfMemory, List.of());
@@ -28,6 +58,8 @@ class StatusCommandTest {
             parked,
             "/cluster",
             health,
+            "/calls",
+            new TroubledCalls(List.of(calls), 0, List.of()),
             "/releases",
             new Rollout(6, List.of(), List.of()));
     try (var port = new FakeAdminPort(path -> Optional.of(answers.get(path)))) {
@@ -35,7 +67,7 @@ class StatusCommandTest {
       command.admin = port.admin();
       command.report = new Report();
 
-      assertThat(command.call()).isEqualTo(exit);
+      return command.call();
     }
   }
 }
