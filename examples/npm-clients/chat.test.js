@@ -28,7 +28,8 @@ test("a refusal is an HTTP answer, and so is a request that does not upgrade", a
   response.resume();
 
   assert.equal(response.statusCode, 400);
-  assert.equal((await fetch(`${cluster.nodes[0].http}/rooms/door/live?name=ann`)).status, 400);
+  const plain = await fetch(`${cluster.nodes[0].http}/rooms/door/live?name=ann`);
+  assert.deepEqual([plain.status, plain.headers.get("Sec-WebSocket-Version")], [400, "13"]);
 });
 
 test("fragments are joined, a ping between them is answered, and a close is echoed", async (t) => {

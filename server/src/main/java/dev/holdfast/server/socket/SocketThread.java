@@ -1,10 +1,10 @@
 package dev.holdfast.server.socket;
 
-import dev.holdfast.server.loop.Linger;
 import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.loop.Courier;
+import dev.holdfast.server.loop.Linger;
 import dev.holdfast.server.loop.Loop;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
