@@ -1,7 +1,6 @@
 package dev.holdfast.cli.operate;
 
 import dev.holdfast.runtime.app.Json;
-import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.admin.Schemas;
@@ -49,9 +48,7 @@ final class Backup {
 
       SchemaHistory history = gatherSchemas();
       var progress = new Progress(report, roll.shards());
-      cluster.read(
-          Layout.HEAD,
-          Layout.END,
+      cluster.readAll(
           progress,
           (shard, epochs, chunks) -> copied.put(shard, folder.write(shard, epochs, chunks)));
       return new Manifest(

@@ -3,7 +3,6 @@ package dev.holdfast.cli.operate;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.inspect.ShardValues;
 import dev.holdfast.runtime.inspect.StoredValue;
-import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Manifest;
@@ -88,9 +87,8 @@ public final class ExportCommand implements Callable<Integer> {
     try {
       cluster.pin();
       cluster.confirm();
-      cluster.read(
-          Layout.STATE,
-          Layout.STATE.end(),
+      cluster.readStateOf(
+          type,
           new Progress(report, roll.shards()),
           (_, _, chunks) -> {
             var values = new ShardValues(this::isWanted);

@@ -1,13 +1,17 @@
 package dev.holdfast.cli.operate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.shard.Cut;
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -34,6 +38,8 @@ final class PinnedCluster {
     void read(int shard, long epochs, BackupFolder.Source chunks)
         throws IOException, InterruptedException;
   }
+
+  private record Selection(Key from, Key to, String query) {}
 
   PinnedCluster(AdminPort admin, Roll roll, long bytesPerSecond) {
     this.admin = admin;
@@ -63,13 +69,24 @@ final class PinnedCluster {
         Json.read(admin.askAt(node, "GET", "/nodes"), Roll.class).requireCluster(roll.cluster()));
   }
 
-  /** Reads at least the keys in a range of every shard, on one thread for each node. */
-  void read(Key from, Key to, Progress progress, ShardReader reader)
+  /** Reads all of every shard, on one thread for each node. */
+  void readAll(Progress progress, ShardReader reader) throws IOException, InterruptedException {
+    read(new Selection(Layout.HEAD, Layout.END, ""), progress, reader);
+  }
+
+  /** Likewise reads at least the state of one type's objects. */
+  void readStateOf(String type, Progress progress, ShardReader reader)
+      throws IOException, InterruptedException {
+    String query = "?type=" + URLEncoder.encode(type, UTF_8);
+    read(new Selection(Layout.STATE, Layout.STATE.end(), query), progress, reader);
+  }
+
+  private void read(Selection rows, Progress progress, ShardReader reader)
       throws IOException, InterruptedException {
     everywhere(node -> {
       for (var shard : Objects.requireNonNull(held.get(node)).entrySet()) {
         reader.read(
-            shard.getKey(), shard.getValue(), new Chunks(node, shard.getKey(), from, to, progress));
+            shard.getKey(), shard.getValue(), new Chunks(node, shard.getKey(), rows, progress));
         progress.finished(shard.getKey());
       }
     });
@@ -104,28 +121,32 @@ final class PinnedCluster {
   private final class Chunks implements BackupFolder.Source {
     private final Roll.Entry node;
     private final int shard;
-    private final Key to;
+    private final Selection rows;
     private final Progress progress;
     private byte @Nullable [] from;
 
-    Chunks(Roll.Entry node, int shard, Key from, Key to, Progress progress) {
+    Chunks(Roll.Entry node, int shard, Selection rows, Progress progress) {
       this.node = node;
       this.shard = shard;
-      this.from = from.bytes();
-      this.to = to;
+      this.from = rows.from.bytes();
+      this.rows = rows;
       this.progress = progress;
     }
 
     @Override
     public byte @Nullable [] next() throws IOException, InterruptedException {
-      if (from == null || !new Key(from).isBelow(to)) {
+      if (from == null || !new Key(from).isBelow(rows.to)) {
         return null;
       }
       long askedAt = System.nanoTime();
-      var part = Exports.Part.decode(admin.askAt(node, "POST", path + "/shards/" + shard, from));
+      var part =
+          Exports.Part.decode(
+              admin.askAt(node, "POST", path + "/shards/" + shard + rows.query, from));
       from = part.next();
       progress.moved(part.puts().length);
-      long shareNanos = TimeUnit.SECONDS.toNanos(part.puts().length) / bytesPerSecond;
+      // The rate protects the node, which has also read the rows that it left out.
+      int readBytes = Math.max(part.puts().length, from == null ? 0 : Exports.CHUNK_BYTES);
+      long shareNanos = TimeUnit.SECONDS.toNanos(readBytes) / bytesPerSecond;
       Thread.sleep(Duration.ofNanos(askedAt + shareNanos - System.nanoTime()));
       return part.puts();
     }

@@ -150,7 +150,7 @@ public final class AdminService implements Service {
     route("PUT", backup, AdminService::beginBackup);
     route("POST", backup + "/pin", (at, it) -> at.exports.pin(it.name(1)));
     route("POST", backup + "/confirm", (at, it) -> at.exports.confirm(it.name(1)));
-    route("POST", backup + SHARD, (at, it) -> at.exports.read(it.name(1), it.number(2), it.body));
+    route("POST", backup + SHARD, AdminService::readShard);
     route("DELETE", backup, (at, it) -> at.exports.end(it.name(1)));
 
     String restore = "/restore" + NAME + SHARD + "/after/([0-9]{1,9})";
@@ -198,6 +198,13 @@ public final class AdminService implements Service {
             Problems.badRequest(
                 "This node gives backups of format %d, and the command is of another build. Run it from the nodes' build."
                     .formatted(format)));
+  }
+
+  private static CompletableFuture<Exports.Part> readShard(Desk desk, Asked asked) {
+    Optional<String> type = asked.parameter("type");
+    return desk.exports
+        .read(asked.name(1), asked.number(2), asked.body)
+        .thenApply(part -> type.map(it -> TypeFilter.keep(it, part)).orElse(part));
   }
 
   private static Response health(Readiness readiness, boolean pressed) {

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * command leaves behind runs out by itself. Any thread may use it.
  */
 public final class Exports implements AutoCloseable {
-  private static final int CHUNK_BYTES = 512 << 10;
+  /** Every part of a shard but its last is about this large. */
+  public static final int CHUNK_BYTES = 512 << 10;
+
   private static final int AT_ONCE_MAX = 4;
   private static final int QUEUED_MAX = 256;
   private static final long HOLD_NANOS_MAX = Duration.ofSeconds(10).toNanos();
