@@ -104,6 +104,7 @@ public sealed interface Reply
    * A 4xx status, sent as {@code application/problem+json} (RFC 9457). Four are not allowed. Status
    * 429 is the runtime's own, since it promises the client that no handler ran. HTTP libraries and
    * browsers take 407, 421 and 425 for a proxy's word, and hide the answer or repeat the request.
+   * Status 408 is allowed, but browsers then repeat the request, which is safe only under a key.
    */
   record Problem(int status, String code, String detail, Map<String, Object> fields)
       implements Reply {

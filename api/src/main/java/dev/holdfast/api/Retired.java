@@ -15,7 +15,8 @@ import java.lang.annotation.Target;
  * component can. Before it is overwritten or removed, it is copied as it is to the cell or map
  * {@code name#retired}, which a later jar may declare with the earlier record, to read or clear it:
  * {@code self.cell("best#retired", OldBid.class)}. If that name is taken, the copy goes to {@code
- * name#retired2}, and so on. Messages get no copies.
+ * name#retired2}, and so on. That record needs any {@code Retired} that it had. A copy stays until
+ * its object is deleted. Messages get no copies.
  *
  * <p>If a turn's copies exceed its 4 MiB, they are saved first and the turn runs again, so a copy
  * can exist while its value is live. Clear a large copy in a turn that does not overwrite its

@@ -24,6 +24,14 @@ import picocli.CommandLine.Option;
       "Start a whole cluster on this machine, a process for each node, and stay in the foreground.",
       "Run again on the same folder, it brings the same cluster back. Without --app and --payments,"
           + " it starts a stand-in payment provider and makes a show to try."
+    },
+    footer = {
+      "",
+      "Nodes rehearse for up to 20 s the first time, and not at all with fewer than two"
+          + " cores each. Override that with --node-option=--rehearsal=0s.",
+      "A node that was declared lost is not started again, and an empty coordinator is"
+          + " rebuilt. To upgrade one node, give the new release's holdfast node its arguments"
+          + " from cluster.json."
     })
 final class ClusterCommand implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "DIR", description = "Holds data, logs and cluster.json.")

@@ -22,6 +22,12 @@ import picocli.CommandLine.Option;
     description = {
       "Run one member of the coordinator, an embedded ZooKeeper of 1, 3 or 5 members.",
       "A new coordinator starts once all its members run. Then make a cluster on it with init."
+    },
+    footer = {
+      "",
+      "--presume-lost is only ever a flag, and not a variable or a line of the file. A"
+          + " member with no mark yet needs one free page in --run-dir. One whose disk is full or"
+          + " fails exits with 70."
     })
 final class CoordinatorCommand implements Callable<Integer> {
   @Option(

@@ -34,6 +34,18 @@ import picocli.CommandLine.Option;
     description = {
       "Run one node. It waits for the coordinator, and for the cluster's other first nodes.",
       "On SIGTERM it hands its shards over before it stops."
+    },
+    footer = {
+      "",
+      "In a --config file, a line that starts with # is a comment, and an unknown name is"
+          + " an error. Kubernetes' variables, such as HOLDFAST_PORT=tcp://..., are ignored.",
+      "--run-dir and its parents must belong to this user or to root, and be sticky if"
+          + " others can write to them. If it is on a disk, or is full, each restart costs a"
+          + " catch-up, as a reboot does.",
+      "A rehearsal uses the folder rehearsal in the data folder, and deletes it. Meanwhile"
+          + " the node makes 192 MB of log files, if 4 GB are free.",
+      "A stopping node takes up to 3 s to hand over, and 3 s more for its requests and"
+          + " calls. Requests that are left get 503."
     })
 final class NodeCommand implements Callable<Integer> {
   static final int PORTS = 3;

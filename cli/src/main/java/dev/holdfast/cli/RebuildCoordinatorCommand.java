@@ -23,6 +23,11 @@ import picocli.CommandLine.Option;
       "Make the coordinator's data again from the nodes' disks, when all of its own are lost.",
       "First start every member of the coordinator on an empty folder, without holdfast init, and"
           + " then restart every node. If this is refused or cut short, it may be run again."
+    },
+    footer = {
+      "",
+      "A drained node that was switched off needs --lost too. Once nodes have reported,"
+          + " they can never go back to the old coordinator."
     })
 final class RebuildCoordinatorCommand implements Callable<Integer> {
   private static final String CONFIRMATION = "--switched-off-for-good";

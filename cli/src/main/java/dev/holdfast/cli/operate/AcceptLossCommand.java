@@ -21,6 +21,13 @@ import picocli.CommandLine.Parameters;
       "Reopen the shards that have lost a majority of their copies, or any in a rebuild of the"
           + " coordinator, from the best copy left, or empty if there is none (rule D4).",
       "Writes that clients were told are saved may be gone. No other shard is touched."
+    },
+    footer = {
+      "",
+      "It refuses a node that shows any sign of life. After a rebuild it waits for every"
+          + " node that has joined and is not barred.",
+      "In a restored cluster, a copy from before the end of the restore counts as none."
+          + " status and inspect go on naming the affected shards for good."
     })
 public final class AcceptLossCommand implements Callable<Integer> {
   private static final String CONFIRMATION = "--confirmed-writes-may-be-lost";

@@ -19,6 +19,11 @@ import picocli.CommandLine.Parameters;
       "Copy a running cluster's data to a new folder. Clients are served throughout.",
       "The backup holds every write that was saved before it began, and none that was not saved."
           + " Each message between objects is in it exactly once: as handled, or as still to be."
+    },
+    footer = {
+      "",
+      "backup.json has the checksums of the shards' files, and backup.json.sha256 has its"
+          + " own. Its times are by this machine's clock."
     })
 public final class BackupCommand implements Callable<Integer> {
   private static final int ATTEMPTS = 8;

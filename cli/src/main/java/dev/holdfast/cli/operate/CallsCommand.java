@@ -15,7 +15,12 @@ import picocli.CommandLine.Option;
     name = "calls",
     description =
         "List the outside calls that are failing or in doubt, or retry or end one. A timer does"
-            + " not fire while a call that it guards is in doubt.")
+            + " not fire while a call that it guards is in doubt.",
+    footer = {
+      "",
+      "--retry and --end wait up to 5 s for the owner, and --end until it is saved. They"
+          + " exit with 1 if that fails, or if there is no such open call."
+    })
 public final class CallsCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   @Nullable Order order;

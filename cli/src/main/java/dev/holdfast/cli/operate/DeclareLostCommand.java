@@ -17,6 +17,11 @@ import picocli.CommandLine.Parameters;
           + " that waited for them take the other disks at their word.",
       "This cannot be undone: the nodes are barred from the cluster. A name is free for a new,"
           + " empty disk once no shard counts on it."
+    },
+    footer = {
+      "",
+      "It refuses a node that shows any sign of life. A barred node is refused at its"
+          + " start, and stops itself if it wakes up."
     })
 public final class DeclareLostCommand implements Callable<Integer> {
   static final String CONFIRMATION = "--switched-off-for-good";

@@ -13,6 +13,11 @@ import picocli.CommandLine.Mixin;
       "Switch on the stored format of a new release of Holdfast. Every node must have it.",
       "Until then any node can go back to the release before. Afterwards none can.",
       "Between releases that store the same format, it changes nothing."
+    },
+    footer = {
+      "",
+      "It exits with 0 in that case even if some nodes are old, so check their releases"
+          + " with holdfast status."
     })
 public final class FinishUpgradeCommand implements Callable<Integer> {
   @Mixin AdminPort admin;

@@ -17,7 +17,13 @@ import picocli.CommandLine.Parameters;
     name = "inspect",
     description =
         "Show an object's shard, or any shard: its owner, its epoch, and each copy's log. With"
-            + " --state, show what an object has stored.")
+            + " --state, show what an object has stored.",
+    footer = {
+      "",
+      "--state needs no jar. It shows every write that was confirmed before you asked, and"
+          + " none that can still be lost. On a busy object a later line may be newer than an"
+          + " earlier one."
+    })
 public final class InspectCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TYPE/ID|SHARD", description = "Such as show/demo, or 12.")
   String subject;

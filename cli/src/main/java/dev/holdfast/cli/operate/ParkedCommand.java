@@ -14,7 +14,14 @@ import picocli.CommandLine.Option;
     name = "parked",
     description =
         "List the objects that are quarantined, suspended or stuck, and the messages, timers and"
-            + " answers that are parked. Later messages from the same sender wait behind each.")
+            + " answers that are parked. Later messages from the same sender wait behind each.",
+    footer = {
+      "",
+      "Each node lists up to 100 objects and 100 events, with 5 events for each object. An"
+          + " object that needs another jar is listed as waiting for a minute, up to 64 for each"
+          + " shard. One that is backlogged refuses writes until its receivers catch up.",
+      "--drop exits with 1 if its event is not listed."
+    })
 public final class ParkedCommand implements Callable<Integer> {
   @Option(
       names = "--retry",

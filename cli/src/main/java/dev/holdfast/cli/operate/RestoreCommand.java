@@ -24,6 +24,13 @@ import picocli.CommandLine.Parameters;
       "A shard serves nobody until all its data is there. If this is interrupted, run it again.",
       "A backup of format 1 does not name its records' components, so it needs the application's"
           + " jar and settings."
+    },
+    footer = {
+      "",
+      "That jar must declare all that the backup holds, with components in their old order."
+          + " The temporary folder then needs room for a copy.",
+      "Run this from the nodes' release. It refuses a cluster that was not made for this"
+          + " backup, and exits with 1 if a shard that had opened has since lost every copy."
     })
 public final class RestoreCommand implements Callable<Integer> {
   private static final int LOOKS_MAX = 50;
