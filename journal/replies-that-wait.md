@@ -40,6 +40,7 @@ The rows expire with their generation of keys, so nothing cleans up. That is why
 
 A deferred request costs three kept rows: its key, and the reply twice. A request that defers nothing pays two comparisons of its method and one of its status.
 
-## What is left
+## Under overload
 
-An overloaded object can refuse the entry node's question, although that finishes admitted work. The node asks again after 250 ms, and its client gets 503 after ten seconds of refusals.
+An overloaded object at first refused the entry node's question like any request, so a client got 503 after ten seconds although its work had been admitted. The question now passes the crowd, as a relay's probe does,
+on the entry node and at the owner. A node has at most one under way for each reply. It can still be refused for want of memory or of room in the log, and is then repeated after 250 ms.

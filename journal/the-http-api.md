@@ -59,7 +59,7 @@ either joins the wait or finds the answer. The deadline is a timer, and its repl
 | The kept reply | A status of 0 says that headers come first, so old rows read as they did | A field in every row: a migration, for nothing |
 
 Reading our server against RFC 9110 and 9112 found two gaps, both closed: `OPTIONS` got 405, and a target that is a whole URL got 400.
-Replies still have no `Date`, and a request without `Host` is still served.
+Replies have since gained `Date`. Two small departures remain: a request without `Host` is served, and only a two-way socket's route, not a feed's, names the WebSocket version in a header of its refusal.
 
 ## Calls
 

@@ -32,7 +32,7 @@ Whether a turn writes is known only at its end, and it may be a timer's or a req
 | How does output travel? | In frames of its own, sent only to nodes that have asked | As answers to a request that the owner holds: see [replies that wait](replies-that-wait.md) |
 | An input is refused | Go-back-N: only the next input runs, and the entry node sends the rest again | A buffer for reordering on the owner, which is short of room just then |
 | How is a close run once? | It is a timer that is due at once, and so is retried and parked like one | An event of its own, with all that again |
-| How is a node's death noticed? | A stored timer sweeps every 5 s, and ends a session that two sweeps find silent | The link's closing: it is quicker, but a new owner has no link to a node that is already dead, and a broken link is no death |
+| How is a node's death noticed? | The owner ends a session after 10 s of silence ([at first by a stored timer](#idle-objects)) | The link's closing: it is quicker, but a new owner has no link to a node that is already dead, and a broken link is no death |
 | Where does a socket open? | In an ordinary route's handler, which returns the socket as its reply. Headers, the authenticator and refusals came free | A third callback beside those for messages and closes |
 
 Three faults were found on paper, before any test ran:
@@ -57,8 +57,25 @@ Two failures were the tests' own. The test kit posted each message from a new so
 
 ## Speed
 
-**The rate is met, and the p99 is not shown.** Three nodes, the coordinator and a generator of two threads shared 8 cores of a busy machine, with its one disk.
-These are all the runs of `bench sockets`. Each echoed 50,000 messages a second from 10,000 sockets, with none wrong, lost or closed.
+**The aim is met on a quiet machine.** A 32-core EPYC ran `./holdfast bench sockets` at c0feb17c, in turn with and without a linger for the sockets' threads. Every echo was right.
+
+| 50,000 messages a second, 10,000 sockets | p50, ms | p99, ms | nodes' cores | core-seconds withheld |
+|---|---|---|---|---|
+| no linger | 1.54; 1.72; 1.57 | 4.04; 4.64; 3.98 | 6.39; 6.39; 6.42 | 2; 15; 7 |
+| **0.5 ms while busy** | 2.03; 2.06; 2.02 | 4.38; 4.35; 4.70 | 5.80; 5.92; 5.84 | 1; 2; 1 |
+
+The linger stays, since it saves 9% of the CPU for half a millisecond that nobody notices. It did not shorten the tail here, which we had expected it to.
+
+**It is missed on 10 cores of a busy machine,** where three runs without the linger had a p99 of 44, 14 and 17 ms. The threads, the generator's included, used 7 cores and spent another 4 to 5 waiting for one.
+Those of the sockets were woken once for each message. One run with a linger of 1 ms cut their wake-ups from 44,000 a second to 14,000, and had a p99 of 13.
+
+**The hooks cost a sale at most 0.2% of its CPU.** In profiles of all nodes at 15,000 and at 20,000 holds a second, the packages for sockets and waiting replies had 0.03% of the samples, all in their ticks.
+Adding all the own time of the four methods that have a hook gives 0.16% and 0.11%. The sale was not timed with and without them.
+
+### The first runs
+
+Three nodes, the coordinator and a generator of two threads shared 8 cores of a busy machine, with its one disk.
+Each run echoed 50,000 messages a second from 10,000 sockets, with none wrong, lost or closed.
 
 | writes | p50, ms | p99, ms | |
 |---|---|---|---|
@@ -71,9 +88,24 @@ The owner uses 2.2, of which 0.6 is its dedicated thread spinning for work.
 
 The first guess for the tail was the disk, but it stayed without writes. The second was the generator's collector, which explained one pause in a run.
 Then the generator was made to note its own lateness: in most of the intervals with slow echoes, it had itself sent over 3 ms late. It now has six threads, and reports that share.
-It has not been run so, nor on a quiet machine. What the hooks cost `bench sale` was not timed either.
+
+## Idle objects
+
+The sweep was first a stored timer that fired every 5 s, so 100,000 idle rooms would have cost 20,000 writes a second. The hard case for any cure is a node that dies with the object's only socket and is also its owner: nobody then tells the next owner that the object exists.
+
+| option | why not |
+|---|---|
+| Only lengthen the timer | In that case the close would come minutes late, and 20 s is promised |
+| A stored lease for each pair of node and shard | It would remove the heartbeats' reads too, but needs an index of its own, and so a new format |
+| **Watch for silence in memory, and have a new owner look for sessions** | chosen. An idle object keeps a timer of 15 minutes, so it has a wake row. A second after a takeover the owner scans those rows, if the application has sockets at all |
+
+That is 180 times fewer writes. `SocketCostTest` counts none in two idle minutes, and `ForumStoriesTest` has the hard case. Silence is now counted in the shard's ticks, which replaced the rule of two sweeps.
+
+## Behind proxies
+
+`examples/npm-clients/proxies.test.js` runs the chat behind Debian's nginx and HAProxy, with the settings in `deploy/proxies`. Refusals, pings, closes and the owner's death all passed with no change to the node.
 
 ## What is left
 
-An object with sockets writes once every 5 s for its sweep, and each of its sessions costs a read every 2 s, even if nobody speaks. That is nothing for a busy room, but 100,000 idle ones
-would cost 20,000 writes a second. One lease for each pair of node and shard would remove it. Fresh nodes do not rehearse sockets, so their first seconds are slow.
+Each session still costs a read every 2 s, even if nobody speaks. Answering that heartbeat without a turn was rejected: an owner that is cut off would go on answering its own node, whose clients would never be sent away.
+Fresh nodes do not rehearse sockets, so their first seconds are slow. A later check found [a gap after a long pause](bugs/an-ended-session-got-a-stream.md), which is fixed.
