@@ -66,10 +66,11 @@ class Judge:
         return not any(not node or node in it.touched or it.kind == "no majority" for it in near if it.kind != "calm")
 
     def lacked_majority(self, guest: Guest) -> bool:
-        """Returns whether it was sent away after a silence that began while two faults overlapped."""
+        """Returns whether it was sent away after a silence that began while two nodes were hurt."""
         silent_from = guest.heard[-1][0] if guest.heard else guest.began
-        hurt = [it for it in self.history.faults if it.began - 1 <= silent_from <= it.healed + 1]
-        return guest.code == 1013 and len(hurt) > 1 and guest.ended > silent_from + 15
+        near = [it for it in self.history.faults if it.began - 1 <= silent_from <= it.healed + 1]
+        hurt = {name for it in near for name in it.touched if name.startswith("n") and it.kind != "partial"}
+        return guest.code == 1013 and len(hurt) > 1 and guest.ended > silent_from + 17
 
     def saw(self, show: str, at: float, line: Line) -> None:
         self.expect("F1", self.history.logs[show][line.number - 1 : line.number] == [line], show, at, line)
