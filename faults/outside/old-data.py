@@ -99,7 +99,9 @@ def keeps_refusals() -> bool:
     ask("POST", path, first)
     refusal = ask("POST", path, first, "refused")
     ask("POST", path, second)
-    return ask("POST", path, first, "refused") == refusal
+    repeat = ask("POST", path, first, "refused")
+    assert refusal[0] == repeat[0] == 409, (refusal, repeat)
+    return repeat == refusal
 
 
 def buy(number: int, tries: int) -> list[tuple[int, Any]]:
