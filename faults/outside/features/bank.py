@@ -57,7 +57,7 @@ class Bank:
         is_first = attempt is order.attempts[0]
         if order.treatment == "ignore" and now() < order.attempts[0].arrived + 6:
             await asyncio.sleep(8)
-        elif order.treatment in ("drop", "cut") and is_first and request.transport:
+        if order.treatment in ("drop", "cut") and is_first and request.transport:
             if order.treatment == "cut":
                 request.transport.write(b'HTTP/1.1 200 OK\r\nContent-Length: 30\r\n\r\n{"id":')
             request.transport.close()
