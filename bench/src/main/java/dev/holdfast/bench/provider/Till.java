@@ -160,9 +160,11 @@ final class Till {
     }
   }
 
+  /** By its buyer's due time, a hold that had waited in a backlog would be paid in time. */
   private long untilAbandoned(int show, long buyer) {
-    long expiry = Buyer.dueMicros(buyer) + setup.plan().holdMillis(show) * 1000L;
-    return expiry + ProviderSettings.ABANDONED_GRACE_MICROS - setup.clock().micros();
+    long now = setup.clock().micros();
+    long expiry = firstAttempts.cameMicros(show, buyer, now) + setup.plan().holdMillis(show) * 1000L;
+    return expiry + ProviderSettings.ABANDONED_GRACE_MICROS - now;
   }
 
   private void wakeBy(long dueMicros) {
