@@ -163,7 +163,8 @@ final class Till {
   /** By its buyer's due time, a hold that had waited in a backlog would be paid in time. */
   private long untilAbandoned(int show, long buyer) {
     long now = setup.clock().micros();
-    long expiry = firstAttempts.cameMicros(show, buyer, now) + setup.plan().holdMillis(show) * 1000L;
+    long expiry =
+        firstAttempts.cameMicros(show, buyer, now) + setup.plan().holdMillis(show) * 1000L;
     return expiry + ProviderSettings.ABANDONED_GRACE_MICROS - now;
   }
 
