@@ -1,5 +1,6 @@
 package dev.holdfast.server.call;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -122,6 +123,21 @@ class MisbehavingServiceTest {
 
       await().atMost(PATIENCE).untilTrue(isAnswering);
       assertThat(outcome).isNotDone();
+    }
+  }
+
+  /** The provider has Netty's usual defence, and hangs up after 200 resets in half a minute. */
+  @Test
+  void hundredsOfTimeOutsDoNotProvokeAnHttp2ServiceToBreakOtherCalls() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+      Destination destination = provider.destination().withTimeout(Duration.ofSeconds(1));
+      for (int round = 0; round < 6; round++) {
+        var unanswered =
+            Stream.generate(() -> caller.kindOf(destination, "/held")).limit(50).toList();
+        caller.kindOf(destination, "/charges").join(); // So that the connection is not silent.
+        assertThat(unanswered).map(CompletableFuture::join).doesNotContain("BROKEN");
+      }
     }
   }
 
