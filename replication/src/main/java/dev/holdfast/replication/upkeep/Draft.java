@@ -62,6 +62,10 @@ final class Draft {
       this.member = member;
       size = (double) member.capacity() / typicalCapacity;
     }
+
+    boolean isHotWith(int shardsHeat) {
+      return shardsHeat * Weights.WRITES_PER_WEIGHT >= member.capacity() * Weights.HOT_WRITES_PER_CORE;
+    }
   }
 
   /**

@@ -82,7 +82,6 @@ final class HotMoves {
   }
 
   private boolean isHotFor(Station station, Owned shard) {
-    return draft.heat(shard.record()) * Weights.WRITES_PER_WEIGHT
-        >= station.member.capacity() * Weights.HOT_WRITES_PER_CORE;
+    return station.isHotWith(draft.heat(shard.record()));
   }
 }
