@@ -246,6 +246,11 @@ public final class Replicator {
     host.setWarmingUp(warmingUp);
   }
 
+  /** While this node gets little of its CPU, it is given no shard, and gives away swamped ones. */
+  public void setStarved(boolean starved) {
+    host.probation().setStarved(starved);
+  }
+
   /** Gives away every shard that another voter is fit to take, now and from now on. */
   public void handOverAll() {
     host.leave();

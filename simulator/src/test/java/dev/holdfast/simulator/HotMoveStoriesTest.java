@@ -135,11 +135,54 @@ class HotMoveStoriesTest extends Stories {
   }
 
   @Test
+  void aLargeNodeThatIsStarvedIsPassedOver() {
+    starve(d);
+    starve(e);
+    pass(seconds(2));
+
+    assertThat(sellUntil(() -> large.contains(owner()), millis(700), CROWD_GAP)).isTrue();
+    assertThat(owner()).isSameAs(f);
+  }
+
+  @Test
+  void aStarvedOwnerHandsItsShardToAnEqualOnlyOnceItIsSwamped() {
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(2), CROWD_GAP)).isTrue();
+    Machine starved = owner();
+    long epoch = record().epoch();
+    starve(starved);
+    assertThat(sellUntil(() -> owner() != starved, seconds(1), CROWD_GAP)).isFalse();
+
+    swamp();
+    pass(seconds(1));
+    swamp();
+    pass(seconds(1));
+    assertThat(large).contains(owner());
+    assertThat(record().epoch()).isEqualTo(epoch + 1);
+    itEndsWell();
+  }
+
+  @Test
+  void aSwampedShardStaysIfAllItsVotersAreStarved() {
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(2), CROWD_GAP)).isTrue();
+    long epoch = record().epoch();
+    large.forEach(HotMoveStoriesTest::starve);
+    pass(millis(300));
+
+    swamp();
+    pass(seconds(1));
+    assertThat(record().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
   void aQueueThatGrowsSlowlyPausesNothing() {
     Withheld acks = withhold(any(Message.Ack.class));
     sellUntil(() -> false, seconds(1), 4 * CROWD_GAP);
     acks.release();
     assertIsAnsweredAtOnce(ask(b, LAST_SEAT));
+  }
+
+  private static void starve(Machine machine) {
+    machine.node().orElseThrow().post(node -> node.replicator().setStarved(true));
   }
 
   private Predicate<Frame> copyToLargeNode() {

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 /**
  * The nodes that have lately stalled or been taken for dead, and so should be given no more work. A
  * full host looks well between its stalls, and would otherwise get back each shard that it loses. A
- * node that is still warming up, or is about to stop, serves a term for as long as that lasts.
+ * node that is still warming up, is starved of CPU or is about to stop, serves a term for as long as that lasts.
  *
  * <p>Each node judges itself, and tells the others. It is only a preference: such a node still
  * votes, keeps what it owns, and claims what nobody else can.
@@ -29,6 +29,7 @@ public final class Probation {
   private final Map<NodeId, Long> endTimes = new HashMap<>();
   private long termNanos;
   private boolean isUnready;
+  private boolean isStarved;
 
   public Probation(NodeId self, LongSupplier clock, long firstTermNanos) {
     this.self = self;
@@ -57,6 +58,15 @@ public final class Probation {
     isUnready = unready;
   }
 
+  public void setStarved(boolean starved) {
+    isStarved = starved;
+  }
+
+  /** Whether this node's host has lately withheld most of its CPU. */
+  public boolean isStarved() {
+    return isStarved;
+  }
+
   /** Whether this node is on probation, or was until a few first terms ago. */
   public boolean hasLapsedLately() {
     Long lastEnd = endTimes.get(self);
@@ -74,7 +84,7 @@ public final class Probation {
   }
 
   public long nanosLeft(NodeId node) {
-    long leastNanos = isUnready && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
+    long leastNanos = (isUnready || isStarved) && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
     return Math.max(leastNanos, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
   }
 

@@ -13,6 +13,8 @@ import java.util.Comparator;
  *
  * <p>The pause begins before the balancer has proposed anything, since by then the owner would have
  * taken on seconds of work. It is short unless a move follows, and bounded even then.
+ *
+ * <p>For an owner that is starved of CPU, a steady voter of its own size is a larger one.
  */
 final class Evacuation {
   /** A tenth of a second's work or more, so a pause in vain adds to waits that are long anyway. */
@@ -50,6 +52,9 @@ final class Evacuation {
   }
 
   void tick() {
+    if (host.probation.isStarved() && owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE) {
+      handOverToVoterOfAtLeast(capacityOf(host.self.node()));
+    }
     switch (step) {
       case READY -> {
         if (isSwamped()
@@ -64,7 +69,8 @@ final class Evacuation {
           step = Step.BACKING_OFF;
           owner.resume();
         } else {
-          handOverToLargerVoter();
+          // The balancer would propose it too, but hears of the new voter late in a large fleet.
+          handOverToVoterOfAtLeast(capacityOf(host.self.node()) + 1);
         }
       }
       case BACKING_OFF -> {
@@ -75,11 +81,10 @@ final class Evacuation {
     }
   }
 
-  /** The balancer would propose it too, but hears of the new voter late in a large fleet. */
-  private void handOverToLargerVoter() {
+  private void handOverToVoterOfAtLeast(int capacity) {
     replica.record().voters().stream()
         .map(ReplicaId::node)
-        .filter(node -> isLarger(node) && !host.probation.includes(node))
+        .filter(node -> capacityOf(node) >= capacity && !host.probation.includes(node))
         .max(Comparator.comparingInt(this::capacityOf))
         .ifPresent(owner::handOver);
   }

@@ -1,0 +1,88 @@
+package dev.holdfast.server.process;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells whether this virtual machine is <em>starved</em>: its host withholds more CPU time than it
+ * grants. Such a node never stalls for long enough to be replaced, but has a fraction of the
+ * capacity that it registered. Only Linux tells. See journal/leaving-a-swamped-host.md.
+ */
+public final class StealWatch {
+  private static final Logger log = LoggerFactory.getLogger(StealWatch.class);
+  private static final Path TIMES = Path.of("/proc/stat");
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** A handover costs a crowd more than a few bad seconds do. */
+  private static final int READINGS_TO_CHANGE = 5;
+
+  private Times last = new Times(0, 0, 0);
+  private boolean isStarved;
+  private int contraryReadings;
+
+  private record Times(long ran, long idle, long stolen) {
+    static Times of(String line) {
+      long[] ticks =
+          NUMBER.matcher(line).results().mapToLong(it -> Long.parseLong(it.group())).toArray();
+      return ticks.length < 8
+          ? new Times(0, 0, 0)
+          : new Times(
+              ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6], ticks[3] + ticks[4], ticks[7]);
+    }
+  }
+
+  StealWatch() {}
+
+  /** Tells {@code listener} of each change, on a thread of its own, until the result is closed. */
+  public static AutoCloseable start(Consumer<Boolean> listener) {
+    Thread thread =
+        Thread.ofPlatform().name("steal").daemon().start(() -> new StealWatch().run(listener));
+    return thread::interrupt;
+  }
+
+  /** Takes the line that sums up all cores, and returns whether the machine is starved now. */
+  boolean onReading(String line) {
+    Times now = Times.of(line);
+    long ran = now.ran - last.ran;
+    long stolen = now.stolen - last.stolen;
+    // A machine that is nearly idle can wait longer for each wake-up than it then runs.
+    boolean looksStarved = stolen > ran && 4 * stolen > ran + stolen + now.idle - last.idle;
+    last = now;
+    contraryReadings = looksStarved == isStarved ? 0 : contraryReadings + 1;
+    if (contraryReadings == READINGS_TO_CHANGE) {
+      contraryReadings = 0;
+      isStarved = looksStarved;
+    }
+    return isStarved;
+  }
+
+  private void run(Consumer<Boolean> listener) {
+    try {
+      while (true) {
+        boolean wasStarved = isStarved;
+        if (onReading(firstLine()) != wasStarved) {
+          log.warn("The host {} most of this machine's CPU", isStarved ? "withholds" : "again grants");
+          listener.accept(isStarved);
+        }
+        Thread.sleep(PERIOD);
+      }
+    } catch (IOException | InterruptedException | NumberFormatException over) {
+      log.debug("Stolen time is not watched any more", over);
+    }
+  }
+
+  private static String firstLine() throws IOException {
+    try (BufferedReader lines = Files.newBufferedReader(TIMES)) {
+      return Objects.requireNonNullElse(lines.readLine(), "");
+    }
+  }
+}
