@@ -90,7 +90,16 @@ class Fleet:
             "--provider", f"{self.load[worker]}:{PROVIDER_PORT}",
             "--workers", str(len(self.load)), "--worker", str(worker),
             "--first", f"{self.load[0]}:{HUB_PORT}", "--out", str(self.options.out),
-            *(["--names", self.unlucky_names()] if worker == 0 else [])]
+            *(["--names", self.announce(self.unlucky_names())] if worker == 0 else [])]
+
+    def announce(self, prefix: str) -> str:
+        """Tells the balancer of the busiest other shows, which are numbered by rank from 1."""
+        asked = self.nodes[0]
+        for rank, writes in enumerate(self.options.announce, 1):
+            url = f"http://{asked.host}:{asked.port + 1}/objects/show/{prefix}{rank}"
+            request = urllib.request.Request(f"{url}/expected/{writes}/minutes/60", method="PUT")
+            urllib.request.urlopen(request).close()
+        return prefix
 
     def unlucky_names(self) -> str:
         """Names whose hot show has no replica on a large host, as in a large fleet."""
@@ -215,6 +224,8 @@ def parse() -> argparse.Namespace:
     add("--load", help="with --me: the addresses of the load's machines")
     add("--coordinator", help="with --me: its address. Default: the first of the load's")
     add("--shards", type=int, help=f"default: {SHARDS_PER_NODE} for each host")
+    add("--announce", type=int, action="append", default=[], metavar="WRITES",
+        help="to expect each second of the busiest other show; repeat it for the next ones")
     add("--checkout", type=Path, default=ROOT, help="whose nodes to run, to compare commits")
     add("--node-option", action="append", default=[], help="for each holdfast node")
     add("--dir", type=Path, help="where the data goes")
