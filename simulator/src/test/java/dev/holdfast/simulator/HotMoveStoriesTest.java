@@ -135,13 +135,23 @@ class HotMoveStoriesTest extends Stories {
   }
 
   @Test
-  void aLargeNodeThatIsStarvedIsPassedOver() {
+  void largeNodesThatAreStarvedAreLastChoicesButStillReplaceTheSmallFollowers() {
     starve(d);
     starve(e);
     pass(seconds(2));
 
     assertThat(sellUntil(() -> large.contains(owner()), millis(700), CROWD_GAP)).isTrue();
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(1), CROWD_GAP)).isTrue();
     assertThat(owner()).isSameAs(f);
+  }
+
+  @Test
+  void aSwampedOwnerLeavesEvenIfAllTheLargeNodesAreStarved() {
+    large.forEach(HotMoveStoriesTest::starve);
+    pass(seconds(2));
+
+    swamp();
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(1), CROWD_GAP)).isTrue();
   }
 
   @Test

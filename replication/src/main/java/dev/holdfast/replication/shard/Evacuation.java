@@ -1,5 +1,6 @@
 package dev.holdfast.replication.shard;
 
+import java.util.function.Predicate;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -52,8 +53,12 @@ final class Evacuation {
   }
 
   void tick() {
+    // The balancer would propose it too, but hears of a new voter late in a large fleet.
+    if (step != Step.READY) {
+      handOverToBestOf(this::isLarger);
+    }
     if (host.probation.isStarved() && owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE) {
-      handOverToVoterOfAtLeast(capacityOf(host.self.node()));
+      handOverToBestOf(node -> isSteady(node) && capacityOf(node) >= capacityOf(host.self.node()));
     }
     switch (step) {
       case READY -> {
@@ -68,9 +73,6 @@ final class Evacuation {
         if (host.hasPassed(pauseNanosMax(), pausedAt)) {
           step = Step.BACKING_OFF;
           owner.resume();
-        } else {
-          // The balancer would propose it too, but hears of the new voter late in a large fleet.
-          handOverToVoterOfAtLeast(capacityOf(host.self.node()) + 1);
         }
       }
       case BACKING_OFF -> {
@@ -81,11 +83,11 @@ final class Evacuation {
     }
   }
 
-  private void handOverToVoterOfAtLeast(int capacity) {
+  private void handOverToBestOf(Predicate<NodeId> isBetter) {
     replica.record().voters().stream()
         .map(ReplicaId::node)
-        .filter(node -> capacityOf(node) >= capacity && !host.probation.includes(node))
-        .max(Comparator.comparingInt(this::capacityOf))
+        .filter(isBetter)
+        .max(Comparator.comparing(this::isSteady).thenComparingInt(this::capacityOf))
         .ifPresent(owner::handOver);
   }
 
@@ -102,6 +104,10 @@ final class Evacuation {
     }
     return !host.hasPassed(SWAMPING_NANOS_MAX, calmAt)
         && inHand / SWAMPING_REQUESTS_PER_CORE >= capacityOf(host.self.node());
+  }
+
+  private boolean isSteady(NodeId node) {
+    return !host.probation.includes(node);
   }
 
   private boolean isLarger(NodeId node) {

@@ -131,8 +131,12 @@ final class Draft {
 
   /** Whether {@code to} may have {@code from}'s seat, with the spread over zones no worse. */
   boolean maySwap(ShardMetadata record, Station from, Station to) {
+    return takesMore(to) && maySwapAsLastResort(record, from, to);
+  }
+
+  /** The same, even if {@code to} is on probation. */
+  boolean maySwapAsLastResort(ShardMetadata record, Station from, Station to) {
     return !mayBeRebuiltAgain
-        && takesMore(to)
         && staying(record, from).noneMatch(to::equals)
         && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
   }

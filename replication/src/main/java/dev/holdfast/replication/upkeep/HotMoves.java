@@ -63,8 +63,14 @@ final class HotMoves {
       return Optional.empty();
     }
     Optional<Message.WithRecord> move = Optional.empty();
-    for (Station from : draft.staying(record, shard.owner()).toList()) {
-      boolean isDue = isHotFor(from, shard) && (move.isEmpty() || from.size < shard.owner().size);
+    List<Station> followers =
+        draft
+            .staying(record, shard.owner())
+            .filter(from -> isHotFor(from, shard))
+            .sorted(Comparator.comparing(from -> roomier(record, from).filter(draft::takesMore).isEmpty()))
+            .toList();
+    for (Station from : followers) {
+      boolean isDue = move.isEmpty() || from.size < shard.owner().size;
       Optional<Station> to = isDue ? roomier(record, from) : Optional.empty();
       if (to.isPresent()) {
         move = Optional.of(draft.swap(record, from, to.get()));
@@ -73,12 +79,16 @@ final class HotMoves {
     return move;
   }
 
+  /**
+   * A node on probation is the last choice, but still one. A small follower falls ever further
+   * behind, and the shard would wait for it once another voter failed.
+   */
   private Optional<Station> roomier(ShardMetadata record, Station from) {
     int heat = draft.heat(record);
     return draft.stations().stream()
-        .filter(to -> to.size > from.size && draft.maySwap(record, from, to))
+        .filter(to -> to.size > from.size && draft.maySwapAsLastResort(record, from, to))
         .filter(to -> GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size)
-        .min(Comparator.comparingDouble(to -> (to.heat + heat) / to.size));
+        .min(Comparator.comparing((Station to) -> !draft.takesMore(to)).thenComparingDouble(to -> (to.heat + heat) / to.size));
   }
 
   private boolean isHotFor(Station station, Owned shard) {
