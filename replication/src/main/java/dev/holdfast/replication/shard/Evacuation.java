@@ -1,11 +1,11 @@
 package dev.holdfast.replication.shard;
 
-import java.util.function.Predicate;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import java.util.Comparator;
+import java.util.function.Predicate;
 
 /**
  * Pauses a shard that has swamped its owner, while it is copied to a larger node. An owner that

@@ -64,7 +64,8 @@ final class Draft {
     }
 
     boolean isHotWith(int shardsHeat) {
-      return shardsHeat * Weights.WRITES_PER_WEIGHT >= member.capacity() * Weights.HOT_WRITES_PER_CORE;
+      return shardsHeat * Weights.WRITES_PER_WEIGHT
+          >= member.capacity() * Weights.HOT_WRITES_PER_CORE;
     }
   }
 

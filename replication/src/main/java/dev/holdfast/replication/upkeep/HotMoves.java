@@ -67,7 +67,9 @@ final class HotMoves {
         draft
             .staying(record, shard.owner())
             .filter(from -> isHotFor(from, shard))
-            .sorted(Comparator.comparing(from -> roomier(record, from).filter(draft::takesMore).isEmpty()))
+            .sorted(
+                Comparator.comparing(
+                    from -> roomier(record, from).filter(draft::takesMore).isEmpty()))
             .toList();
     for (Station from : followers) {
       boolean isDue = move.isEmpty() || from.size < shard.owner().size;
@@ -88,7 +90,9 @@ final class HotMoves {
     return draft.stations().stream()
         .filter(to -> to.size > from.size && draft.maySwapAsLastResort(record, from, to))
         .filter(to -> GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size)
-        .min(Comparator.comparing((Station to) -> !draft.takesMore(to)).thenComparingDouble(to -> (to.heat + heat) / to.size));
+        .min(
+            Comparator.comparing((Station to) -> !draft.takesMore(to))
+                .thenComparingDouble(to -> (to.heat + heat) / to.size));
   }
 
   private boolean isHotFor(Station station, Owned shard) {

@@ -199,7 +199,10 @@ class BalancingTest {
   }
 
   private static int ownedByLarge(Draft draft) {
-    return draft.stations().stream().filter(it -> it.size > 1).mapToInt(it -> it.owned.size()).sum();
+    return draft.stations().stream()
+        .filter(it -> it.size > 1)
+        .mapToInt(it -> it.owned.size())
+        .sum();
   }
 
   @Test

@@ -70,7 +70,8 @@ public final class StealWatch {
       while (true) {
         boolean wasStarved = isStarved;
         if (onReading(firstLine()) != wasStarved) {
-          log.warn("The host {} most of this machine's CPU", isStarved ? "withholds" : "again grants");
+          log.warn(
+              "The host {} most of this machine's CPU", isStarved ? "withholds" : "again grants");
           listener.accept(isStarved);
         }
         Thread.sleep(PERIOD);
