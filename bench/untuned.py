@@ -135,11 +135,17 @@ def larkfield(cluster: Cluster, *options: str) -> Steps:
 def chat(cluster: Cluster) -> Steps:
     sources = cluster.checkout / "examples/chat/src/main/java"
     cluster.start("--app", cluster.jar(sources, "dev.holdfast.chat.Chat"))
+    sent: list[list[int]] = [[] for _ in range(100)]
+    numbered: list[dict[int, int]] = [{} for _ in range(100)]
 
     def say(number: int) -> None:
+        sent[number % 100].append(number)
         line = {"author": "ann", "text": f"line {number} " * 10}
         said = cluster.ask("POST", f"/rooms/r{number % 100}/lines", line)
         require(said["text"] == line["text"])
+        # A line that was saved twice leaves a number too high, and a lost one has its number reused.
+        require(1 <= said["number"] <= len(sent[number % 100]))
+        require(numbered[number % 100].setdefault(said["number"], number) == number)
 
     def read(number: int) -> None:
         lines = cluster.ask("GET", f"/rooms/r{number % 100}/lines")["lines"]
@@ -230,19 +236,21 @@ def repeat(step: Callable[[int], None], numbers: Iterator[int], seconds: float) 
     return [1e3 * (end - start) for start, end in itertools.pairwise(times)]
 
 
-def warm_up(steps: Steps, numbers: Iterator[int], seconds: float) -> None:
-    with ThreadPoolExecutor(WARMING_THREADS) as pool:
+def warm_up(steps: Steps, numbers: Iterator[int], seconds: float, threads: int) -> None:
+    with ThreadPoolExecutor(threads) as pool:
         for step in steps.values():
-            list(pool.map(lambda _: repeat(step, numbers, seconds / len(steps)),
-                          range(WARMING_THREADS)))
+            list(pool.map(lambda _: repeat(step, numbers, seconds / len(steps)), range(threads)))
 
 
 def measure(case: str, cluster: Cluster, options: argparse.Namespace,
             together: Barrier, turn: Lock) -> None:
     numbers = itertools.count()
     steps = CASES[case](cluster)
-    # Gigabytes of large values would leave compactions running while others are timed.
-    warm_up(steps, numbers, options.warmup / (4 if case.endswith("values") else 1))
+    if case.endswith("values"):
+        # A crowd would fill the links, and leave compactions running while others are timed.
+        warm_up(steps, numbers, options.warmup / 2, 1)
+    else:
+        warm_up(steps, numbers, options.warmup, WARMING_THREADS)
     cluster.connections.clear()
     took: dict[str, list[float]] = {name: [] for name in steps}
     cpu_seconds = dict.fromkeys(steps, 0.0)
