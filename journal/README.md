@@ -139,6 +139,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The threads of a request](threads-of-a-request.md): HTTP on the loop, turns on the loop, and a thread for a hot object.
 - [What a crowd of watchers costs](what-a-crowd-costs.md) and [calls by the batch](calls-by-the-batch.md).
 - [Generated codecs](generated-codecs.md), [objects that are used once](objects-that-are-used-once.md) and [a fuller rehearsal](a-fuller-rehearsal.md).
+- [What was not tuned for](what-was-not-tuned-for.md), beside the released build.
 - [One rule for overload](one-rule-for-overload.md), and [throttling a crowd](throttling-a-crowd.md) where it comes in.
 - [Ending an overload](ending-an-overload.md) when its cause ends, and [gathering a crowd's requests](gathering-requests.md) in a fleet.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
