@@ -104,6 +104,52 @@ public sealed interface Message {
    */
   record FetchSnapshot(int shard, long epoch, Addressee to) implements AboutShard {}
 
+  /**
+   * A member asks a donor for a snapshot. It keeps asking, as for a {@link FetchSnapshot}.
+   *
+   * @param through the snapshot must reach this entry, since the owner may keep no earlier ones
+   * @param isUrgent whether the shard's writes wait for it
+   */
+  record Donate(int shard, long epoch, Addressee to, long through, boolean isUrgent)
+      implements AboutShard {}
+
+  /**
+   * An owner has a member send {@code request} to a donor, unless it is fetching a snapshot
+   * already. With no donor, it only asks whether that is so.
+   */
+  record CopyFrom(@Nullable NodeId donor, Donate request) implements AboutShard {
+    /** The first that has this message, {@link Donate} and {@link CopyStatus}. */
+    public static final int LINK_VERSION = 10;
+
+    @Override
+    public int shard() {
+      return request.shard();
+    }
+
+    @Override
+    public long epoch() {
+      return request.epoch();
+    }
+  }
+
+  /**
+   * How a member's snapshot from a donor stands.
+   *
+   * @param through the snapshot reaches at least this entry
+   */
+  record CopyStatus(
+      int shard, long epoch, long incarnation, long through, long takenBytes, Stage stage)
+      implements AboutShard {
+    /** It is written by position. */
+    public enum Stage {
+      TAKING,
+      /** The last part has come. */
+      INSTALLING,
+      /** Installed, given up or never begun. The numbers say nothing. */
+      OVER
+    }
+  }
+
   /** Names the copy that a message is meant for: an owner's beliefs about one fit no other. */
   record Addressee(long run, long incarnation) {}
 
@@ -161,7 +207,12 @@ public sealed interface Message {
       byte[] rows,
       boolean isOnCredit,
       @Nullable LogPoint last)
-      implements AboutShard {}
+      implements AboutShard {
+    /** A donor repeats a part under whichever epoch has come since. */
+    public SnapshotPart inEpoch(long present) {
+      return new SnapshotPart(shard, present, to, transfer, sequence, rows, isOnCredit, last);
+    }
+  }
 
   /** The part is staged (and if it was the final one, installed), and the next may come. */
   record SnapshotReceipt(int shard, long epoch, long transfer, long sequence)

@@ -9,7 +9,10 @@ import dev.holdfast.replication.message.Message.Ack;
 import dev.holdfast.replication.message.Message.Addressee;
 import dev.holdfast.replication.message.Message.Append;
 import dev.holdfast.replication.message.Message.AppendRejected;
+import dev.holdfast.replication.message.Message.CopyFrom;
+import dev.holdfast.replication.message.Message.CopyStatus;
 import dev.holdfast.replication.message.Message.Demand;
+import dev.holdfast.replication.message.Message.Donate;
 import dev.holdfast.replication.message.Message.Fence;
 import dev.holdfast.replication.message.Message.Fetch;
 import dev.holdfast.replication.message.Message.FetchSnapshot;
@@ -59,6 +62,9 @@ public final class MessageCodec {
   private static final int ON_PROBATION = 17;
   private static final int LAGGING = 18;
   private static final int DEMAND = 19;
+  private static final int DONATE = 20;
+  private static final int COPY_FROM = 21;
+  private static final int COPY_STATUS = 22;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -120,6 +126,21 @@ public final class MessageCodec {
               .number(m.round())
               .number(m.mark())
               .choice(m.trust());
+      case Donate m -> writeDonate(m, out.tag(DONATE));
+      case CopyFrom m -> {
+        NodeId donor = m.donor();
+        out.tag(COPY_FROM).flag(donor != null);
+        if (donor != null) {
+          donor.write(out);
+        }
+        writeDonate(m.request(), out);
+      }
+      case CopyStatus m ->
+          writeSubject(m, out.tag(COPY_STATUS))
+              .number(m.incarnation())
+              .number(m.through())
+              .number(m.takenBytes())
+              .choice(m.stage());
       case Lagging m -> writeSubject(m, out.tag(LAGGING));
       case AppendRejected m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
@@ -195,6 +216,16 @@ public final class MessageCodec {
               in.number(),
               in.number(),
               in.choice(TRUSTS));
+      case DONATE -> readDonate(in);
+      case COPY_FROM -> new CopyFrom(in.flag() ? NodeId.read(in) : null, readDonate(in));
+      case COPY_STATUS ->
+          new CopyStatus(
+              in.count(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.number(),
+              in.choice(CopyStatus.Stage.values()));
       case LAGGING -> new Lagging(in.count(), in.number());
       case GAP -> new AppendRejected(in.count(), in.number());
       case SNAPSHOT_PART ->
@@ -211,6 +242,16 @@ public final class MessageCodec {
           new SnapshotReceipt(in.count(), in.number(), in.number(), in.number());
       default -> throw new MalformedException("unknown kind of replication message");
     };
+  }
+
+  private static void writeDonate(Donate m, Encoder out) {
+    writeSubject(m, out).number(m.to().run()).number(m.to().incarnation());
+    out.number(m.through()).flag(m.isUrgent());
+  }
+
+  private static Donate readDonate(Decoder in) {
+    return new Donate(
+        in.count(), in.number(), new Addressee(in.number(), in.number()), in.number(), in.flag());
   }
 
   private static void writeLoad(ShardLoad load, Encoder out) {

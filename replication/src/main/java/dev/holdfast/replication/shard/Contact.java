@@ -23,6 +23,9 @@ final class Contact {
   long savedVersion;
   boolean trusted;
 
+  /** Whether it has had its one try at a snapshot from a donor. */
+  boolean hasTriedDonor;
+
   /** Whether it has proved slower than the shard's writes, and has not caught up since. */
   boolean isLeftBehind;
 

@@ -54,6 +54,7 @@ final class Follower implements Role {
       case Message.FetchSnapshot fetch -> lender.onFetchSnapshot(from.node(), fetch);
       case Message.SnapshotReceipt receipt -> lender.onReceipt(receipt);
       case Message.SnapshotPart part -> onSnapshotPart(from, part);
+      case Message.CopyFrom order -> onCopyFrom(from.node(), order);
       case Message.PreVote doubt -> watch.onDoubt(from, doubt);
       case Message.Lagging _ -> watch.onOwnerLagging();
       case Message.TimeoutNow _ -> onInvite();
@@ -117,6 +118,7 @@ final class Follower implements Role {
     copy.advanceDurable(Math.min(append.durable(), matched));
     copy.retained().retainAfter(append.retainAfter());
     lender.stop(); // The claimant has become the owner.
+    replica.fetcher.end();
     owner = from;
     round = Math.max(round, append.round());
     trustAt = append.trustAt();
@@ -133,16 +135,36 @@ final class Follower implements Role {
     }
   }
 
+  private void onCopyFrom(NodeId from, Message.CopyFrom order) {
+    if (admit(from, order.request().to(), null)) {
+      if (!mayBeReplacedFor(from)) {
+        replica.fetcher.end();
+      }
+      replica.fetcher.onOrder(from, order);
+    }
+  }
+
   private void onSnapshotPart(Peer from, Message.SnapshotPart part) {
+    if (replica.fetcher.fetchesFrom(from)) {
+      if (admit(from.node(), part.to(), part.last())) {
+        replica.fetcher.onPart(from, part);
+      }
+      return;
+    }
     // A claimant that gave up may still hear from its lenders, whose parts must not be mixed.
     if (!from.equals(replica.record().owner()) || !admit(from.node(), part.to(), part.last())) {
       return;
     }
-    // Nothing is given up if the owner's log is known to hold all of this one.
-    if (matched >= copy.log().end() || replica.mayYieldTo(from.node())) {
+    if (mayBeReplacedFor(from.node())) {
       lender.stop();
+      replica.fetcher.end();
       snapshots.onPart(from.node(), part);
     }
+  }
+
+  /** Nothing is given up if the owner's log is known to hold all of this one. */
+  private boolean mayBeReplacedFor(NodeId sender) {
+    return matched >= copy.log().end() || replica.mayYieldTo(sender);
   }
 
   /** Whether this copy is the one that the owner means, and fits a point of the owner's log. */

@@ -9,7 +9,9 @@ import dev.holdfast.replication.copy.RetainedLog;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Probe ──► Replicate    the member's log reaches the entries that the owner has kept
- * Probe ──► Snapshot     it does not
+ * Probe ──► Delegated    it does not, and may get a snapshot from another follower
+ * Probe ──► Snapshot     it does not, and that has come to nothing
  * any   ──► Probe        an append was rejected, the entries are gone, the snapshot has ended,
  *                        or the member has restarted
  * </pre>
@@ -32,6 +35,7 @@ final class FollowerProgress {
   private final RetainedLog retained;
   private final RepairPace repairPace;
   private final NodeId node;
+  private final Supplier<Optional<NodeId>> donors;
 
   /** The version of the record from which on the node has been a member without a break. */
   private final long memberSince;
@@ -59,7 +63,10 @@ final class FollowerProgress {
 
   private record Snapshot(SnapshotSender sender) implements State {}
 
-  FollowerProgress(Replica replica, NodeId node) {
+  private record Delegated(DelegatedSnapshot snapshot) implements State {}
+
+  FollowerProgress(Replica replica, NodeId node, Supplier<Optional<NodeId>> donors) {
+    this.donors = donors;
     this.replica = replica;
     this.host = replica.host;
     this.log = replica.copy.log();
@@ -106,7 +113,11 @@ final class FollowerProgress {
 
   /** The member can do without a snapshot as long as the entries after this are kept. */
   long needsAfter() {
-    return state instanceof Snapshot(var sender) ? sender.position() : needsAfter;
+    return switch (state) {
+      case Snapshot(var sender) -> sender.position();
+      case Delegated(var snapshot) -> snapshot.position();
+      default -> needsAfter;
+    };
   }
 
   /** Whether the entries that the member needs must stay, even beyond the node's bound. */
@@ -143,6 +154,7 @@ final class FollowerProgress {
       case Message.Ack ack -> onAck(ack);
       case Message.Promise promise -> onPromise(from, promise);
       case Message.SnapshotReceipt receipt -> onReceipt(receipt);
+      case Message.CopyStatus status -> onCopyStatus(status);
       case Message.AppendRejected _ when state instanceof Replicate -> probe();
       default -> {}
     }
@@ -163,6 +175,11 @@ final class FollowerProgress {
       }
       case Replicate(var stream) -> tick(stream);
       case Snapshot(var sender) -> sender.repeatOverdue();
+      case Delegated(var snapshot) -> {
+        if (snapshot.isDueToAsk()) {
+          snapshot.ask(isShardWaiting());
+        }
+      }
     }
   }
 
@@ -199,7 +216,7 @@ final class FollowerProgress {
 
   void ship(long round) {
     switch (state) {
-      case Probe _ -> {}
+      case Probe _, Delegated _ -> {}
       case Replicate(var stream) when stream.hasLostItsPlace() -> probe();
       case Replicate(var stream) -> stream.ship(round);
       case Snapshot(var sender) -> sender.advance();
@@ -214,7 +231,7 @@ final class FollowerProgress {
   void checkInvariants() {
     Invariant.check(acknowledged() <= log.end(), "a follower has more than its owner");
     Invariant.check(contact != null || state instanceof Probe, "shipping to an unknown copy");
-    Invariant.check(seeding != null || !(state instanceof Snapshot), "a snapshot pins no entries");
+    Invariant.check(seeding != null || !isCopying(), "a snapshot pins no entries");
     if (state instanceof Replicate(var stream)) {
       stream.checkInvariants();
     }
@@ -226,7 +243,7 @@ final class FollowerProgress {
     State previous = state;
     state = next;
     switch (previous) {
-      case Probe _ -> {}
+      case Probe _, Delegated _ -> {}
       case Replicate(var stream) -> stream.closeArchive();
       case Snapshot(var sender) -> sender.stop();
     }
@@ -274,7 +291,34 @@ final class FollowerProgress {
       needsAfter = agreed;
       become(new Replicate(new AppendStream(replica, node, contact, repairPace)));
       replica.flushSoon();
+    } else if (!contact.hasTriedDonor && host.speaks(node, Message.CopyFrom.LINK_VERSION)) {
+      delegate(contact);
     } else {
+      beginSnapshot(contact);
+    }
+  }
+
+  private void delegate(Contact to) {
+    to.hasTriedDonor = true;
+    seeding = new Seeding(replica, node);
+    var snapshot = new DelegatedSnapshot(replica, node, to.addressee, donors.get().orElse(null));
+    become(new Delegated(snapshot));
+    retained.keepAlsoAfter(snapshot.position());
+    snapshot.ask(isShardWaiting());
+  }
+
+  private void onCopyStatus(Message.CopyStatus status) {
+    if (!(state instanceof Delegated(var snapshot))
+        || contact == null
+        || status.incarnation() != contact.addressee.incarnation()) {
+      return;
+    }
+    if (status.stage() != Message.CopyStatus.Stage.OVER) {
+      onRowsTaken(snapshot.onReport(status));
+    } else if (snapshot.mayHaveBegun()) {
+      onInstalled();
+    } else {
+      stop();
       beginSnapshot(contact);
     }
   }
@@ -295,7 +339,10 @@ final class FollowerProgress {
   }
 
   private void onReceipt(Message.SnapshotReceipt receipt) {
-    int rowBytes = state instanceof Snapshot(var sender) ? sender.onReceipt(receipt) : 0;
+    onRowsTaken(state instanceof Snapshot(var sender) ? sender.onReceipt(receipt) : 0);
+  }
+
+  private void onRowsTaken(long rowBytes) {
     if (rowBytes > 0 && seeding != null) {
       seeding.onProgress(rowBytes);
     }
@@ -303,27 +350,34 @@ final class FollowerProgress {
 
   /** Ends the seeding once it has succeeded or is hopeless. */
   private void review(Seeding underWay) {
-    long backlog = retained.weight(needsAfter(), log.end());
+    long takenThrough =
+        state instanceof Delegated(var snapshot) ? snapshot.expectedPosition() : needsAfter();
+    long backlog = retained.weight(takenThrough, log.end());
     underWay.tick(seedingPhase(), backlog, isNewcomer() && !isCloseBehind());
 
     boolean hasSucceeded = state instanceof Replicate && needsAfter >= replica.copy.folded();
-    boolean isLeftBehind = !(state instanceof Snapshot) && !isNewcomer() && underWay.isLeftBehind();
+    boolean isLeftBehind = !isCopying() && !isNewcomer() && underWay.isLeftBehind();
     if (isLeftBehind && contact != null) {
       contact.isLeftBehind = true;
     }
     boolean isHopeless = underWay.isStuck() || needsAfter() < log.base().position() || isLeftBehind;
     if (hasSucceeded || isHopeless) {
       seeding = null;
-      if (state instanceof Snapshot) {
+      if (isCopying()) {
         probe();
       }
     }
+  }
+
+  private boolean isCopying() {
+    return state instanceof Snapshot || state instanceof Delegated;
   }
 
   private Seeding.Phase seedingPhase() {
     return switch (state) {
       case Snapshot(var sender) when sender.isFullySent() -> Seeding.Phase.INSTALLING;
       case Snapshot(var sender) when !sender.awaitsReceipt() -> Seeding.Phase.WAITING;
+      case Delegated(var snapshot) -> snapshot.phase();
       default -> Seeding.Phase.TAKING;
     };
   }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -22,15 +23,26 @@ import org.jspecify.annotations.Nullable;
  * to.
  */
 final class ProgressTracker {
+  /** An owner that writes so many full batches in a second leaves snapshots to its followers. */
+  private static final int BUSY_BATCHES = 4;
+
+  private static final long SECOND_NANOS = 1_000_000_000;
+
   private final Replica replica;
   private final Host host;
 
   /** Those whose acknowledgments have last made a majority come first. */
   private final SequencedMap<NodeId, FollowerProgress> byNode = new LinkedHashMap<>();
 
+  private long countedWeight;
+  private long countedAt;
+  private boolean isBusy;
+
   ProgressTracker(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
+    countedWeight = replica.copy.log().totalWeight();
+    countedAt = host.now();
   }
 
   /** Ships to the record's members from now on, and tells those who were or are among them. */
@@ -45,7 +57,7 @@ final class ProgressTracker {
     }
     for (NodeId member : members) {
       if (!host.isSelf(member)) {
-        byNode.computeIfAbsent(member, _ -> new FollowerProgress(replica, member));
+        byNode.computeIfAbsent(member, _ -> new FollowerProgress(replica, member, this::donor));
       }
     }
   }
@@ -114,6 +126,7 @@ final class ProgressTracker {
 
   void tick() {
     ReplicaLog copy = replica.copy;
+    countWrites(copy.log().totalWeight());
     long retainAfter = copy.durable();
     long pinAfter = RetainedLog.NO_PIN;
     long writableBytes = ReplicaLog.NO_LIMIT;
@@ -131,6 +144,24 @@ final class ProgressTracker {
     copy.retained().retainAfter(retainAfter);
     copy.retained().pinAfter(pinAfter);
     copy.limitWrites(writableBytes);
+  }
+
+  private void countWrites(long weight) {
+    boolean isEnough = weight - countedWeight >= (long) BUSY_BATCHES * host.settings.batchBytes();
+    if (isEnough || host.hasPassed(SECOND_NANOS, countedAt)) {
+      isBusy = isEnough;
+      countedWeight = weight;
+      countedAt = host.now();
+    }
+  }
+
+  /** If this owner is busy, returns the sound follower on which its majorities depend least. */
+  private Optional<NodeId> donor() {
+    return byNode.sequencedKeySet().reversed().stream()
+        .filter(node -> isBusy && host.speaks(node, Message.CopyFrom.LINK_VERSION))
+        .filter(node -> hasCaughtUp(node) && !host.probation.includes(node))
+        .filter(node -> trustedDisk(node) instanceof ReplicaId disk && isInSync(disk))
+        .findFirst();
   }
 
   /** The highest value that a majority of each electorate has reached, given this node's own. */

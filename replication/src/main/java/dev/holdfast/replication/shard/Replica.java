@@ -27,6 +27,8 @@ public final class Replica {
   final Host host;
   final ReplicaLog copy;
   final long incarnation;
+  final DonorFetcher fetcher;
+  private final Donor donor;
 
   private ShardMetadata record;
   private Role role;
@@ -44,6 +46,8 @@ public final class Replica {
     host.keeper().keep(record);
     incarnation = host.nextSerial();
     copy = host.copies.open(record.shard(), recovered, this::onProgress);
+    fetcher = new DonorFetcher(this);
+    donor = new Donor(this);
     role = new Follower(this);
     roleEpoch = record.epoch();
     stir();
@@ -102,9 +106,16 @@ public final class Replica {
 
   public void onRecord(ShardMetadata newer) {
     boolean newEpoch = newer.epoch() > record.epoch();
+    boolean newLoss = newer.lossEpoch() != record.lossEpoch() || newer.lossAccepted();
     record = newer;
     host.keeper().keep(newer);
     stir();
+    if (newLoss) {
+      donor.stop(); // D4: its snapshots may hold writes that have now been given up.
+    }
+    if (newLoss || host.self.equals(newer.owner())) {
+      fetcher.end();
+    }
     if (newEpoch) {
       become(host.self.equals(newer.owner()) ? new Candidate(this) : new Follower(this));
     } else {
@@ -115,6 +126,11 @@ public final class Replica {
   public void onMessage(Peer from, Message.AboutShard message) {
     stir();
     if (admitEpoch(from, message.epoch())) {
+      if (message instanceof Message.Donate request) {
+        donor.onRequest(from.node(), request);
+      } else if (message instanceof Message.SnapshotReceipt receipt) {
+        donor.onReceipt(from.node(), receipt);
+      }
       role.onMessage(from, message);
     }
   }
@@ -138,6 +154,7 @@ public final class Replica {
   public void lookIn() {
     if (!awake) {
       role.tick();
+      donor.advance();
       wakeIfNeeded();
     }
   }
@@ -153,6 +170,8 @@ public final class Replica {
   public void retire() {
     retired = true;
     role.end();
+    fetcher.end();
+    donor.stop();
   }
 
   /** Deletes the copy of a replica that has retired. */
@@ -165,6 +184,7 @@ public final class Replica {
   boolean tick() {
     if (!retired) {
       role.tick();
+      donor.advance();
       role.checkInvariants();
       copy.checkInvariants();
     }
@@ -288,6 +308,7 @@ public final class Replica {
     if (!retired) {
       role.flush();
       copy.write();
+      donor.advance();
     }
   }
 

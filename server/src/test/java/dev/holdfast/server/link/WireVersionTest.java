@@ -41,7 +41,8 @@ class WireVersionTest {
           "dc5c485b",
           "dcb6fad7",
           "14184814",
-          "a6f7f4ce");
+          "a6f7f4ce",
+          "cf563ee8");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
