@@ -90,8 +90,16 @@ final class Generation {
   }
 
   boolean isDue() {
-    boolean isOld = !isEmpty() && System.nanoTime() - bornAtNanos >= AGE_NANOS_MAX;
-    return isOld || bytes() >= BYTES_MAX || !emptied.isEmpty() || !waiting.isEmpty();
+    return (!isEmpty() && ageNanos() >= AGE_NANOS_MAX) || bytes() >= BYTES_MAX;
+  }
+
+  /** Whether somebody wants it drained before it is due. */
+  boolean isHurried() {
+    return !emptied.isEmpty() || !waiting.isEmpty();
+  }
+
+  long ageNanos() {
+    return System.nanoTime() - bornAtNanos;
   }
 
   /** Whether folds must wait for the generation before this one to drain. */

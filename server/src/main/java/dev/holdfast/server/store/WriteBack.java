@@ -18,6 +18,14 @@ import org.rocksdb.RocksDBException;
 final class WriteBack {
   private static final int[] STEP_ROWS = {64, 1024};
 
+  /**
+   * Each snapshot hurries a drain at both its ends. A dozen a second would hold up the log's syncs,
+   * and their small tables would bring on compactions. So in a busy store they share drains.
+   */
+  private static final long BUSY_AGE_NANOS_MIN = 250_000_000;
+
+  private static final long BUSY_NANOS_PER_BYTE = 1_000;
+
   private final Database database;
   private final Semaphore drained = new Semaphore(1);
   private final BlockingQueue<Generation> drains = new ArrayBlockingQueue<>(1);
@@ -25,6 +33,8 @@ final class WriteBack {
 
   /** Replaced only by the thread that holds {@link #drained}. */
   private volatile Layers layers = new Layers(new Generation(), Generation.NONE);
+
+  private boolean isBusy;
 
   private record Layers(Generation filling, Generation draining) {}
 
@@ -91,11 +101,18 @@ final class WriteBack {
     Generation filling = filling();
     if (filling.isOverfull()) {
       drained.acquire();
-    } else if (!(filling.isDue() || (idle && !filling.isEmpty())) || !drained.tryAcquire()) {
+    } else if (!(filling.isDue() || mayHurry(filling) || (idle && !filling.isEmpty())) || !drained.tryAcquire()) {
       return;
+    }
+    if (filling.ageNanos() >= BUSY_AGE_NANOS_MIN) {
+      isBusy = filling.bytes() * BUSY_NANOS_PER_BYTE > filling.ageNanos();
     }
     layers = new Layers(new Generation(), filling);
     drains.add(filling);
+  }
+
+  private boolean mayHurry(Generation filling) {
+    return filling.isHurried() && (!isBusy || filling.ageNanos() >= BUSY_AGE_NANOS_MIN);
   }
 
   /** For the draining thread. */
