@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import dev.holdfast.runtime.port.TurnTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
@@ -26,6 +27,26 @@ class InheritedCallsTest {
     rig.passMillis(40_000);
 
     assertThat(lines).containsSubsequence("charge=approved", "expiry");
+  }
+
+  @Test
+  void aNewOwnerRunsARequestBeforeItHasReadAllItsCalls() {
+    rig = new Rig();
+    backlog("x", 3000);
+    rig.passMillis(100);
+    rig.store.beforeScan = () -> rig.standStill(Duration.ofMillis(1));
+    var heldBack = new ArrayList<Runnable>();
+    rig.delaysWork = task -> task instanceof TurnTask && heldBack.add(task);
+    rig.takeOver(rig.b);
+    rig.store.rowsScanned = 0;
+
+    Rig.Answer rowsRead = rig.b.send(rig.get("x", _ -> rig.store.rowsScanned));
+    rig.delaysWork = _ -> false;
+    heldBack.forEach(Runnable::run);
+    rig.passMillis(100);
+
+    assertThat(Integer.parseInt(rowsRead.body)).isLessThan(500);
+    assertThat(rig.store.rowsScanned).isGreaterThanOrEqualTo(3000);
   }
 
   @Test
