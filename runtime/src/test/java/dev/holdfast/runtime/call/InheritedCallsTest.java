@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.call;
 
-import dev.holdfast.runtime.port.TurnTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.TurnTask;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;

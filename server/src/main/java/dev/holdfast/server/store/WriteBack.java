@@ -101,7 +101,8 @@ final class WriteBack {
     Generation filling = filling();
     if (filling.isOverfull()) {
       drained.acquire();
-    } else if (!(filling.isDue() || mayHurry(filling) || (idle && !filling.isEmpty())) || !drained.tryAcquire()) {
+    } else if (!(filling.isDue() || mayHurry(filling) || (idle && !filling.isEmpty()))
+        || !drained.tryAcquire()) {
       return;
     }
     if (filling.ageNanos() >= BUSY_AGE_NANOS_MIN) {
