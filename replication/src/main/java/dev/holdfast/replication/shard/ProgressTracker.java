@@ -160,7 +160,9 @@ final class ProgressTracker {
     return byNode.sequencedKeySet().reversed().stream()
         .filter(node -> isBusy && host.speaks(node, Message.CopyFrom.LINK_VERSION))
         .filter(node -> hasCaughtUp(node) && !host.probation.includes(node))
-        .filter(node -> trustedDisk(node) instanceof ReplicaId disk && isInSync(disk))
+        .flatMap(node -> Optional.ofNullable(trustedDisk(node)).stream())
+        .filter(this::isInSync)
+        .map(ReplicaId::node)
         .findFirst();
   }
 
