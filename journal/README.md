@@ -55,6 +55,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [Fewer syncs and packets](fewer-syncs-and-packets.md): what rides on other traffic, and what did not pay.
 - [The record is the promise](the-record-is-the-promise.md): why no promise is written to disk.
 - [Takeover and handover](takeover.md): who claims, why a claimant now fetches, a handover that is never final, and where the time goes after a kill.
+- [A follower sends the snapshot](a-follower-sends-the-snapshot.md): a busy owner reads nothing, and a takeover starts nothing over.
+- [Faults at the full rate](faults-at-the-full-rate.md): what each fault of a node costs the whole sale, its causes, and the cures that were tried.
 - [Failing at peak](failing-at-peak.md): what each fault costs in the middle of a sale, a slow owner, and a simulator with a capacity.
 - [When to trust a disk](trusting-a-disk.md): a mark outside the data folder shows a disk that came back old.
 - [Snapshots that freeze nothing](snapshots-without-freezing.md): copying a shard that keeps growing, and how fast.

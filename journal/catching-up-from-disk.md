@@ -42,4 +42,4 @@ In one run of `bench holds --rate 40000`, a follower came back with an empty dis
 **It did show.** The p99 was 43 ms before, and mostly 35 to 135 ms in the seconds that we looked at during the copy. As the copy ended the show fell behind for six seconds, with a p99 of up to 1.6 s and 92,000 refusals.
 That run had twice the sale's rate on ten cores, the show's thread was 82% busy on average, and the host withheld 67 core-seconds. We did not trace the end, or repeat the run at 20,000 on a quiet machine.
 
-**Not built:** a follower that sends the snapshot. The owner reads it on a thread of low priority, and its loop only passes the parts on.
+**Built [later](a-follower-sends-the-snapshot.md):** a follower that sends the snapshot. The owner reads it on a thread of low priority, and its loop only passes the parts on.
