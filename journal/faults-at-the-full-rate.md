@@ -28,7 +28,7 @@ So we did not build a follower that keeps the object loaded. It could save the 4
 
 **The compiler is the larger part.** C2 took four cores, and over one for ten seconds. Each fault takes branches that no compiled code has seen, and on every node, not only the new owner.
 
-| branches newly taken, within 3 or 4 s | before | with a rehearsed takeover of a large object, a backlog of calls and a pause (9bb88544) |
+| branches newly taken, within 3 or 4 s | before | with a rehearsed takeover of a large object, a backlog of calls and a pause (e2ff71a0) |
 |---|---|---|
 | the new owner, after a pause | 27 | 20 |
 | the new owner, after a kill | 27 | 35 |
@@ -38,10 +38,32 @@ That gained nothing, and was not kept. The branches are in Netty's full sockets,
 
 ## A node that restarts
 
-It takes five or six cores for its rehearsal. Giving those threads a nice value of 13 and no short slices (c4499dd6) brought the others' worst seconds from 246 and 259 ms to 123 and 70, in one run each.
+It takes five or six cores for its rehearsal. Giving those threads a nice value of 13 and no short slices (fdcae8a2) brought the others' worst seconds from 246 and 259 ms to 123 and 70, in one run each.
 
 **But a rehearsal beside a sale gets little done:** 6,000 to 8,000 requests in its 7 s, against 36,000 to 70,000 once the load had ended. In one whole rolling restart with those two commits there were 77,000 refusals and a p99 of 1 s.
 We take that for a handover to such a node, but did not trace it. Without them there was none, and the worst second had 249 ms.
+
+## A node that wakes
+
+After 15 s, at 9,000 a second and under a profiler, the others' p99 was 450 ms for two seconds. The ten cores were full, and C2 had three of them. Sending the missed entries took about a tenth of the owner's loop, so we did not pace that further.
+
+**Wrong guess: that the woken node's buyers queue ahead of everybody.** For three seconds after a standstill, e9b3decb lets a node have only 128 attempts with a shard.
+In one run with pauses of 5 s, in turn with and without it, the worst second after waking had 70, 85 and 70 ms with it, and 50, 85 and 58 without. It was not kept. The run's first waking, without it, had 264.
+
+## Re-seeding
+
+A show of 1.9 million holds, at 30,000 a second without payments, was at full strength 12 s after repair began. The p99 went from 7 ms to 86, 75 and 50, was 8 to 23 during the large copy, and 39 at its end.
+So the worst was not the large shard, but the 45 small ones. Each hurried a drain of the store at both ends, and a flush. The log's thread got half as much done, and compactions ran for 15 s.
+
+In a store that fills at over a megabyte a second, a hurried generation now lasts at least 250 ms, so snapshots share drains (`WriteBack`). With 600,000 holds, on a noisy machine:
+
+| | p99 in the six seconds of repair, ms | full strength, s after the loss |
+|---|---|---|
+| without | 96, 30, 69, 70, 50, 70 | 10.6 |
+| with, straight afterwards | 69, 45, 30, 30, 43, 20 | 10.6 |
+| with, earlier | 30, 15, 15, 15, 10, 30 | 11.1 |
+
+That is weak evidence. The second cure is that [a follower sends the snapshot](a-follower-sends-the-snapshot.md), which all three runs had.
 
 ## A node that stops
 
