@@ -68,7 +68,7 @@ final class WarmUpRunner {
   private void run(Blueprint application) {
     Halt.confine(this::fail);
     // The real node is a replica already, and live writes wait for it.
-    Precedence.yieldToRequests();
+    Precedence.rehearse();
     try {
       Folders.deleteTree(folder);
       if (application.rehearsal().isPresent() && config.rehearsal().isPositive()) {
