@@ -288,14 +288,14 @@ final class Route {
   }
 
   private void drainSoon() {
-    if (!drainsSoon && !throttle.isIdle()) {
+    if (!drainsSoon && (!throttle.isIdle() || sent.size() == SlowStart.ATTEMPTS_MAX - 1)) {
       drainsSoon = true;
       forwarder.drainSoon(this);
     }
   }
 
   private void send(long nowNanos) {
-    while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
+    while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner) && forwarder.slowStart().allows(sent.size(), nowNanos)) {
       PendingInvocation invocation = unsent.remove();
       if (invocation.cancelled) {
         end(invocation, new Outcome.Refused(Refusal.CANCELLED));
