@@ -288,7 +288,7 @@ final class Route {
   }
 
   private void drainSoon() {
-    if (!drainsSoon && (!throttle.isIdle() || sent.size() == SlowStart.ATTEMPTS_MAX - 1)) {
+    if (!drainsSoon && (!throttle.isIdle() || !unsent.isEmpty())) {
       drainsSoon = true;
       forwarder.drainSoon(this);
     }

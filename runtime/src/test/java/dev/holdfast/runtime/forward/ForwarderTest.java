@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.forward;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Reply;
@@ -49,6 +50,35 @@ class ForwarderTest {
 
     assertThat(answer.body).isEqualTo("1");
     assertThat(rig.a.send(count).body).isEqualTo("1");
+  }
+
+  @Test
+  void aNodeThatHasStoodStillSendsItsBacklogAWindowAtATime() {
+    var runs = new ArrayList<Thing>();
+    rig.passMillis(10);
+    rig.standStill(Duration.ofSeconds(5));
+    rig.log.confirms = false;
+
+    var answers = IntStream.range(0, 500).mapToObj(_ -> rig.outsider.submit(rig.get("x", runs::add))).toList();
+    rig.settle();
+    assertThat(runs).hasSize(SlowStart.ATTEMPTS_MAX);
+
+    rig.log.confirms = true;
+    rig.settle();
+    assertThat(answers).allMatch(answer -> answer.status == 200);
+  }
+
+  @Test
+  void andAllAtOnceAFewSecondsLater() {
+    var runs = new ArrayList<Thing>();
+    rig.passMillis(10);
+    rig.standStill(Duration.ofSeconds(5));
+    rig.log.confirms = false;
+
+    IntStream.range(0, 500).forEach(_ -> rig.outsider.submit(rig.get("x", runs::add)));
+    rig.passMillis(3100);
+
+    assertThat(runs).hasSize(500);
   }
 
   @Test
