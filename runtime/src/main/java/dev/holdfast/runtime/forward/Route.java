@@ -295,7 +295,10 @@ final class Route {
   }
 
   private void send(long nowNanos) {
-    while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner) && forwarder.slowStart().allows(sent.size(), nowNanos)) {
+    while (owner != null
+        && !unsent.isEmpty()
+        && forwarder.hasRoom(owner)
+        && forwarder.slowStart().allows(sent.size(), nowNanos)) {
       PendingInvocation invocation = unsent.remove();
       if (invocation.cancelled) {
         end(invocation, new Outcome.Refused(Refusal.CANCELLED));

@@ -32,7 +32,7 @@ final class SlowStart {
 
   boolean allows(int attemptsUnderWay, long nowNanos) {
     // A waking loop may read its sockets before it ticks.
-    return attemptsUnderWay < ATTEMPTS_MAX 
+    return attemptsUnderWay < ATTEMPTS_MAX
         || !hasTicked
         || (nowNanos - endNanos >= 0 && !hasStoodStill(nowNanos));
   }

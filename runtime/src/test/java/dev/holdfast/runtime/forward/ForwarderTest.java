@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.forward;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Reply;
@@ -9,6 +8,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -59,7 +59,10 @@ class ForwarderTest {
     rig.standStill(Duration.ofSeconds(5));
     rig.log.confirms = false;
 
-    var answers = IntStream.range(0, 500).mapToObj(_ -> rig.outsider.submit(rig.get("x", runs::add))).toList();
+    var answers =
+        IntStream.range(0, 500)
+            .mapToObj(_ -> rig.outsider.submit(rig.get("x", runs::add)))
+            .toList();
     rig.settle();
     assertThat(runs).hasSize(SlowStart.ATTEMPTS_MAX);
 

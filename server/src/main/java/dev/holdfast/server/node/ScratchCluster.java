@@ -1,9 +1,9 @@
 package dev.holdfast.server.node;
 
-import dev.holdfast.runtime.Node;
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.link.Jars;
@@ -106,7 +106,11 @@ final class ScratchCluster {
     for (int i = 0; i < nodes.size(); i++) {
       Node giver = Objects.requireNonNull(engines.get(nodes.get(i))).node();
       NodeId heir = nameOf((i + 1) % nodes.size() + 1);
-      nodes.get(i).loop().execute(() -> giver.shards().served().forEach(shard -> giver.replicator().handOver(shard, heir)));
+      nodes
+          .get(i)
+          .loop()
+          .execute(() ->
+              giver.shards().served().forEach(shard -> giver.replicator().handOver(shard, heir)));
     }
   }
 

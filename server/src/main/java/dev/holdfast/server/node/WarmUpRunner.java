@@ -114,7 +114,8 @@ final class WarmUpRunner {
     log.info("Rehearsed {} requests", answered);
   }
 
-  private void playAct(Blueprint sealed, Rehearsal script, StubService services, long endNanos, boolean withMishaps)
+  private void playAct(
+      Blueprint sealed, Rehearsal script, StubService services, long endNanos, boolean withMishaps)
       throws Exception {
     var cluster = new ScratchCluster(config, folder);
     try {

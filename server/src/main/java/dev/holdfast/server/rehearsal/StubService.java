@@ -65,7 +65,7 @@ public final class StubService implements AutoCloseable {
   private final Password password;
   private final SocketBudget allSockets;
   private final Loop loop = new Loop("understudy");
- private volatile long silentUntilNanos = System.nanoTime();
+  private volatile long silentUntilNanos = System.nanoTime();
 
   /** Takes a call, and later hands its answer to {@code reply}. */
   interface Role {
@@ -115,7 +115,8 @@ public final class StubService implements AutoCloseable {
   }
 
   @Override
-  public void close() { loop.close();
+  public void close() {
+    loop.close();
   }
 
   private Rehearsal.Response answer(Destination real, String path, String body) {
@@ -130,7 +131,8 @@ public final class StubService implements AutoCloseable {
         random.nextInt(LATE_ONE_IN) == 0
             ? 2 * TIMEOUT_MAX.toNanos()
             : random.nextLong(DELAY_NANOS_MAX);
-    loop.after(nanos + Math.max(0, silentUntilNanos - System.nanoTime()), () -> reply.accept(answer));
+    loop.after(
+        nanos + Math.max(0, silentUntilNanos - System.nanoTime()), () -> reply.accept(answer));
   }
 
   private void accept(SocketChannel channel, SocketBudget sockets, boolean http2, Role role) {
