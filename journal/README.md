@@ -177,7 +177,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 ## Checking, and what it found
 
-- [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, which limits were missed, and two reviews of that.
+- [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, which limits were missed, and three reviews of that.
 - [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [The simulator](simulator.md): making sure that it can fail.

@@ -112,3 +112,21 @@ Rows that only the log has had just three tests, none with an undone turn. `Outb
 The outside check passed with fresh seeds, on a crowded machine: 12016 at eb00d1f9, 61975 at 23eeb0dd, 87453 at 85c400be, and 149036 at e3fc17bb. None saw a SIGTERM with requests in hand, and the check uses no sockets or replies that wait. `ForumSimulationTest` passed 60 fresh seeds for those.
 
 `MemoryKeeper`'s child starts before any port or data folder is opened. In a real cluster it held no lock and no data file, and it had exited 1.5 s after its node was killed, when we first looked.
+
+## The third review
+
+A reviewer who wrote none of it read every change to an existing test, plant, judge or benchmark from d8d7fdef to fc7abae2. Old forms were not run again.
+
+| what changed | verdict |
+|---|---|
+| `bench/overloads.py` dropped `--connections 8000` from its surges (eeb9e652) | **Kinder,** since the pool of the base rate lets less of a crowd in. Its author was asked to restore it. That a killed owner now returns within the run is harder |
+| `bench/untuned.py` checked only the echo of a chat line, and no longer its number (e24c3432) | **Weaker,** since a lost or doubled line passed. Restored, in a form that allows for threads |
+| the benchmark's provider times an abandoned charge from its first attempt (401893ec) | No kinder. No such charge is answered sooner, so more holds expire. The audit is the same |
+| the benchmark's counts for each node became histograms | The same rule: one bucket ends at the goal, and 1% may be beyond it |
+| `PaceStoriesTest`'s known bug was given turns of 1 ms (0f1fd0c5) | Good cause. The bug had stopped showing without being mended. The assertion is the same |
+| `ThrottleTest`'s clients without keys | Stricter. It was expected to fail, and now asserts its limit, with the same workload |
+| `ForumAudit`, `ForumJudge`, `ForumSimulation`, `MemberTest` | Stricter. Rules were only added |
+| `GatheringStoriesTest` failed | The product was changed (0b4bb3cb), and the test was not |
+| all others | New cases, renames, or helpers that were moved |
+
+The reviewer's own four corrections of the outside check were reviewed by others: see [its verdicts](../faults/outside/verdicts.md#at-d8d7fdef-and-just-after).
