@@ -45,7 +45,6 @@ public final class Forwarder {
   private final Channels channels;
   private final Resequencer resequencer;
   private final Responder responder;
-  private final SlowStart slowStart = new SlowStart();
 
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
   private final ArrayDeque<Route> throttled = new ArrayDeque<>();
@@ -135,7 +134,6 @@ public final class Forwarder {
 
   /** Looks for the owners that are missing or silent, and gives up on errands that are overdue. */
   public void tick(long nowNanos) {
-    slowStart.tick(nowNanos);
     for (Route route : List.copyOf(routes.values())) {
       route.tick(nowNanos);
     }
@@ -147,10 +145,6 @@ public final class Forwarder {
     responder.tick(nowNanos, limits.deadlineNanos());
     gathering.tick(nowNanos);
     resequencer.tick(nowNanos);
-  }
-
-  SlowStart slowStart() {
-    return slowStart;
   }
 
   /** Sends one frame to each node for which there is news. */

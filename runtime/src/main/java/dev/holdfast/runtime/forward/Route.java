@@ -288,17 +288,14 @@ final class Route {
   }
 
   private void drainSoon() {
-    if (!drainsSoon && (!throttle.isIdle() || !unsent.isEmpty())) {
+    if (!drainsSoon && !throttle.isIdle()) {
       drainsSoon = true;
       forwarder.drainSoon(this);
     }
   }
 
   private void send(long nowNanos) {
-    while (owner != null
-        && !unsent.isEmpty()
-        && forwarder.hasRoom(owner)
-        && forwarder.slowStart().allows(sent.size(), nowNanos)) {
+    while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
       PendingInvocation invocation = unsent.remove();
       if (invocation.cancelled) {
         end(invocation, new Outcome.Refused(Refusal.CANCELLED));

@@ -8,7 +8,6 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -50,38 +49,6 @@ class ForwarderTest {
 
     assertThat(answer.body).isEqualTo("1");
     assertThat(rig.a.send(count).body).isEqualTo("1");
-  }
-
-  @Test
-  void aNodeThatHasStoodStillSendsItsBacklogAWindowAtATime() {
-    var runs = new ArrayList<Thing>();
-    rig.passMillis(10);
-    rig.standStill(Duration.ofSeconds(5));
-    rig.log.confirms = false;
-
-    var answers =
-        IntStream.range(0, 500)
-            .mapToObj(_ -> rig.outsider.submit(rig.get("x", runs::add)))
-            .toList();
-    rig.settle();
-    assertThat(runs).hasSize(SlowStart.ATTEMPTS_MAX);
-
-    rig.log.confirms = true;
-    rig.settle();
-    assertThat(answers).allMatch(answer -> answer.status == 200);
-  }
-
-  @Test
-  void andAllAtOnceAFewSecondsLater() {
-    var runs = new ArrayList<Thing>();
-    rig.passMillis(10);
-    rig.standStill(Duration.ofSeconds(5));
-    rig.log.confirms = false;
-
-    IntStream.range(0, 500).forEach(_ -> rig.outsider.submit(rig.get("x", runs::add)));
-    rig.passMillis(3100);
-
-    assertThat(runs).hasSize(500);
   }
 
   @Test

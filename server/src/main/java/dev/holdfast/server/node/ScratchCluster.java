@@ -3,7 +3,6 @@ package dev.holdfast.server.node;
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.link.Jars;
@@ -79,7 +78,7 @@ final class ScratchCluster {
   List<InetSocketAddress> start(Blueprint blueprint) {
     var starts = new ArrayList<CompletableFuture<InetSocketAddress>>();
     for (int i = 1; i <= NODES; i++) {
-      NodeId name = nameOf(i);
+      var name = new NodeId("scratch-" + i);
       var metrics = Metrics.withoutProcess();
       var node = new Assembly(configOf(name), blueprint, metrics, sockets, PEER_STRANGERS_MAX);
       nodes.add(node);
@@ -93,25 +92,6 @@ final class ScratchCluster {
   void stallOne() {
     Assembly node = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
     node.loop().execute(() -> LockSupport.parkNanos(STALL_NANOS));
-  }
-
-  /** Holds one node up until the others have taken its shards over. */
-  void pauseOne() {
-    long nanos = real.replication().silenceNanos() + 2 * real.replication().heartbeatNanos();
-    nodes.getLast().loop().execute(() -> LockSupport.parkNanos(nanos));
-  }
-
-  /** Each node gives its shards to the next, so that the busiest object changes owner too. */
-  void rotateOwners() {
-    for (int i = 0; i < nodes.size(); i++) {
-      Node giver = Objects.requireNonNull(engines.get(nodes.get(i))).node();
-      NodeId heir = nameOf((i + 1) % nodes.size() + 1);
-      nodes
-          .get(i)
-          .loop()
-          .execute(() ->
-              giver.shards().served().forEach(shard -> giver.replicator().handOver(shard, heir)));
-    }
   }
 
   /** Announces a rush on one shard, so that the balancer moves others out of its way. */
@@ -142,10 +122,6 @@ final class ScratchCluster {
     }
     Folders.deleteTree(folder);
     Folders.deleteTree(runFolder);
-  }
-
-  private static NodeId nameOf(int number) {
-    return new NodeId("scratch-" + number);
   }
 
   private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics) {

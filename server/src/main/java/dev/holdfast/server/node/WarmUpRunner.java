@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WarmUpRunner {
   private static final Logger log = LoggerFactory.getLogger(WarmUpRunner.class);
-  private static final Duration ACT_MAX = Duration.ofSeconds(5);
+  private static final Duration ACT_MAX = Duration.ofSeconds(3);
 
   private static final long STALL_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -68,7 +68,7 @@ final class WarmUpRunner {
   private void run(Blueprint application) {
     Halt.confine(this::fail);
     // The real node is a replica already, and live writes wait for it.
-    Precedence.rehearse();
+    Precedence.yieldToRequests();
     try {
       Folders.deleteTree(folder);
       if (application.rehearsal().isPresent() && config.rehearsal().isPositive()) {
@@ -103,7 +103,7 @@ final class WarmUpRunner {
         long end = start + length / acts * act;
         // On a slow machine, one act may use up the next one's time.
         if (end - System.nanoTime() > 0) {
-          playAct(sealed, script, understudy, end, act < acts);
+          playAct(sealed, script, end, act < acts);
         }
       }
     }
@@ -114,8 +114,7 @@ final class WarmUpRunner {
     log.info("Rehearsed {} requests", answered);
   }
 
-  private void playAct(
-      Blueprint sealed, Rehearsal script, StubService services, long endNanos, boolean withMishaps)
+  private void playAct(Blueprint sealed, Rehearsal script, long endNanos, boolean withMishaps)
       throws Exception {
     var cluster = new ScratchCluster(config, folder);
     try {
@@ -123,12 +122,6 @@ final class WarmUpRunner {
       try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {
         if (withMishaps) {
           cluster.expectRush();
-          playPart(cluster, endNanos, 3);
-          // A real new owner inherits thousands of calls, and not just a round trip's worth.
-          var _ = curtain.await(services.fallSilent().toNanos(), TimeUnit.NANOSECONDS);
-          cluster.rotateOwners();
-          playPart(cluster, endNanos, 4);
-          cluster.pauseOne();
           playPart(cluster, endNanos, 2);
           cluster.handOverFirst();
           playPart(cluster, endNanos, 2);

@@ -35,8 +35,6 @@ public final class Precedence {
   /** Enough for a node's feeds, which have the most threads. */
   private static final int CORNER_CORES_MIN = 4;
 
-  private static final ThreadLocal<Boolean> REHEARSES = new InheritableThreadLocal<>();
-
   private Precedence() {}
 
   public static int currentThreadId() {
@@ -49,16 +47,7 @@ public final class Precedence {
 
   /** For the calling thread, for which clients wait, and which works in short bursts. */
   public static void carryRequests() {
-    if (!Boolean.TRUE.equals(REHEARSES.get())) {
-      Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
-    }
-  }
-
-  /** For the calling thread, and those that it starts, whose requests are not real. */
-  public static void rehearse() {
-    REHEARSES.set(true);
-    Kernel.setNice(Kernel.THIS_THREAD, RUNAWAY);
-    Kernel.setSlice(Kernel.THIS_THREAD, Kernel.USUAL_SLICE);
+    Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
   }
 
   /** For a thread that is stuck in a handler. */

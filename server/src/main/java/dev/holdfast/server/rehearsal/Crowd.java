@@ -71,13 +71,9 @@ public final class Crowd implements AutoCloseable {
     return open.get(ThreadLocalRandom.current().nextInt(open.size()));
   }
 
-  /**
-   * Half of the visits share one id throughout, whose tables outgrow the cache. Ids differ in
-   * length, since they are part of every key, and buffers for keys must grow.
-   */
+  /** Ids differ in length, since they are part of every key, and buffers for keys must grow. */
   String busyId() {
-    boolean isLasting = ThreadLocalRandom.current().nextBoolean();
-    long serial = firstId + (isLasting ? 0 : answered.get() / REQUESTS_PER_BUSY_ID);
+    long serial = firstId + answered.get() / REQUESTS_PER_BUSY_ID;
     return "busy-" + "0".repeat((int) (serial * 13 % ID_PADDING_MAX)) + serial;
   }
 

@@ -49,11 +49,10 @@ public final class StubService implements AutoCloseable {
 
   private static final Duration TIMEOUT_MAX = Duration.ofMillis(500);
 
-  private static final Duration SILENCE = Duration.ofMillis(400);
   private static final int BODY_BYTES_MAX = 1 << 20;
 
   /** Over HTTP/1.1 each call under way takes two of the process's descriptors. */
-  private static final int HTTP1_CALLS_MAX = 768;
+  private static final int HTTP1_CALLS_MAX = 512;
 
   /** One connection for each throw-away node, and one that is closing. */
   private static final int CONNECTIONS_PER_CALL = 4;
@@ -65,7 +64,6 @@ public final class StubService implements AutoCloseable {
   private final Password password;
   private final SocketBudget allSockets;
   private final Loop loop = new Loop("understudy");
-  private volatile long silentUntilNanos = System.nanoTime();
 
   /** Takes a call, and later hands its answer to {@code reply}. */
   interface Role {
@@ -108,12 +106,6 @@ public final class StubService implements AutoCloseable {
     }
   }
 
-  /** Holds back all answers for a while, so that calls pile up, and returns for how long. */
-  public Duration fallSilent() {
-    silentUntilNanos = System.nanoTime() + SILENCE.toNanos();
-    return SILENCE;
-  }
-
   @Override
   public void close() {
     loop.close();
@@ -131,8 +123,7 @@ public final class StubService implements AutoCloseable {
         random.nextInt(LATE_ONE_IN) == 0
             ? 2 * TIMEOUT_MAX.toNanos()
             : random.nextLong(DELAY_NANOS_MAX);
-    loop.after(
-        nanos + Math.max(0, silentUntilNanos - System.nanoTime()), () -> reply.accept(answer));
+    loop.after(nanos, () -> reply.accept(answer));
   }
 
   private void accept(SocketChannel channel, SocketBudget sockets, boolean http2, Role role) {
