@@ -7,7 +7,7 @@ import dev.holdfast.runtime.port.Limits;
  * Divides the heap among all that clients, watchers, peers and outside services can make a node
  * hold. Any of them may be full at once, so the shares are in one place, where they can be added
  * up. The rest, about a third, is for the node itself and for the collector to work in. Four shares
- * may be overdrawn, as {@code docs/security.md} says, and at worst over an eighth is left.
+ * may be overdrawn, as {@code server/README.md} says, and at worst over an eighth is left.
  */
 public record HeapBudget(long heapBytes) {
   private static final int PARTS = 32;

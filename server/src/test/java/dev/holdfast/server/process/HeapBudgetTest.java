@@ -29,7 +29,7 @@ class HeapBudgetTest {
 
     assertThat(bounds).isBetween(heap.heapBytes() / 2, heap.heapBytes() * 2 / 3);
 
-    // What docs/security.md allows beyond the shares.
+    // What server/README.md allows beyond the shares.
     long views = limits.nodeViewBytes();
     long busyObjects = 2 * limits.nodeWaitingBytes();
     long repliesBesideFullMailboxes = limits.nodeWaitingBytes();
