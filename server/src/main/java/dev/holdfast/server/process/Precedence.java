@@ -85,7 +85,10 @@ public final class Precedence {
    * of them run at once, just while the threads that wait for their code have least time to spare.
    */
   public static void demoteCompilers() {
-    forThreadsNamed("C[12] Compiler.*", threadId -> Kernel.setNice(threadId, BULK));
+    // A small host that is full because its code is cold would only stay so for longer.
+    if (Runtime.getRuntime().availableProcessors() >= 2 * CORNER_CORES_MIN) {
+      forThreadsNamed("C[12] Compiler.*", threadId -> Kernel.setNice(threadId, BULK));
+    }
   }
 
   /** Returns the last three eighths of the cores, or all where there are too few to part. */
