@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Compiled code leaves out the branches that it has not seen taken, and is thrown away when one
  * is. Starting, changing owners and stopping take many such branches, so one long run would end by
- * undoing its own work. Hence short acts, each on a new cluster, and no mishaps in the last. That one
- * is longer, since other branches are taken only by an object with tens of thousands of rows.
+ * undoing its own work. Hence short acts, each on a new cluster, and no mishaps in the last. That
+ * one is longer, since other branches are taken only by an object with tens of thousands of rows.
  */
 final class WarmUpRunner {
   private static final Logger log = LoggerFactory.getLogger(WarmUpRunner.class);

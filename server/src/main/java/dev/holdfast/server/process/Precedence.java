@@ -81,8 +81,8 @@ public final class Precedence {
   }
 
   /**
-   * Makes the JIT's threads nice, and so those that they start. When traffic changes, several
-   * of them run at once, just while the threads that wait for their code have least time to spare.
+   * Makes the JIT's threads nice, and so those that they start. When traffic changes, several of
+   * them run at once, just while the threads that wait for their code have least time to spare.
    */
   public static void demoteCompilers() {
     // A small host that is full because its code is cold would only stay so for longer.
