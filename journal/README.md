@@ -157,6 +157,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The observer's share](the-observer.md): two thirds of the slow requests came while the benchmark scraped the nodes.
 - [One heap, one budget](one-heap.md): adding up all the bounds.
 - [An ordinary second](an-ordinary-second.md): a request's time hop by hop, the linger, and what makes a bad second.
+- [Tracing the sale's tail](tracing-the-tails.md): where slow requests wait, traps, pinned threads, and a rehearsal that ends by its work.
 - [Huge pages](huge-pages.md): what a cache miss costs, and why ZGC stays.
 - [What a stranger can make a node hold](what-a-stranger-can-hold.md): connections, replies in transit, threads and descriptors, and whom to close.
 - [What strangers leave behind](what-strangers-leave-behind.md): JSON field names, objects' own fields, pings and log lines.
