@@ -65,6 +65,20 @@ class MirrorTest {
   }
 
   @Test
+  void laggardsShareTheChangesThatOneOfThemHasHadDecoded() {
+    var encoding = new Encoding(() -> Newsroom.WORDS, TimeLimit.NONE);
+    var history = new History();
+    history.add(push(FIRST, 0, "old"), 0, 1, 0, 1 << 20);
+    history.add(push(FIRST, 1, "new"), 1, 2, 5_000_000_000L, 1 << 20);
+
+    List<Object> forFirst = history.changesAfter(0, encoding);
+    List<Object> forSecond = history.changesAfter(0, encoding);
+
+    assertThat(forSecond).containsExactly("old", "new");
+    assertThat(forSecond.getFirst()).isSameAs(forFirst.getFirst());
+  }
+
+  @Test
   void aViewThatGrowsByItsChangesWeighsMoreWhenThoseHaveLeftTheHistory() {
     givenAnEmptyCopyOf(Newsroom.WORDS);
 
@@ -166,8 +180,11 @@ class MirrorTest {
   }
 
   private void offer(Stamp stamp, long from, String change, long nowNanos) {
+    assertThat(mirror.offerChanges(push(stamp, from, change), nowNanos)).isTrue();
+  }
+
+  private static Push push(Stamp stamp, long from, String change) {
     byte[] bytes = TEXT.encode(change, new ChangeHeader(stamp.lineage().changes()));
-    var push = new Push(TOPIC, stamp, from, from + 1, new Encoder().bytes(bytes).toBytes());
-    assertThat(mirror.offerChanges(push, nowNanos)).isTrue();
+    return new Push(TOPIC, stamp, from, from + 1, new Encoder().bytes(bytes).toBytes());
   }
 }
