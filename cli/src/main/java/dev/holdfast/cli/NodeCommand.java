@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
   static final int PORTS = 3;
 
-  /** As much as leaves a restart under ten seconds. */
+  /** As much as leaves a restart under ten seconds, where cores are plenty. */
   static final Duration REHEARSAL = Duration.ofSeconds(7);
 
   @Option(
@@ -121,7 +121,8 @@ final class NodeCommand implements Callable<Integer> {
       showDefaultValue = Visibility.NEVER,
       description =
           "How long the node plays the application's sample traffic to itself before it takes"
-              + " clients, to get its code compiled. The default is 7s, and 0s is not at all.")
+              + " clients, to get its code compiled. A busy host takes up to as long again, but at"
+              + " most 10s more. The default is 7s, and 0s is not at all.")
   Duration rehearsal = REHEARSAL;
 
   /**

@@ -36,6 +36,14 @@ final class WarmUpRunner {
 
   private static final long STALL_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
+  /**
+   * The last act goes on until so many requests have been answered in all, since a busy host gets
+   * little done in the usual time. It adds no more than that time again.
+   */
+  private static final long REQUESTS_WANTED = 120_000;
+
+  private static final Duration OVERTIME_MAX = Duration.ofSeconds(10);
+
   /** For the last act to be cleared away. */
   private static final Duration END_PATIENCE = Duration.ofSeconds(5);
 
@@ -95,7 +103,7 @@ final class WarmUpRunner {
     long length = config.rehearsal().toNanos();
     long early = length - Math.min(length / 5 * 3, LAST_ACT_MAX.toNanos());
     long earlyActs = Math.ceilDiv(early, ACT_MAX.toNanos());
-    log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
+    log.info("Rehearsing for at least {} ms before taking clients", config.rehearsal().toMillis());
     // The heap moves meanwhile, and the compiled code and buffers afterwards.
     Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::request);
     // The throw-away nodes take a third, and their clients' ends are in this process too.
@@ -132,10 +140,23 @@ final class WarmUpRunner {
           cluster.crashLast();
         }
         playPart(cluster, endNanos, 1);
+        if (!withMishaps) {
+          playOvertime(cluster, crowd, endNanos);
+        }
         answered += crowd.answered();
       }
     } finally {
       cluster.discard();
+    }
+  }
+
+  private void playOvertime(ScratchCluster cluster, Crowd crowd, long fromNanos)
+      throws InterruptedException {
+    long overtimeNanos = Math.min(config.rehearsal().toNanos(), OVERTIME_MAX.toNanos());
+    while (answered + crowd.answered() < REQUESTS_WANTED
+        && System.nanoTime() - fromNanos < overtimeNanos
+        && !curtain.await(STALL_GAP_NANOS, TimeUnit.NANOSECONDS)) {
+      cluster.stallOne();
     }
   }
 

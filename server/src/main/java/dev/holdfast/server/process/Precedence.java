@@ -81,7 +81,7 @@ public final class Precedence {
   }
 
   /**
-   * Makes the JIT's threads nice, and so those that they start. When traffic changes, up to a dozen
+   * Makes the JIT's threads nice, and so those that they start. When traffic changes, several
    * of them run at once, just while the threads that wait for their code have least time to spare.
    */
   public static void demoteCompilers() {
