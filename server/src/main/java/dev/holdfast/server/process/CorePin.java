@@ -33,7 +33,8 @@ public final class CorePin {
     if (HAS_SPARE_CORES
         && ++bursts >= BURSTS_PER_REVIEW_MIN
         && nowNanos - reviewedAtNanos >= REVIEW_NANOS) {
-      setPinned(deservesPin(nowNanos - reviewedAtNanos));
+      setPinned(deservesPin(nowNanos - reviewedAtNanos)
+          && nowNanos / 1_500_000_000 % 3 >= (System.getenv("TURNS") == null ? 0 : Thread.currentThread().getName().startsWith("turn") ? 1 : 2));
       reviewedAtNanos = nowNanos;
       bursts = 0;
     }
