@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.feed;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the latest, which every watcher needs, are kept decoded. A busy feed's whole history
  * would be a million objects for the collector to trace and move, for the sake of a few laggards.
+ * But laggards come in waves, so what one of them has had decoded stays, weakly, for the next.
  */
 final class History {
   private static final long KEPT_NANOS = 20_000_000_000L;
   private static final long DECODED_NANOS = 1_000_000_000;
   private static final int DECODED_CHANGE_BYTES = 64;
+  private static final WeakReference<List<Object>> NOT_DECODED = new WeakReference<>(null);
 
   /** The part of a push that follows {@code from}, as far as {@code through}. */
   private static final class Step {
@@ -22,7 +25,11 @@ final class History {
     final long from;
     final long through;
     final long atNanos;
-    @Nullable List<Object> decoded;
+    WeakReference<List<Object>> decoded = NOT_DECODED;
+
+    /** Keeps {@link #decoded} from the collector while this step is among the latest. */
+    @SuppressWarnings("unused")
+    @Nullable List<Object> pinned;
 
     Step(Push push, long from, long through, long atNanos) {
       this.push = push;
@@ -50,7 +57,7 @@ final class History {
     }
     while (latest.getFirst().from < start()
         || atNanos - latest.getFirst().atNanos > DECODED_NANOS) {
-      latest.removeFirst().decoded = null;
+      latest.removeFirst().pinned = null;
     }
   }
 
@@ -87,10 +94,11 @@ final class History {
   }
 
   private List<Object> changesOf(Step step, Encoding encoding) {
-    List<Object> changes = step.decoded;
+    List<Object> changes = step.decoded.get();
     if (changes == null) {
       changes = encoding.changes(step.push, step.from, step.through);
-      step.decoded = step.from >= latest.getFirst().from ? changes : null;
+      step.decoded = new WeakReference<>(changes);
+      step.pinned = step.from >= latest.getFirst().from ? changes : null;
     }
     return changes;
   }
