@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,9 @@ public final class Precedence {
   /** Enough for a node's feeds, which have the most threads. */
   private static final int CORNER_CORES_MIN = 4;
 
+  /** Set on a thread that has yielded to requests, and on all that descend from it. */
+  private static final ThreadLocal<Boolean> YIELDS = new InheritableThreadLocal<>();
+
   private Precedence() {}
 
   public static int currentThreadId() {
@@ -47,7 +51,9 @@ public final class Precedence {
 
   /** For the calling thread, for which clients wait, and which works in short bursts. */
   public static void carryRequests() {
-    Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
+    if (YIELDS.get() == null) { // A rehearsal's loops must not cut in on the real node's.
+      Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
+    }
   }
 
   /** For a thread that is stuck in a handler. */
@@ -59,6 +65,7 @@ public final class Precedence {
 
   /** For the calling thread, and those that it starts, which keep no client waiting. */
   public static void yieldToRequests() {
+    YIELDS.set(true);
     Kernel.setNice(Kernel.THIS_THREAD, BULK);
     Kernel.setSlice(Kernel.THIS_THREAD, Kernel.USUAL_SLICE);
   }
@@ -70,15 +77,15 @@ public final class Precedence {
 
   /** The same for RocksDB's own workers, which can be found only by their names. */
   public static void retireRocksThreads() {
-    try (var threads = Files.newDirectoryStream(THREADS)) {
-      for (Path thread : threads) {
-        if (nameOf(thread).startsWith("rocksdb:")) {
-          retire(idOf(thread));
-        }
-      }
-    } catch (IOException notLinux) {
-      log.debug("Cannot list this process's threads", notLinux);
-    }
+    forThreadsNamed("rocksdb:.*", Precedence::retire);
+  }
+
+  /**
+   * Makes the JIT's threads nice, and so those that they start. When traffic changes, up to a dozen
+   * of them run at once, just while the threads that wait for their code have least time to spare.
+   */
+  public static void demoteCompilers() {
+    forThreadsNamed("C[12] Compiler.*", threadId -> Kernel.setNice(threadId, BULK));
   }
 
   /** Returns the last three eighths of the cores, or all where there are too few to part. */
@@ -95,6 +102,18 @@ public final class Precedence {
     Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
     int firstThreadId = (int) ProcessHandle.current().pid();
     Kernel.setCores(threadId, cornerOf(Kernel.coresOf(firstThreadId)));
+  }
+
+  private static void forThreadsNamed(String pattern, IntConsumer action) {
+    try (var threads = Files.newDirectoryStream(THREADS)) {
+      for (Path thread : threads) {
+        if (nameOf(thread).strip().matches(pattern)) {
+          action.accept(idOf(thread));
+        }
+      }
+    } catch (IOException notLinux) {
+      log.debug("Cannot list this process's threads", notLinux);
+    }
   }
 
   private static int idOf(Path thread) {
