@@ -7,10 +7,11 @@ import java.util.random.RandomGenerator;
 
 /** An on-sale in miniature, which each node plays to itself before it meets real buyers. */
 final class OpeningNight implements Rehearsal {
-  private static final int[] SIZES = {2_000, 50_000, 1_000_000, 4_000_000};
+  private static final int[] BUSY_SIZES = {1_000_000, 4_000_000};
+  private static final int[] QUIET_SIZES = {100, 2_000, 50_000};
   private static final int REQUESTS_PER_VISIT = 100;
-  private static final int QUIET_SHOWS = 300;
-  private static final int ACCOUNTS = 20_000;
+  private static final int QUIET_SHOWS = 3_000;
+  private static final int ACCOUNTS = 500_000;
   private static final int PARTY_MAX = 16;
   private static final int PAGE_MAX = 1_000;
   private static final String HOLD_FIELD = "\"hold\":\"";
@@ -18,11 +19,11 @@ final class OpeningNight implements Rehearsal {
   @Override
   public void visit(Client client) {
     if (client.random().nextInt(8) > 0) {
-      visitShow(client, client.busyId(), REQUESTS_PER_VISIT);
+      visitShow(client, client.busyId(), BUSY_SIZES, REQUESTS_PER_VISIT);
       return;
     }
     for (int i = 0; i < REQUESTS_PER_VISIT / 4; i++) {
-      visitShow(client, "quiet-" + client.random().nextInt(QUIET_SHOWS), 3);
+      visitShow(client, "quiet-" + skewed(client.random(), QUIET_SHOWS), QUIET_SIZES, 3);
     }
   }
 
@@ -34,28 +35,28 @@ final class OpeningNight implements Rehearsal {
     return body.hashCode() % 8 == 0 ? "{\"status\":\"declined\"}" : "{\"status\":\"approved\"}";
   }
 
-  private static void visitShow(Client client, String id, int requests) {
+  private static void visitShow(Client client, String id, int[] sizes, int requests) {
     RandomGenerator random = client.random();
     String show = "/shows/" + id;
-    int seats = SIZES[Math.floorMod(id.hashCode(), SIZES.length)];
+    int seats = sizes[Math.floorMod(id.hashCode(), sizes.length)];
     // Short enough that some holds expire before they are paid for.
-    int holdMillis = seats <= SIZES[1] ? 110 : 10_000;
+    int holdMillis = seats < BUSY_SIZES[0] ? 110 : 450;
     client.send("PUT", show, "{\"seats\":" + seats + ",\"holdMillis\":" + holdMillis + "}");
-    if (random.nextInt(4 * REQUESTS_PER_VISIT) < requests) {
+    if (random.nextInt(10 * REQUESTS_PER_VISIT) < requests) {
       client.watch(show + "/watch");
     }
     var holds = new ArrayList<String>();
     for (int i = 0; i < requests; i++) {
       int choice = random.nextInt(100);
-      if (choice < 74 || holds.isEmpty()) {
+      if (choice < 83 || holds.isEmpty()) {
         hold(client, show, seats, holds);
-      } else if (choice < 80) {
+      } else if (choice < 86) {
         client.send("GET", show + "/seats/" + skewed(random, seats), "");
-      } else if (choice < 85) {
+      } else if (choice < 89) {
         client.send("GET", show, "");
-      } else if (choice < 91) {
-        client.send("GET", "/accounts/" + account(random), "");
       } else if (choice < 93) {
+        client.send("GET", "/accounts/" + account(random), "");
+      } else if (choice < 94) {
         int limit = 1 + skewed(random, PAGE_MAX);
         client.send("GET", show + "/holds?after=" + skewed(random, 10_000) + "&limit=" + limit, "");
       } else {
@@ -67,7 +68,7 @@ final class OpeningNight implements Rehearsal {
 
   private static void hold(Client client, String show, int seats, List<String> holds) {
     RandomGenerator random = client.random();
-    int count = 1 + skewed(random, PARTY_MAX);
+    int count = 1 + skewed(random, 1 + skewed(random, PARTY_MAX));
     int first = skewed(random, seats - count);
     var body = new StringBuilder("{\"buyer\":\"buyer-" + random.nextLong() + "\",\"seats\":[");
     for (int i = 0; i < count; i++) {

@@ -48,6 +48,9 @@ final class ScratchCluster {
   private static final long CACHE_BYTES = 2 << 20;
   private static final long UNFOLDED_BYTES_MAX = 4 << 20;
 
+  /** With bounds so many times as large, an object can grow as it does in a real rush. */
+  private static final int ROOMY_SCALE = 16;
+
   /** It sets the balancer's pace, whose first message would otherwise come in a real rush. */
   private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -59,6 +62,7 @@ final class ScratchCluster {
   private static final Executor THREAD_EACH = Thread.ofPlatform().name("rehearsal").daemon()::start;
 
   private final NodeConfig real;
+  private final int scale;
   private final Path folder;
   private final Path runFolder;
   private final ScratchCoordinator coordinator = new ScratchCoordinator(NODES);
@@ -67,7 +71,8 @@ final class ScratchCluster {
   private final Map<Assembly, Engine> engines = new ConcurrentHashMap<>();
 
   /** Of the real node's configuration it takes only timings, bounds and credentials. */
-  ScratchCluster(NodeConfig real, Path folder) {
+  ScratchCluster(NodeConfig real, Path folder, boolean cramped) {
+    scale = cramped ? 1 : ROOMY_SCALE;
     this.real = real;
     this.folder = folder;
     byte[] place = folder.toAbsolutePath().toString().getBytes(StandardCharsets.UTF_8);
@@ -145,7 +150,7 @@ final class ScratchCluster {
     return new SocketBudget(Math.clamp(spare, 1, HeapBudget.ofThisProcess().connectionsMax()));
   }
 
-  private static Settings hastened(Settings real) {
+  private Settings hastened(Settings real) {
     return new Settings(
         real.heartbeatNanos(),
         real.silenceNanos(),
@@ -156,14 +161,15 @@ final class ScratchCluster {
         real.repairBytesPerSecond(),
         real.batchBytes(),
         real.windowBytes(),
-        Math.min(real.unfoldedBytesMax(), UNFOLDED_BYTES_MAX),
+        Math.min(real.unfoldedBytesMax(), scale * UNFOLDED_BYTES_MAX),
         real.retainedBytesMax(),
-        CHECKPOINT_BYTES);
+        scale * CHECKPOINT_BYTES);
   }
 
-  private static Limits withSmallCache(Limits real) {
+  private Limits withSmallCache(Limits real) {
+    long cacheBytes = Math.clamp(real.nodeCacheBytes() / 8, CACHE_BYTES, scale * CACHE_BYTES);
     return real.withMemory(
-        real.nodeWaitingBytes(), CACHE_BYTES, real.nodeWindowBytes(), real.nodeViewBytes());
+        real.nodeWaitingBytes(), cacheBytes, real.nodeWindowBytes(), real.nodeViewBytes());
   }
 
   private NodeConfig configOf(NodeId name) {

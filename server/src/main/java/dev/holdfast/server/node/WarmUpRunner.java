@@ -26,11 +26,13 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Compiled code leaves out the branches that it has not seen taken, and is thrown away when one
  * is. Starting, changing owners and stopping take many such branches, so one long run would end by
- * undoing its own work. Hence short acts, each on a new cluster, and no mishaps in the last.
+ * undoing its own work. Hence short acts, each on a new cluster, and no mishaps in the last. That one
+ * is longer, since other branches are taken only by an object with tens of thousands of rows.
  */
 final class WarmUpRunner {
   private static final Logger log = LoggerFactory.getLogger(WarmUpRunner.class);
-  private static final Duration ACT_MAX = Duration.ofSeconds(3);
+  private static final Duration ACT_MAX = Duration.ofSeconds(4);
+  private static final Duration LAST_ACT_MAX = Duration.ofSeconds(20);
 
   private static final long STALL_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -91,7 +93,8 @@ final class WarmUpRunner {
   private void playActs(Blueprint application, Rehearsal script) throws Exception {
     long start = System.nanoTime();
     long length = config.rehearsal().toNanos();
-    long acts = Math.ceilDiv(length, ACT_MAX.toNanos());
+    long early = length - Math.min(length / 5 * 3, LAST_ACT_MAX.toNanos());
+    long earlyActs = Math.ceilDiv(early, ACT_MAX.toNanos());
     log.info("Rehearsing for {} ms before taking clients", config.rehearsal().toMillis());
     // The heap moves meanwhile, and the compiled code and buffers afterwards.
     Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::request);
@@ -99,11 +102,11 @@ final class WarmUpRunner {
     var sockets = new SocketBudget(SocketBudget.ofThisProcess().max() / 6);
     try (var understudy = new StubService(script, password, sockets)) {
       Blueprint sealed = application.forRehearsal(understudy::replace, password);
-      for (long act = 1; act <= acts && curtain.getCount() > 0; act++) {
-        long end = start + length / acts * act;
+      for (long act = 1; act <= earlyActs + 1 && curtain.getCount() > 0; act++) {
+        long end = start + (act <= earlyActs ? early / earlyActs * act : length);
         // On a slow machine, one act may use up the next one's time.
         if (end - System.nanoTime() > 0) {
-          playAct(sealed, script, end, act < acts);
+          playAct(sealed, script, end, act <= earlyActs);
         }
       }
     }
@@ -116,7 +119,7 @@ final class WarmUpRunner {
 
   private void playAct(Blueprint sealed, Rehearsal script, long endNanos, boolean withMishaps)
       throws Exception {
-    var cluster = new ScratchCluster(config, folder);
+    var cluster = new ScratchCluster(config, folder, /* cramped= */ withMishaps);
     try {
       List<InetSocketAddress> nodes = cluster.start(sealed);
       try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {

@@ -20,6 +20,7 @@ public final class Crowd implements AutoCloseable {
   private static final int CLIENTS = 96;
   private static final int REQUESTS_PER_SECOND_MAX = 30_000;
   private static final int REQUESTS_PER_BUSY_ID = 3_000;
+  private static final int MOVE_ON_ONE_IN = 6;
   private static final int ID_PADDING_MAX = 32;
   private static final long PAUSE_NANOS_MAX =
       2 * Duration.ofSeconds(CLIENTS).toNanos() / REQUESTS_PER_SECOND_MAX;
@@ -71,9 +72,13 @@ public final class Crowd implements AutoCloseable {
     return open.get(ThreadLocalRandom.current().nextInt(open.size()));
   }
 
-  /** Ids differ in length, since they are part of every key, and buffers for keys must grow. */
+  /**
+   * Most visits keep to the first, so that it grows large. Ids differ in length, since they are
+   * part of every key, and buffers for keys must grow.
+   */
   String busyId() {
-    long serial = firstId + answered.get() / REQUESTS_PER_BUSY_ID;
+    boolean movesOn = ThreadLocalRandom.current().nextInt(MOVE_ON_ONE_IN) == 0;
+    long serial = firstId + (movesOn ? answered.get() / REQUESTS_PER_BUSY_ID : 0);
     return "busy-" + "0".repeat((int) (serial * 13 % ID_PADDING_MAX)) + serial;
   }
 

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -46,6 +47,9 @@ public final class StubService implements AutoCloseable {
 
   /** One in so many is answered too late, so that attempts time out as well. */
   private static final int LATE_ONE_IN = 500;
+
+  /** One answer in so many ends its HTTP/1.1 connection, since a rush dials thousands. */
+  private static final int CLOSE_ONE_IN = 8;
 
   private static final Duration TIMEOUT_MAX = Duration.ofMillis(500);
 
@@ -181,6 +185,7 @@ public final class StubService implements AutoCloseable {
       var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
       response.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/json");
       response.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+      HttpUtil.setKeepAlive(response, ThreadLocalRandom.current().nextInt(CLOSE_ONE_IN) > 0);
       context.writeAndFlush(response);
     }
   }
