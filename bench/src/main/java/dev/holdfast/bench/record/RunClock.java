@@ -20,6 +20,7 @@ public final class RunClock {
 
   public void startAt(long sharedNanos) {
     originNanos = sharedNanos;
+    Spans.add(9, sharedNanos, sharedNanos, 0);
   }
 
   /** Time since the load began, warm-up included; negative just before. */

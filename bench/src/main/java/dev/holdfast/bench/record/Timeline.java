@@ -22,6 +22,9 @@ public final class Timeline {
   }
 
   public void record(Traffic traffic, Measure measure, long dueMicros, long atMicros) {
+    if (measure.ordinal() <= 3) Spans.add(10 + traffic.ordinal(), dueMicros, atMicros, 0);
+    if (measure == Measure.FIRST_SEND && atMicros - dueMicros > 2000)
+      Spans.add(20 + traffic.ordinal(), dueMicros, atMicros, 0);
     record(traffic, measure, dueMicros, atMicros, 1);
   }
 

@@ -130,6 +130,7 @@ public final class SegmentedLog implements WriteAheadLog {
     writer.write(records);
     syncBeganNanos = IDLE;
     Totals before = totals;
+    dev.holdfast.runtime.Spans.add(2, began, System.nanoTime(), writer.end() - before.bytes());
     totals =
         new Totals(
             before.syncs() + 1,

@@ -53,6 +53,7 @@ public final class Loop implements Executor, AutoCloseable {
   private Loop(String name, IoHandlerFactory io) {
     this.name = name;
     var threads = new DefaultThreadFactory(name, true);
+    boolean isMain = name.equals("loop");
     RejectedExecutionHandler never = (_, _) -> {};
     thread =
         new SingleThreadIoEventLoop(
@@ -69,7 +70,11 @@ public final class Loop implements Executor, AutoCloseable {
             TASK_QUANTUM_MILLIS) {
           @Override
           protected int runIo() {
-            linger.after(burstNanos());
+            long took = burstNanos();
+            if (isMain && took > 500_000) {
+              dev.holdfast.runtime.Spans.add(1, burstBeganAtNanos, burstBeganAtNanos + took, 0);
+            }
+            linger.after(took);
             burstIsTimed = false;
             int events = super.runIo();
             burstNanos();

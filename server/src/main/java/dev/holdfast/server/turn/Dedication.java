@@ -30,6 +30,7 @@ final class Dedication {
   }
 
   private final Thread thread = Thread.currentThread();
+  private final int tid = dev.holdfast.server.process.Precedence.currentThreadId();
   private final Runnable task;
   private final boolean spins;
   private final AtomicReference<State> state = new AtomicReference<>(State.WAITING);
@@ -73,6 +74,7 @@ final class Dedication {
   boolean awaitOffer(BooleanSupplier mustEnd) {
     long since = System.nanoTime();
     busyNanos += since - ranFromNanos;
+    dev.holdfast.runtime.Spans.add(3, ranFromNanos, since, tid);
     for (long now = since; !hasCooled(now) && !mustEnd.getAsBoolean(); now = System.nanoTime()) {
       if (state.get() == State.OFFERED) {
         state.set(State.WAITING);
