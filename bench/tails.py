@@ -65,15 +65,20 @@ def run():
         lines.append(line)
         if line.startswith("Making "):
             sampler.start()
+            if ENV("SCHED"):
+                ours = lambda *fields: " || ".join(f'{f} ~ "{n}-*"' for f in fields for n in ("loop", "turn"))
+                perf = subprocess.Popen(["perf", "record", "-q", "-k", "mono", "-C", ",".join(map(str, os.sched_getaffinity(0))), "-o", D + "/sched", "-e", "sched:sched_switch",
+                                         "--filter", ours("prev_comm", "next_comm"), "-e", "sched:sched_waking", "--filter", ours("comm")],
+                                        stderr=subprocess.DEVNULL)
             if ENV("PERF"):
-                perf = subprocess.Popen(["perf", "record", "-q", "-k", "mono", "-F", "499", "-o", D + "/perf", "-p",
-                                         ",".join(map(str, nodes()))], stderr=subprocess.DEVNULL)
-        if line.startswith("Checking every"):
+                perf = subprocess.Popen(["perf", "record", "-q", "-k", "mono", "-F", "499", "-g", "-o", D + "/perf", "-C",
+                                         ",".join(map(str, os.sched_getaffinity(0)))], stderr=subprocess.DEVNULL)
+        if line.split()[:1] == [flags[flags.index("--duration") + 1]]:
             stop.set()
             sampler.join()
             if perf:
                 perf.send_signal(signal.SIGINT)
-                dumps = [subprocess.Popen([JCMD, str(p), "Compiler.perfmap"], stdout=subprocess.DEVNULL) for p in nodes()]
+                dumps = [subprocess.Popen([JCMD, str(p), "Compiler.perfmap"], stdout=subprocess.DEVNULL) for p in nodes() if ENV("PERF")]
                 for process in dumps + [perf]:
                     process.wait()
             if not ENV("AUDIT"):
@@ -87,7 +92,7 @@ if not ENV("AGAIN"):
     run()
 samples, names = pickle.load(open(D + "/samples", "rb"))
 output = read(D + "/output")
-if "Checking every" not in output:
+if "s  hot " not in output:
     sys.exit(output[-1500:])
 spans = {}
 for f in glob.glob(D + "/*.spans"):
@@ -207,20 +212,41 @@ print("time/busy/slow%:", *(f"{n} {s[at].mean() * 100:.0f}/{busy[20000:][s[20000
 print(f"traps {sum(t < 2000 for t, _ in traps)}+{sum(t >= 2000 for t, _ in traps)} c2 {sum(t < 2000 for t in compiled)}+{sum(t >= 2000 for t in compiled)}",
       f"turns>.5ms {length(long_turns).sum() / END * 100:.1f}% bursts>2ms {causes['loop'].mean() * 100:.1f}%")
 print(HEAD)
-worst = sorted(range(2000, END, 200), key=lambda lo: -pct(length(within(hot, lo, lo + 200))))[:7]
-for lo in [0, 200, 400, 800, 1400] + sorted(worst):
+worst = sorted(range(2000, END, 200), key=lambda lo: -pct(length(within(hot, lo, lo + 200))))[:5]
+for lo in [0, 400, 800] + sorted(worst):
     print(window(lo, lo + 200))
+loop_tid = max((k for k in samples[-1][1] if k[0] == owner and names[k].startswith("loop")),
+               key=lambda k: int(samples[-1][1][k].split()[0]))[1]
+script = lambda file, *more: subprocess.run(["perf", "script", "-i", f"{D}/{file}", *more], capture_output=True, text=True).stdout
+if os.path.exists(D + "/sched"):
+    since, lost = {}, defaultdict(Counter)
+    who = {str(hot_tid): "hot", str(loop_tid): "loop"}
+    for line in script("sched", "-F", "time,trace").splitlines():
+        if str(hot_tid) not in line and str(loop_tid) not in line:
+            continue
+        t = float(line.split(":")[0]) * 1e3 - T0 / 1e6
+        if not 0 < t < END:
+            continue
+        if m := re.search(r"prev_comm=(.*) prev_pid=(\d+).*prev_state=(\w).*next_pid=(\d+)", line):
+            if m[4] in who and m[4] in since:
+                ms = t - since.pop(m[4])
+                lost[who[m[4]] + (" <2s" if t < 2000 else "")][re.sub(r"[-#/\d ]", "", m[1])[:7] if ms > 0.5 else "short"] += ms
+            if m[2] in who and m[3] == "R":
+                since[m[2]] = t
+            else:
+                since.pop(m[2], None)
+        elif m := re.search(r" pid=(\d+)", line):
+            since[m[1]] = t
+    for name, c in sorted(lost.items()):
+        print(name, "ms behind:", *(f"{w} {n:.0f}" for w, n in c.most_common(7)))
 if os.path.exists(D + "/perf"):
-    text = subprocess.run(["perf", "script", "-i", D + "/perf", "--tid", str(hot_tid), "-F", "time,ip,sym,dso"],
-                          capture_output=True, text=True).stdout
-    parts = defaultdict(Counter)
-    for m in re.finditer(r"([\d.]+): +\w+ (.*) \((.*)\)", text):
-        t = int((float(m[1]) * 1e9 - T0) / 1e5)
-        if 0 <= t < END * 10 and busy[t]:
-            what = ("kernel" if "kernel" in m[3] else "interp" if m[2] == "Interpreter" else "java" if "perf-" in m[3]
-                    else ("gc" if "Z" in m[2] else "vm") if "libjvm" in m[3] else "rocks" if "rocks" in m[3] else "lib")
-            parts["first" if t < 10000 else "behind" if causes["mailbox"][t] else "usual"][what] += 1
-    for name, c in parts.items():
-        print(name, *(f"{w} {n * 100 // c.total()}" for w, n in c.most_common(6)))
+    for tid, name, long in (hot_tid, "turns", cover(long_turns, 1.5)), (loop_tid, "bursts", causes["loop"]):
+        frames, count = [Counter(), Counter()], [0, 0]
+        for stack in script("perf", "--tid", str(tid), "-F", "time,ip,sym").split("\n\n"):
+            if stack.strip() and 0 <= (t := int((float(stack.split(":")[0]) * 1e9 - T0) / 1e5)) < END * 10:
+                count[int(long[t])] += 1
+                frames[int(long[t])].update({".".join(l.split("(")[0].split()[-1].split(".")[-2:])[:50] for l in stack.strip().splitlines()[1:]})
+        excess = Counter({f: n / count[1] - frames[0][f] / count[0] for f, n in frames[1].items()})
+        print(f"long {name} ({count[1]} samples):", *(f"{f} {x * 100:.0f}" for f, x in excess.most_common(int(ENV("PERF", 12)))))
 if ENV("AUDIT"):
     print(output.strip().splitlines()[-1][:330])
