@@ -11,6 +11,8 @@ import numpy as np
 
 D = sys.argv[1]
 ENV = os.environ.get
+CORES = sorted(os.sched_getaffinity(0))
+FRONT, CORNER = CORES[:len(CORES) - len(CORES) * 3 // 8], CORES[len(CORES) - len(CORES) * 3 // 8:]
 JCMD = glob.glob("/usr/lib/jvm/*25*/bin/jcmd")[0]
 
 
@@ -27,9 +29,9 @@ def nodes():
 
 
 def sample(stop, samples, names):
-    files = {}
+    files, pinned = {}, 0
     for turn in range(10**9):
-        if turn % 5 == 0:
+        if turn % 5 == 0 or ENV("PIN"):
             for pid in nodes():
                 for task in glob.glob(f"/proc/{pid}/task/*"):
                     key = pid, int(os.path.basename(task))
@@ -37,6 +39,10 @@ def sample(stop, samples, names):
                         names[key] = re.sub(r"[-#]?\d+(?! )", "", read(task + "/comm").strip())
                         try:
                             files[key] = os.open(task + "/schedstat", os.O_RDONLY)
+                            if ENV("PIN") and names[key] == "loop":
+                                os.sched_setaffinity(key[1], {FRONT[-1 - nodes().index(pid)]})
+                            elif ENV("PIN") and (cores := os.sched_getaffinity(key[1])) != set(CORNER) and key[1] != pid:
+                                os.sched_setaffinity(key[1], CORNER if names[key][0] in "CZ" else FRONT[:-6])
                         except OSError:
                             pass
         threads = {}
@@ -45,8 +51,13 @@ def sample(stop, samples, names):
                 threads[key] = os.pread(fd, 99, 0)
             except OSError:
                 pass
+        if ENV("PIN") and samples:
+            for key, now in threads.items():
+                if names[key] == "turn" and not pinned and int(now.split()[0]) - int(samples[-1][1].get(key, now).split()[0]) > 0.75 * (time.monotonic_ns() - samples[-1][0]):
+                    os.sched_setaffinity(pinned := key[1], {FRONT[-6]})
         disk = [l.split() for l in read("/proc/diskstats").splitlines() if " vda " in l]
-        samples.append((time.monotonic_ns(), threads, read("/proc/stat").split("\n")[0].split(), disk[:1]))
+        samples.append((time.monotonic_ns(), threads, read("/proc/stat").split("\n")[0].split(), disk[:1],
+                        [int(l.split()[4]) + int(l.split()[5]) for l in read("/proc/stat").splitlines()[1:] if l[:3] == "cpu"]))
         if stop.wait(0.1):
             return
 
@@ -211,7 +222,8 @@ print("time/busy/slow%:", *(f"{n} {s[at].mean() * 100:.0f}/{busy[20000:][s[20000
                             for n, s in states.items() if s[at].any()), f"cycles {len(phases['YMar'])}")
 print(f"traps {sum(t < 2000 for t, _ in traps)}+{sum(t >= 2000 for t, _ in traps)} c2 {sum(t < 2000 for t in compiled)}+{sum(t >= 2000 for t in compiled)}",
       f"turns>.5ms {length(long_turns).sum() / END * 100:.1f}% bursts>2ms {causes['loop'].mean() * 100:.1f}%")
-print(HEAD)
+a, b = samples[-40], samples[-10]
+print("cores' load", "".join(str(max(0, min(9, int(10 - (y - x) * 1e8 / (b[0] - a[0]))))) for x, y in zip(a[4], b[4])))
 worst = sorted(range(2000, END, 200), key=lambda lo: -pct(length(within(hot, lo, lo + 200))))[:5]
 for lo in [0, 400, 800] + sorted(worst):
     print(window(lo, lo + 200))
