@@ -180,7 +180,7 @@ def usage(lo, hi):
     nanos = max(1, last[0] - first[0])
     ran, waited, own = Counter(), Counter(), Counter()
     for key, now in last[1].items():
-        now, then = now.split(), first[1].get(key, b"0 0").split()
+        now, then = now.split(), first[1].get(key, now if hi - lo < 1000 else b"0 0").split()
         name = "hot" if key[1] == hot_tid else names[key].replace("ZWorker", "Z").split()[0][:9]
         ran[name] += (int(now[0]) - int(then[0])) / nanos
         if key[0] == owner:
@@ -222,6 +222,11 @@ print("time/busy/slow%:", *(f"{n} {s[at].mean() * 100:.0f}/{busy[20000:][s[20000
                             for n, s in states.items() if s[at].any()), f"cycles {len(phases['YMar'])}")
 print(f"traps {sum(t < 2000 for t, _ in traps)}+{sum(t >= 2000 for t, _ in traps)} c2 {sum(t < 2000 for t in compiled)}+{sum(t >= 2000 for t in compiled)}",
       f"turns>.5ms {length(long_turns).sum() / END * 100:.1f}% bursts>2ms {causes['loop'].mean() * 100:.1f}%")
+phase = (T0 + np.arange(len(busy)) * 10**5) % (45 * 10**8) / 1e9
+for i, name in enumerate(("free", "hot pinned", "both") if ENV("TURNS") else ()):
+    s = (phase > 1.5 * i + 0.25) & (phase < 1.5 * i + 1.5) & (np.arange(len(busy)) > 40000)
+    w = length(late)[s[at]]
+    print(f"{name}: busy {busy[s].mean() * 100:.0f} p50/90/99 {pct(w, 50):.2f} {pct(w, 90):.1f} {pct(w):.1f}")
 a, b = samples[-40], samples[-10]
 print("cores' load", "".join(str(max(0, min(9, int(10 - (y - x) * 1e8 / (b[0] - a[0]))))) for x, y in zip(a[4], b[4])))
 worst = sorted(range(2000, END, 200), key=lambda lo: -pct(length(within(hot, lo, lo + 200))))[:5]
