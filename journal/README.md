@@ -144,6 +144,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [What was not tuned for](what-was-not-tuned-for.md), beside the released build.
 - [One rule for overload](one-rule-for-overload.md), and [throttling a crowd](throttling-a-crowd.md) where it comes in.
 - [Ending an overload](ending-an-overload.md) when its cause ends, and [gathering a crowd's requests](gathering-requests.md) in a fleet.
+- [Overload at the full rate](overload-at-the-full-rate.md): reading ahead, pacing a crowd by its calls, and what an outage still costs.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.

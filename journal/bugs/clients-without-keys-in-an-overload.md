@@ -1,6 +1,6 @@
 # In an overload, clients without keys missed two old limits
 
-**One is met again, and one is open.** It costs refusals and time, and never an answer.
+**Fixed,** since [such requests are known by their content](../overload-at-the-full-rate.md#who-is-refused). The table is from before that. It cost refusals and time, and never an answer.
 
 **Found by** [running `ThrottleTest`'s old workload on the new throttle](../tests-across-the-new-engine.md#the-second-review). The throttle [tells a crowd that returns from one that leaves](../ending-an-overload.md) by its keys. The test's requests had none of their client's, and were given some.
 
@@ -11,4 +11,4 @@
 
 A tenfold crowd without keys also waits 250 ms for its refusals, with tens of thousands of requests at the entry node where 360 with keys would be.
 
-**Tests.** `ThrottleTest.clientsThatComeStraightBackGetFewRefusalsForEachAnswer` runs with and without keys. `aBacklogOfClientsWithoutKeysIsGoneWithinTenTicksToo` is expected to fail.
+**Tests.** `ThrottleTest.clientsThatComeStraightBackGetFewRefusalsForEachAnswer` runs with and without keys. `aBacklogOfClientsWithoutKeysIsGoneWithinTenTicksToo` now passes.
