@@ -13,7 +13,7 @@
 | `outage` | as without it | Behind from the first expiry. No answer for 10 s after the provider returned. 24 s at the end | No better: 31 s at the end. The host withheld 271 core-seconds, and the sale was behind before the outage |
 | `outage-takeover` | only the takeover's stall | not run | 4 to 90 ms while the provider was down, but 182 as it went and 1 s at the takeover. **Behind from its return,** and 20 s at the end |
 | `majority` | calm 5 s after | 24 s at the end | the same. [Mended since](#a-long-outage), in part |
-| `majority-returning` | 90% of capacity | 25,000 answers a second, and 31 s at the end | 23,000, and 32 s |
+| `majority-returning` | 90% of capacity | 25,000 answers a second, and 31 s at the end | 24,000, and 32 s |
 | `surge`, five times the rate | 90% of capacity; others within 20 ms; calm 2 s after | 24,000 a second (2,000 to 62,000); others 27 to 236 ms; then three seconds with hardly an answer | 27,000 (9,000 to 43,000, and 23,000 to 32,000 from its fourth second); others 34 to 222; then 133, 24 and 10 ms |
 | `surge-returning` | 90% until served | 24,000 a second, and 1,000 in two seconds; 31 s at the end | 26,000, and never under 12,000; 31 s, so buyers were given up |
 
@@ -90,7 +90,7 @@ A request with no key is known by its content, which ends [that bug](bugs/client
 | 100,000 | all granted, at 4.6 to 8.9 ms, with the hot thread 58% busy | 97,000 granted, p99 950 ms, 40 given up |
 | 150,000 | 132,000 granted, 38 given up | 86,000 granted, 506,597 given up, as the generator's queue passed 5 s |
 
-**At d8d7fdef the quiet machine had answered 123,000 a second, with half the refusals.** That was another benchmark, perhaps on another host, and its host withheld 0.5 core-seconds against 34. Prompt refusals may still have cost grants. The two commits must be timed in turn.
+**At d8d7fdef the quiet machine had answered 123,000 of 150,000 a second, with 64,000 refusals a second and not over 100,000.** That was another benchmark, perhaps on another host, and its host withheld 0.5 core-seconds against 34. Prompt refusals may still have cost grants. The two commits must be timed in turn.
 
 ## What calls and HTTP cost
 
