@@ -62,15 +62,15 @@ final class Children {
     return process.pid();
   }
 
-  /** Asks them all to stop, and kills those that have not within {@code patience}. */
-  synchronized void stop(Duration patience) {
+  /** Asks them all to stop, and kills those that have not within {@code timeout}. */
+  synchronized void stop(Duration timeout) {
     stopped = true;
     children.forEach(child -> child.process().destroy());
-    long deadline = System.nanoTime() + patience.toNanos();
+    long deadline = System.nanoTime() + timeout.toNanos();
     try {
       for (Child child : children) {
         if (!child.process().waitFor(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-          child.process().destroyForcibly().waitFor(patience);
+          child.process().destroyForcibly().waitFor(timeout);
         }
       }
     } catch (InterruptedException _) {

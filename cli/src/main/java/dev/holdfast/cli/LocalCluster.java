@@ -28,8 +28,8 @@ import java.util.stream.Collectors;
 /** The processes of a cluster on this machine. It starts them once, and never restarts one. */
 final class LocalCluster implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final Duration REPORT_PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPORT_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterFolder folder;
   private final Shape shape;
@@ -67,7 +67,7 @@ final class LocalCluster implements AutoCloseable {
       var outcome =
           await(
               "the rebuild",
-              () -> Rebuilding.run(servers, security, all, Set.of(), Set.of(), REPORT_PATIENCE));
+              () -> Rebuilding.run(servers, security, all, Set.of(), Set.of(), REPORT_TIMEOUT));
       System.out.println(RebuildCoordinatorCommand.describe(outcome));
     }
     if (!beginning.backup().equals(shape.backup())
@@ -104,8 +104,8 @@ final class LocalCluster implements AutoCloseable {
   /** Nodes go first, since handing their shards over takes the coordinator. */
   @Override
   public void close() {
-    nodes.stop(PATIENCE);
-    coordinators.stop(PATIENCE);
+    nodes.stop(TIMEOUT);
+    coordinators.stop(TIMEOUT);
   }
 
   /** Whether any node has joined a cluster before. */
@@ -163,7 +163,7 @@ final class LocalCluster implements AutoCloseable {
   private <T> T await(String what, Callable<T> step) throws IOException, InterruptedException {
     var task = new FutureTask<>(step);
     Thread.startVirtualThread(task);
-    long reminder = System.nanoTime() + PATIENCE.toNanos();
+    long reminder = System.nanoTime() + TIMEOUT.toNanos();
     try {
       while (true) {
         try {
@@ -175,7 +175,7 @@ final class LocalCluster implements AutoCloseable {
           }
           if (System.nanoTime() - reminder > 0) {
             System.out.println("Still waiting for " + what);
-            reminder += PATIENCE.toNanos();
+            reminder += TIMEOUT.toNanos();
           }
         }
       }

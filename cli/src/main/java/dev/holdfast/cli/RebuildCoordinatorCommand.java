@@ -70,7 +70,7 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description =
           "For the nodes to report. All of it is used if a shard lacks most of its disks.")
-  Duration patience = Duration.ofSeconds(30);
+  Duration timeout = Duration.ofSeconds(30);
 
   @Option(names = "--tls", paramLabel = "DIR", description = "A folder from holdfast certs.")
   @Nullable Path tls;
@@ -91,7 +91,7 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
                 Set.of(),
                 lost.stream().map(NodeId::new).collect(Collectors.toSet()),
                 found.stream().map(NodeId::new).collect(Collectors.toSet()),
-                patience)));
+                timeout)));
     return 0;
   }
 

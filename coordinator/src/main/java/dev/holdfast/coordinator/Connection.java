@@ -30,7 +30,7 @@ final class Connection implements AutoCloseable {
   /** Three seconds is known to expire sessions in an ordinary change of ZooKeeper's leader. */
   static final Duration SESSION_TIMEOUT = Duration.ofSeconds(6);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int RETRY_MILLIS = 50;
 
   private final String servers;
@@ -124,7 +124,7 @@ final class Connection implements AutoCloseable {
                 .mapToObj(offset -> aside(() -> trySpare(offset, attempt, results)))
                 .toList();
         try {
-          result = results.poll(spare.patience(tries).toNanos(), TimeUnit.NANOSECONDS);
+          result = results.poll(spare.timeout(tries).toNanos(), TimeUnit.NANOSECONDS);
         } finally {
           spares.forEach(Thread::interrupt);
         }
@@ -146,7 +146,7 @@ final class Connection implements AutoCloseable {
   }
 
   private <T> T once(Attempt<T> attempt) throws KeeperException, InterruptedException {
-    if (!curator.blockUntilConnected((int) PATIENCE.toMillis(), TimeUnit.MILLISECONDS)) {
+    if (!curator.blockUntilConnected((int) TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
       throw new KeeperException.ConnectionLossException();
     }
     return attempt.run(session());
@@ -211,7 +211,7 @@ final class Connection implements AutoCloseable {
     threads.shutdownNow();
     // Ending the session waits for the ensemble, which must not hold up a node that is stopping.
     try {
-      Thread.ofVirtual().start(curator::close).join(PATIENCE);
+      Thread.ofVirtual().start(curator::close).join(TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -234,7 +234,7 @@ final class Connection implements AutoCloseable {
           Thread.sleep(RETRY_MILLIS + ThreadLocalRandom.current().nextInt(RETRY_MILLIS));
       default -> {
         LOG.error("The coordinator at {} is not as it should be: {}", servers, failure.toString());
-        Thread.sleep(PATIENCE);
+        Thread.sleep(TIMEOUT);
       }
     }
   }

@@ -36,7 +36,7 @@ public final class Rebuilding {
   private final Connection connection;
   private final Set<NodeId> declaredLost;
   private final Set<NodeId> found;
-  private final Duration patience;
+  private final Duration timeout;
 
   /**
    * What was rebuilt.
@@ -55,17 +55,17 @@ public final class Rebuilding {
       Request request, ClusterSettings old, Rebuild plan, Map<NodeId, NodeReport> reports) {}
 
   private Rebuilding(
-      Connection connection, Set<NodeId> declaredLost, Set<NodeId> found, Duration patience) {
+      Connection connection, Set<NodeId> declaredLost, Set<NodeId> found, Duration timeout) {
     this.found = found;
     this.connection = connection;
     this.declaredLost = declaredLost;
-    this.patience = patience;
+    this.timeout = timeout;
   }
 
   /**
    * @param everyNode all the nodes that there are, or empty if only the disks can say
    * @param found the nodes that the operator says are back with their latest disks
-   * @param patience how long to wait for the nodes' reports, each time that they are asked
+   * @param timeout how long to wait for the nodes' reports, each time that they are asked
    * @throws IOException if it is refused. The message says why, in words for an operator.
    */
   public static Outcome run(
@@ -74,11 +74,11 @@ public final class Rebuilding {
       Set<NodeId> everyNode,
       Set<NodeId> declaredLost,
       Set<NodeId> found,
-      Duration patience)
+      Duration timeout)
       throws IOException, InterruptedException {
     Founding.makeChroot(servers, security);
     try (var connection = new Connection(servers, security)) {
-      return new Rebuilding(connection, declaredLost, found, patience).run(everyNode);
+      return new Rebuilding(connection, declaredLost, found, timeout).run(everyNode);
     } catch (MalformedException e) {
       throw new IOException("nothing was rebuilt: " + e.getMessage(), e);
     }
@@ -109,7 +109,7 @@ public final class Rebuilding {
       if (!connection.retry(znodes -> collect(znodes, request, reports))) {
         throw overtaken();
       }
-      boolean isLate = System.nanoTime() - start > patience.toNanos();
+      boolean isLate = System.nanoTime() - start > timeout.toNanos();
       String obstacle =
           reports.isEmpty()
               ? "no node has reported"

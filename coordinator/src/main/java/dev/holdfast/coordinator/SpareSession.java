@@ -24,7 +24,7 @@ final class SpareSession {
   static final Duration HEAD_START = Duration.ofMillis(250);
 
   /** How long a spare session is given to answer, before another is tried. */
-  private static final Duration PATIENCE = Duration.ofMillis(400);
+  private static final Duration TIMEOUT = Duration.ofMillis(400);
 
   private static final Logger LOG = LoggerFactory.getLogger(SpareSession.class);
   private static final int SESSION_MILLIS = 4000;
@@ -53,8 +53,8 @@ final class SpareSession {
    * How long to wait, after so many tries. Once every member has been slow, it is the ensemble that
    * is busy, and each new session is more work for it.
    */
-  Duration patience(int tries) {
-    return PATIENCE.multipliedBy(1L << Math.min(tries / members.size(), DOUBLINGS_MAX));
+  Duration timeout(int tries) {
+    return TIMEOUT.multipliedBy(1L << Math.min(tries / members.size(), DOUBLINGS_MAX));
   }
 
   /**
@@ -78,7 +78,7 @@ final class SpareSession {
 
   /** A session with the member that is {@code offset} places after the one whose turn it is. */
   synchronized Znodes session(int offset) throws KeeperException {
-    if (handles.isEmpty() || System.nanoTime() - openedAt > PATIENCE.toNanos()) {
+    if (handles.isEmpty() || System.nanoTime() - openedAt > TIMEOUT.toNanos()) {
       discard();
       turn = (turn + 1) % members.size();
       openedAt = System.nanoTime();

@@ -178,9 +178,9 @@ class RebuildingTest extends CoordinatorFixture {
     eventually().until(() -> !node.isConnected());
   }
 
-  private Rebuilding.Outcome rebuild(Duration patience) throws IOException, InterruptedException {
+  private Rebuilding.Outcome rebuild(Duration timeout) throws IOException, InterruptedException {
     return Rebuilding.run(
-        ensemble.connectString(), Security.OFF, Set.of(), Set.of(), Set.of(), patience);
+        ensemble.connectString(), Security.OFF, Set.of(), Set.of(), Set.of(), timeout);
   }
 
   /** Starts a node whose disk has every shard of a cluster of three. */

@@ -15,7 +15,7 @@ public interface Ownership {
 
   long epoch();
 
-  /** The run that holds this tenure. */
+  /** The run that holds this ownership. */
   Peer owner();
 
   /** What this node has heard of the end of an earlier owner. No gate may depend on it. */
@@ -34,7 +34,7 @@ public interface Ownership {
    * As {@link #append}, for an entry that nobody is waiting for. It may stay behind for some tens
    * of milliseconds, to share the packets and syncs of the shard's next entry or round.
    */
-  long appendAtLeisure(byte[] changes);
+  long appendLingering(byte[] changes);
 
   /** False while so much awaits a majority or the store that new turns should be refused. */
   boolean hasRoom();
@@ -55,10 +55,10 @@ public interface Ownership {
   boolean isPaused();
 
   /** G2: every entry up to this position is synced on a majority, in this epoch. */
-  long durable();
+  long committed();
 
-  /** Every entry up to this position is durable, and visible in the store. */
-  long folded();
+  /** Every entry up to this position is committed, and visible in the store. */
+  long applied();
 
   /** G3: asks for a round that has not been sent yet, and returns its number. */
   long nextRound();

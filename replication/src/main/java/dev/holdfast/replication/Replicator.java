@@ -67,13 +67,13 @@ public final class Replicator {
       FoundDisk disk,
       Ports ports,
       Settings settings,
-      OwnershipListener.Factory tenants,
+      OwnershipListener.Factory listeners,
       Supplier<Map<Integer, Long>> enteredWrites,
       LongSupplier nanoClock) {
     self = registration.self();
     previousRun = registration.previousRun();
     isNew = registration.isNew();
-    host = new Host(registration, ports, settings, tenants, nanoClock);
+    host = new Host(registration, ports, settings, listeners, nanoClock);
     map = host.map();
     coordinator = ports.coordinator();
     heartbeats = new Heartbeats(host, replicas.values());

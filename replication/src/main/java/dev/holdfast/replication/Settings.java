@@ -7,14 +7,14 @@ package dev.holdfast.replication;
  * @param silenceNanos how long an owner may go unheard before its followers ask about it
  * @param retryNanos how long a message may go unanswered before it is sent again
  * @param deferenceNanos how long a follower leaves a claim to an equally good, preferred one
- * @param foldNanos how often durable entries are folded into the store
+ * @param applyNanos how often committed entries are applied into the store
  * @param repairGraceNanos how long a replica may be away before it is replaced
  * @param repairBytesPerSecond what a node may spend on replicas that catch up while it has nothing
  *     else to do
  * @param batchBytes the size of an append, or of a part of a snapshot
  * @param windowBytes what may be on its way to one follower of one shard
- * @param unfoldedBytesMax what one shard may hold that the store does not have yet
- * @param retainedBytesMax what a node keeps of folded entries, on disk, for replicas that lag
+ * @param unappliedBytesMax what one shard may hold that the store does not have yet
+ * @param retainedBytesMax what a node keeps of applied entries, on disk, for replicas that lag
  * @param checkpointBytes how much write-ahead log is written between checkpoints
  */
 public record Settings(
@@ -22,12 +22,12 @@ public record Settings(
     long silenceNanos,
     long retryNanos,
     long deferenceNanos,
-    long foldNanos,
+    long applyNanos,
     long repairGraceNanos,
     long repairBytesPerSecond,
     int batchBytes,
     long windowBytes,
-    long unfoldedBytesMax,
+    long unappliedBytesMax,
     long retainedBytesMax,
     long checkpointBytes) {
 
@@ -36,7 +36,7 @@ public record Settings(
   /** How often {@code Replicator.tick} should be called. */
   public static final long TICK_NANOS = 10 * MILLIS;
 
-  /** The whole node may hold this many times what one shard may, unfolded. */
+  /** The whole node may hold this many times what one shard may, unapplied. */
   public static final int FULL_SHARDS_MAX = 4;
 
   public static final Settings DEFAULTS =
@@ -71,29 +71,29 @@ public record Settings(
         silenceNanos,
         retryNanos,
         deferenceNanos,
-        foldNanos,
+        applyNanos,
         graceNanos,
         bytesPerSecond,
         batchBytes,
         windowBytes,
-        unfoldedBytesMax,
+        unappliedBytesMax,
         retainedBytesMax,
         checkpointBytes);
   }
 
   /** The bytes are for the whole node. A shard's own bound only ever comes down. */
-  public Settings withMemory(long unfoldedBytes) {
+  public Settings withMemory(long unappliedBytes) {
     return new Settings(
         heartbeatNanos,
         silenceNanos,
         retryNanos,
         deferenceNanos,
-        foldNanos,
+        applyNanos,
         repairGraceNanos,
         repairBytesPerSecond,
         batchBytes,
         windowBytes,
-        Math.min(unfoldedBytesMax, unfoldedBytes / FULL_SHARDS_MAX),
+        Math.min(unappliedBytesMax, unappliedBytes / FULL_SHARDS_MAX),
         retainedBytesMax,
         checkpointBytes);
   }

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * One replica's view of its shard, for operators.
  *
- * @param serving this node owns the shard, and its barrier is durable
+ * @param serving this node owns the shard, and its barrier is committed
  * @param inSync if serving, the voters that are up, trusted and close behind; otherwise empty
  * @param hearsOwner this node follows, and the owner's heartbeats say that it is in charge
  */
@@ -17,7 +17,7 @@ public record ShardStatus(
     ShardMetadata record,
     Trust trust,
     LogPoint end,
-    long durable,
+    long committed,
     boolean serving,
     List<NodeId> inSync,
     boolean hearsOwner) {

@@ -49,7 +49,7 @@ public final class Node {
   private final Detours detours;
   private final Reachability reachability;
   private final Shards shards;
-  private final Ingress desk;
+  private final Ingress ingress;
   private final Feeds feeds;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
@@ -96,7 +96,7 @@ public final class Node {
             runtimePorts,
             limits);
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
-    desk = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
+    ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -110,15 +110,15 @@ public final class Node {
    */
   public Runnable submit(ObjectRequest request, Consumer<Response> done) {
     if (request.isListing()) {
-      new Lister(replicator.map(), desk::submit, done).fill(PageQuery.read(request));
+      new Lister(replicator.map(), ingress::submit, done).fill(PageQuery.read(request));
       return () -> {};
     }
-    return desk.submit(request, done);
+    return ingress.submit(request, done);
   }
 
   /** For any thread: returns a 429 if the request is part of a crowd that is shed, or else null. */
   public @Nullable Response shed(ObjectRequest request) {
-    return desk.shed(request);
+    return ingress.shed(request);
   }
 
   /** Lets a client watch a feed through this node, wherever its object is. */
@@ -233,7 +233,7 @@ public final class Node {
     return shards.forwarder().takeDemand();
   }
 
-  private OwnershipListener open(Ownership tenure) {
-    return shards.open(tenure);
+  private OwnershipListener open(Ownership ownership) {
+    return shards.open(ownership);
   }
 }

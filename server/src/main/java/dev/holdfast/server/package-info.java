@@ -11,7 +11,7 @@
  *   <li>{@code disk} syncs the entry, while {@code link} sends it to the followers' disks.
  *   <li>Once the output gate opens, the reply leaves by {@code http}, outside calls by {@code
  *       call}, and pushes by each relay's {@code feed}.
- *   <li>Later, {@code store} folds the entry.
+ *   <li>Later, {@code store} applies the entry.
  * </ol>
  *
  * <p>The operator's {@code admin} and {@code backup} are off that path, as is the {@code

@@ -43,7 +43,7 @@ final class FleetDrill {
 
   private static final int ZONES = 3;
   private static final int SHARDS_PER_NODE = 16;
-  private static final long PATIENCE = seconds(120);
+  private static final long TIMEOUT = seconds(120);
 
   /**
    * What one event cost, from the moment that it happened until every shard was at full strength.
@@ -236,7 +236,7 @@ final class FleetDrill {
 
   /** Until each shard has been well at some look; the balancer may move it again afterwards. */
   private void awaitShards(IntPredicate well, long poll, String what) {
-    long deadline = world.scheduler.now() + PATIENCE;
+    long deadline = world.scheduler.now() + TIMEOUT;
     for (Set<Integer> ill = shardsNot(well); !ill.isEmpty(); ill.removeIf(well::test)) {
       int count = ill.size();
       PROGRESS.check(world.scheduler.now() < deadline, () -> count + " shards are not " + what);
@@ -246,7 +246,7 @@ final class FleetDrill {
 
   private void await(List<Errand> errands) {
     for (Errand errand : errands) {
-      boolean answered = world.scheduler.runUntil(() -> errand.outcome().isPresent(), PATIENCE);
+      boolean answered = world.scheduler.runUntil(() -> errand.outcome().isPresent(), TIMEOUT);
       PROGRESS.check(answered, () -> "no answer to " + errand);
     }
   }

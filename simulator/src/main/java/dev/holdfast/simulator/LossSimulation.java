@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * It is apart from {@link Simulation}, whose checks forgive no loss.
  */
 final class LossSimulation {
-  private static final long PATIENCE_SECONDS = 120;
+  private static final long TIMEOUT_SECONDS = 120;
 
   private final Scheduler scheduler = new Scheduler();
   private final Mail mail = new Mail();
@@ -135,7 +135,7 @@ final class LossSimulation {
   }
 
   private void awaitDelivery() {
-    long deadline = scheduler.now() + seconds(PATIENCE_SECONDS);
+    long deadline = scheduler.now() + seconds(TIMEOUT_SECONDS);
     // Mailboxes are not read at one instant, so only two readings that agree are judged.
     for (var before = clients.readAll(); ; ) {
       retryParked();
@@ -163,7 +163,7 @@ final class LossSimulation {
                       .parked(all ->
                           all.forEach(it ->
                               node.shards()
-                                  .tenantOf(it.object())
+                                  .engineOf(it.object())
                                   .ifPresent(shard ->
                                       shard.objects().quarantine().resume(it.object()))))));
     }
@@ -174,7 +174,7 @@ final class LossSimulation {
     // An owner may not have noticed yet that a voter has restarted.
     scheduler.runFor(seconds(1));
     PROGRESS.check(
-        scheduler.runUntil(cluster::isAtFullStrength, seconds(PATIENCE_SECONDS)),
+        scheduler.runUntil(cluster::isAtFullStrength, seconds(TIMEOUT_SECONDS)),
         () -> "the cluster is not at full strength:" + cluster.describe());
     scheduler.runFor(dice.scaled(millis(10), seconds(1)));
   }

@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 /** Once nothing is broken any more: does the cluster recover, and do all the books agree? */
 final class Reckoning {
   /** Longer than the longest back-off, and than a repair's grace period. */
-  private static final long PATIENCE = seconds(90);
+  private static final long TIMEOUT = seconds(90);
 
   private static final long STANDSTILL = seconds(45);
   private static final long POLL = millis(100);
@@ -61,7 +61,7 @@ final class Reckoning {
   }
 
   /** A copy that never hears of it holds its tail in memory, at the cost of the node's shards. */
-  void awaitDurableMarks() {
+  void awaitCommittedMarks() {
     await(
         PROGRESS,
         world.cluster::hasNoUndecidedEntries,
@@ -201,19 +201,19 @@ final class Reckoning {
 
   Answer answer(Errand errand) {
     errand.persist();
-    world.scheduler.runUntil(() -> errand.outcome().isPresent(), PATIENCE);
+    world.scheduler.runUntil(() -> errand.outcome().isPresent(), TIMEOUT);
     return errand
         .outcome()
         .orElseThrow(() -> PROGRESS.broken("no answer to " + errand + world.cluster.describe()));
   }
 
   void await(Promise promise, BooleanSupplier done, Supplier<String> otherwise) {
-    await(promise, PATIENCE, done, otherwise);
+    await(promise, TIMEOUT, done, otherwise);
   }
 
   private void await(
-      Promise promise, long patience, BooleanSupplier done, Supplier<String> otherwise) {
-    long deadline = world.scheduler.now() + patience;
+      Promise promise, long timeout, BooleanSupplier done, Supplier<String> otherwise) {
+    long deadline = world.scheduler.now() + timeout;
     while (!done.getAsBoolean()) {
       promise.check(world.scheduler.now() < deadline, otherwise);
       world.scheduler.runFor(POLL);

@@ -105,7 +105,7 @@ final class Simulation {
     reckoning.timeExpiries(world.offices.getFirst());
     reckoning.audit();
     reckoning.awaitFullStrength();
-    reckoning.awaitDurableMarks();
+    reckoning.awaitCommittedMarks();
   }
 
   private void open(BoxOffice office) {

@@ -23,7 +23,7 @@ import java.util.List;
  * fault. So one of these strikes a sound cluster alone, and answers are demanded while it lasts.
  */
 final class Trials {
-  private static final long PATIENCE = seconds(5);
+  private static final long TIMEOUT = seconds(5);
   private static final long RETRY = millis(250);
 
   /** Short, because a seed with tiny bounds may rightly refuse most requests. */
@@ -68,7 +68,7 @@ final class Trials {
     for (ShardMetadata record : cluster.coordinator().records()) {
       NodeId successor = dice.pick(record.electors());
       cluster
-          .claimantOf(record.shard())
+          .candidateOf(record.shard())
           .flatMap(Machine::node)
           .ifPresent(
               owner -> owner.post(node -> node.replicator().handOver(record.shard(), successor)));
@@ -86,7 +86,7 @@ final class Trials {
   /** All other links are sound, so the owner's voters have no reason to replace it. */
   private void oneNodeLosesAnOwner(Crowd crowd) {
     BoxOffice office = world.offices.getFirst();
-    Machine owner = cluster.claimantOf(cluster.shardOf(office.show().address())).orElseThrow();
+    Machine owner = cluster.candidateOf(cluster.shardOf(office.show().address())).orElseThrow();
     Machine stranger = dice.pick(running().stream().filter(other -> other != owner).toList());
     // Watchers join before the crowd and after it, as an overload may rightly turn them away.
     Watcher watcher = world.addWatcher(office, stranger).insistOn(stranger);
@@ -114,7 +114,7 @@ final class Trials {
   private void demandNewest(Watcher watcher, BoxOffice office, String complaint) {
     long newest = office.show().newest();
     SERVICE_GOES_ON.check(
-        world.scheduler.runUntil(() -> watcher.version() >= newest, PATIENCE), () -> complaint);
+        world.scheduler.runUntil(() -> watcher.version() >= newest, TIMEOUT), () -> complaint);
   }
 
   private void letIn(Crowd crowd) {
@@ -125,7 +125,7 @@ final class Trials {
   private void demandAnswers(Machine through, String when) {
     for (BoxOffice office : world.offices) {
       Errand read = office.readCounts();
-      long deadline = world.scheduler.now() + PATIENCE;
+      long deadline = world.scheduler.now() + TIMEOUT;
       while (read.outcome().isEmpty()) {
         SERVICE_GOES_ON.check(
             world.scheduler.now() < deadline,

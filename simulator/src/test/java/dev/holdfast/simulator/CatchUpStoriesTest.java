@@ -24,7 +24,7 @@ class CatchUpStoriesTest extends Stories {
   @BeforeEach
   void makeMemorySmall() {
     settings = Tuning.with(Tuning.with(settings, "windowBytes", 4096L), "batchBytes", 512);
-    settings = Tuning.with(settings, "unfoldedBytesMax", 32L << 10);
+    settings = Tuning.with(settings, "unappliedBytesMax", 32L << 10);
   }
 
   @Test
@@ -86,7 +86,7 @@ class CatchUpStoriesTest extends Stories {
   }
 
   @Test
-  void aClaimantFetchesArchivedEntriesFromAVoter() {
+  void aCandidateFetchesArchivedEntriesFromAVoter() {
     cMissesManyHolds();
     withhold(to(c).and(entries()));
     restart(c);

@@ -209,7 +209,7 @@ class CutOffStoriesTest extends Stories {
   }
 
   private Machine ownerOf(String show) {
-    return world.cluster.claimantOf(shardOf(show)).orElseThrow();
+    return world.cluster.candidateOf(shardOf(show)).orElseThrow();
   }
 
   private int shardOf(String show) {

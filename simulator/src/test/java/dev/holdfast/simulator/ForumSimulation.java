@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ForumSimulation {
   private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
-  private static final long PATIENCE = seconds(120);
+  private static final long TIMEOUT = seconds(120);
   private static final byte[] NO_BODY = {};
 
   private final Scheduler scheduler = new Scheduler();
@@ -245,7 +245,7 @@ final class ForumSimulation {
   }
 
   private void audit(String forum) {
-    long deadline = scheduler.now() + PATIENCE;
+    long deadline = scheduler.now() + TIMEOUT;
     var log = new ArrayList<Line>();
     ForumAudit audit;
     do {
@@ -280,7 +280,7 @@ final class ForumSimulation {
 
   private String insist(String method, String path, @Nullable String key) {
     var answers = new ArrayList<String>();
-    long deadline = scheduler.now() + PATIENCE;
+    long deadline = scheduler.now() + TIMEOUT;
     do {
       Promise.PROGRESS.check(scheduler.now() < deadline, () -> "no answer to " + path);
       send(method, path, key, answers::add);
@@ -289,7 +289,7 @@ final class ForumSimulation {
   }
 
   private void await(BooleanSupplier done, Supplier<String> otherwise) {
-    long deadline = scheduler.now() + PATIENCE;
+    long deadline = scheduler.now() + TIMEOUT;
     while (!done.getAsBoolean()) {
       Promise.PROGRESS.check(scheduler.now() < deadline, otherwise);
       scheduler.runFor(millis(50));

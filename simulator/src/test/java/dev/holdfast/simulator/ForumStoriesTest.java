@@ -102,7 +102,7 @@ class ForumStoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anIdleObjectHearsWithinTwentySecondsThatItsOnlySocketsNodeHasDied(boolean wasOwner) {
-    Machine owner = cluster.claimantOf(0).orElseThrow();
+    Machine owner = cluster.candidateOf(0).orElseThrow();
     Machine entry =
         cluster.machines().stream()
             .filter(it -> it.equals(owner) == wasOwner)
@@ -137,7 +137,7 @@ class ForumStoriesTest {
 
   /** The fault lasts long enough for the owner to end the session, but not for its node to. */
   private void loseTouchWithASocket(BiConsumer<NodeId, NodeId> fault) {
-    Machine owner = cluster.claimantOf(0).orElseThrow();
+    Machine owner = cluster.candidateOf(0).orElseThrow();
     var voters = cluster.coordinator().record(0).electors();
     Machine entry =
         cluster.machines().stream().filter(it -> !voters.contains(it.id())).findAny().orElseThrow();

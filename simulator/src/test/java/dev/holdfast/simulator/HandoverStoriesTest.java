@@ -115,7 +115,7 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aLateClaimantWhoseTailIsGoneFromMemoryCopiesAVoterWithoutTheCoordinator() {
+  void aLateCandidateWhoseTailIsGoneFromMemoryCopiesAVoterWithoutTheCoordinator() {
     List<String> holds = bClaimsLateAndFarBehind();
     long epoch = record().epoch();
     loseCoordinator(a, c);
@@ -185,7 +185,7 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aClaimantWhoseCopyIsStuckStandsInNobodysWay() {
+  void aCandidateWhoseCopyIsStuckStandsInNobodysWay() {
     List<String> holds = bClaimsLateAndFarBehind();
     Withheld invitations = withhold(any(Message.TimeoutNow.class));
     letAFewPartsThrough();
@@ -201,7 +201,7 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aClaimantTurnsToAnotherVoterIfItsLenderDiesDuringTheCopy() {
+  void aCandidateTurnsToAnotherVoterIfItsLogSourceDiesDuringTheCopy() {
     List<String> holds = bClaimsLateAndFarBehind();
     loseCoordinator(a, c);
     Withheld receipts = withhold(from(b).and(any(Message.SnapshotReceipt.class)));
@@ -216,12 +216,12 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aLenderThatDiesLateInASlowCopyIsNotWaitedForLong() {
+  void aLogSourceThatDiesLateInASlowCopyIsNotWaitedForLong() {
     List<String> holds = bClaimsLateAndFarBehind();
     loseCoordinator(a, c);
-    Machine lender = copySlowly();
+    Machine logSource = copySlowly();
 
-    lender.cutPower();
+    logSource.cutPower();
     pass(seconds(3));
 
     assertThat(status(b).serving()).isTrue();
@@ -230,7 +230,7 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aCopyEndsThoughItsLendersGoOutOfReachInTurn() {
+  void aCopyEndsThoughItsLogSourcesGoOutOfReachInTurn() {
     List<String> holds = bClaimsLateAndFarBehind();
     loseCoordinator(a, c);
     List<Frame> parts = overhear(any(Message.SnapshotPart.class));
@@ -250,7 +250,7 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aLongPartitionBuysNoPatienceWithALenderThatThenStopsHearing() {
+  void aLongPartitionBuysNoTimeoutWithALogSourceThatThenStopsHearing() {
     List<String> holds = bClaimsLateAndFarBehind();
     loseCoordinator(a, c);
     List<Frame> parts = overhear(any(Message.SnapshotPart.class));
@@ -287,7 +287,7 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aLenderThatHasDroppedItsTransferBeginsAnotherAtOnce() {
+  void aLogSourceThatHasDroppedItsTransferBeginsAnotherAtOnce() {
     List<String> holds = bClaimsLateAndFarBehind();
     loseCoordinator(a, c);
     List<Frame> fetches = overhear(any(Message.Fetch.class));
@@ -304,10 +304,10 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aClaimantKeepsToItsLenderThoughAnEqualLogIsOfferedMeanwhile() {
+  void aCandidateKeepsToItsLogSourceThoughAnEqualLogIsOfferedMeanwhile() {
     bClaimsLateAndFarBehind(() -> {
       pass(seconds(5));
-      // Only a learns that this hold is durable, so a folds it and c's snapshot will lack it.
+      // Only a learns that this hold is committed, so a applies it and c's snapshot will lack it.
       world.provider.setSteadyDelay(seconds(5));
       withhold(to(c).and(appends(append -> append.entries().isEmpty())));
       hold(a, 40);
@@ -326,19 +326,19 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void aLenderThatIsNoLongerAskedSendsNothing() {
+  void aLogSourceThatIsNoLongerAskedSendsNothing() {
     bClaimsLateAndFarBehind();
     loseCoordinator(a, c);
     List<Frame> parts = overhear(any(Message.SnapshotPart.class));
     letAFewPartsThrough();
-    Machine lender = senderOf(parts.getLast());
-    withhold(from(b).and(to(lender)).and(any(Message.Heartbeat.class).negate()));
+    Machine logSource = senderOf(parts.getLast());
+    withhold(from(b).and(to(logSource)).and(any(Message.Heartbeat.class).negate()));
     await(() -> status(b).serving());
 
     parts.clear();
     pass(seconds(5));
 
-    assertThat(parts).noneMatch(from(lender));
+    assertThat(parts).noneMatch(from(logSource));
     itEndsWell();
   }
 
@@ -346,11 +346,11 @@ class HandoverStoriesTest extends Stories {
   void aClaimThatHasBegunToCopyNoticesThatAVoterIsDeclaredLost() {
     List<String> holds = bClaimsLateAndFarBehind();
     withhold(any(Message.TimeoutNow.class));
-    Machine lender = copySlowly();
-    Machine lost = lender == a ? c : a;
+    Machine logSource = copySlowly();
+    Machine lost = logSource == a ? c : a;
     lost.cutPower();
-    lender.cutPower();
-    lender.start();
+    logSource.cutPower();
+    logSource.start();
     pass(seconds(10));
     assertThat(status(b).serving()).isFalse();
 
@@ -402,14 +402,14 @@ class HandoverStoriesTest extends Stories {
   }
 
   @Test
-  void butItTakesOneFromAClaimantThatIsWaitingForItsSnapshot() {
+  void butItTakesOneFromACandidateThatIsWaitingForItsSnapshot() {
     List<String> holds =
         bClaimsLateAndFarBehind(() -> {
           withhold(any(Message.SnapshotPart.class));
           withhold(any(Message.HandOver.class));
         });
-    for (Machine lender : List.of(a, c)) {
-      lender.node().orElseThrow().post(node -> node.replicator().handOverAll());
+    for (Machine logSource : List.of(a, c)) {
+      logSource.node().orElseThrow().post(node -> node.replicator().handOverAll());
     }
     awaitNext(Moment.SNAPSHOT_STARTED);
 
@@ -439,7 +439,7 @@ class HandoverStoriesTest extends Stories {
     return holds;
   }
 
-  /** Lets some seconds go into b's copy, which does not end. Returns the lender. */
+  /** Lets some seconds go into b's copy, which does not end. Returns the log's source. */
   private Machine copySlowly() {
     Withheld slow = withhold(any(Message.SnapshotPart.class));
     for (int part = 0; part < 4; part++) {
@@ -471,8 +471,8 @@ class HandoverStoriesTest extends Stories {
     a.node().orElseThrow().post(node -> node.replicator().handOver(0, successor.id()));
   }
 
-  private void claimLandsFor(Machine claimant) {
-    var run = claimant.node().orElseThrow().replicator().self();
+  private void claimLandsFor(Machine candidate) {
+    var run = candidate.node().orElseThrow().replicator().self();
     world.cluster.coordinator().overrule(record().claimedBy(run));
   }
 }

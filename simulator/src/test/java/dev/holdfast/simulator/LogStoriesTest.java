@@ -143,10 +143,10 @@ class LogStoriesTest extends Stories {
   void norIfTheirLogsGrowMeanwhileAndTheyStayShut() {
     givenAShelfThatIsBeingCopiedForward();
 
-    Peer claimant = b.node().orElseThrow().replicator().self();
+    Peer candidate = b.node().orElseThrow().replicator().self();
     world.cluster.coordinator().records().stream()
         .filter(record -> record.shard() != shardOf(show))
-        .forEach(record -> world.cluster.coordinator().overrule(record.claimedBy(claimant)));
+        .forEach(record -> world.cluster.coordinator().overrule(record.claimedBy(candidate)));
     pass(seconds(1));
 
     assertTrustedAfterKillingAll();

@@ -19,7 +19,7 @@ class NeighbourStoriesTest extends Stories {
 
   @Test
   void tailsThatNoMajorityHasLeaveRoomForAShardThatHasOne() {
-    settings = Tuning.with(settings, "unfoldedBytesMax", 20_000L);
+    settings = Tuning.with(settings, "unappliedBytesMax", 20_000L);
     shards = 6;
     givenReplicas(3);
     List<BoxOffice> shows = IntStream.range(0, shards).mapToObj(this::showIn).toList();
@@ -47,7 +47,7 @@ class NeighbourStoriesTest extends Stories {
     BoxOffice healthy =
         showIn(
             IntStream.range(1, shards)
-                .filter(shard -> world.cluster.claimantOf(shard).orElseThrow() == a)
+                .filter(shard -> world.cluster.candidateOf(shard).orElseThrow() == a)
                 .findFirst()
                 .orElseThrow());
 

@@ -123,10 +123,12 @@ class PaceStoriesTest extends Stories {
         .isLessThan(100);
   }
 
-  /** The first holds fall due while the last tenure is young, and the second once it has lasted. */
+  /**
+   * The first holds fall due while the last ownership is young, and the second once it has lasted.
+   */
   @ParameterizedTest
   @ValueSource(longs = {8_000, 30_000})
-  void holdsExpireOnTimeAfterManyBriefTenures(long holdMillis) {
+  void holdsExpireOnTimeAfterManyBriefOwnerships(long holdMillis) {
     limits = Limits.DEFAULTS;
     givenReplicasWithPaymentsOff();
     int seats = 300;
@@ -150,7 +152,7 @@ class PaceStoriesTest extends Stories {
 
   @Test
   @KnownBug("careful-turns-made-expiries-late")
-  void overdueHoldsExpireWithinASecondAfterManyBriefTenures() {
+  void overdueHoldsExpireWithinASecondAfterManyBriefOwnerships() {
     limits = Limits.DEFAULTS;
     givenReplicasWithPaymentsOff();
     BoxOffice rush = world.addShow("rush", 300, 0, 8_000);
@@ -195,7 +197,7 @@ class PaceStoriesTest extends Stories {
   }
 
   @Test
-  void turnsNoLongerWaitForTheLogOnceATenureHasLasted() {
+  void turnsNoLongerWaitForTheLogOnceAnOwnershipHasLasted() {
     givenReplicas(3);
     handOverAgainAndAgain();
     answer(read(a, 0));
@@ -217,7 +219,7 @@ class PaceStoriesTest extends Stories {
     assertThat(owner()).isSameAs(a);
   }
 
-  /** After so many brief tenures, hundreds of turns are accused before they run. */
+  /** After so many brief ownerships, hundreds of turns are accused before they run. */
   private void handOverAgainAndAgain() {
     for (int i = 0; i < 8; i++) {
       Machine from = owner();

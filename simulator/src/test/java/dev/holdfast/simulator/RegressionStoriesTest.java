@@ -45,7 +45,7 @@ class RegressionStoriesTest extends Stories {
   @Test
   void aCheckpointInTheMiddleOfABurstLeavesNoGapInTheLog() {
     settings = Tuning.with(settings, "checkpointBytes", 1L);
-    settings = Tuning.with(settings, "foldNanos", seconds(10));
+    settings = Tuning.with(settings, "applyNanos", seconds(10));
     givenReplicas(3);
     Withheld appends = withhold(to(b).and(entries()));
     hold(a, 14);
@@ -117,10 +117,10 @@ class RegressionStoriesTest extends Stories {
   }
 
   @Test
-  void aBacklogIsFoldedAsFastAsTheStoreCanTakeIt() {
+  void aBacklogIsAppliedAsFastAsTheStoreCanTakeIt() {
     settings = Tuning.with(settings, "windowBytes", 1000L);
-    settings = Tuning.with(settings, "unfoldedBytesMax", 20_000L);
-    settings = Tuning.with(settings, "foldNanos", millis(500));
+    settings = Tuning.with(settings, "unappliedBytesMax", 20_000L);
+    settings = Tuning.with(settings, "applyNanos", millis(500));
     givenReplicas(3);
 
     List<Errand> rush = IntStream.range(0, 100).mapToObj(seat -> ask(a, seat).persist()).toList();
@@ -153,7 +153,7 @@ class RegressionStoriesTest extends Stories {
     givenReplicas(3);
     Account account = accountOwnedApartFromTheShow();
     Machine seller =
-        world.cluster.claimantOf(world.cluster.shardOf(show.show().address())).orElseThrow();
+        world.cluster.candidateOf(world.cluster.shardOf(show.show().address())).orElseThrow();
     Withheld outage = withhold(frame -> frame.bytes()[0] == Forwarder.PROTOCOL);
     for (int seat = 0; seat < 22; seat++) {
       answer(show.hold(Provider.APPROVED + seat, List.of(seat), account.id(), true).sendTo(seller));

@@ -87,7 +87,7 @@ class RevivedMessageStoriesTest {
     assertThatAllThatWasSentArrivedOnceAndInOrder();
   }
 
-  /** No disk knows that the second note is durable, so it looks just like a discarded one. */
+  /** No disk knows that the second note is committed, so it looks just like a discarded one. */
   @Test
   void aMessageThatWasConfirmedJustBeforeTheTakeoverIsKeptAndHandledOnce() {
     sendNote();
@@ -189,7 +189,7 @@ class RevivedMessageStoriesTest {
   }
 
   private Machine owner() {
-    return cluster.claimantOf(shard).orElseThrow();
+    return cluster.candidateOf(shard).orElseThrow();
   }
 
   private int shardOf(String mailbox) {

@@ -329,9 +329,9 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  void aSoundVoterCatchesUpThoughEachFoldIsMoreThanItsPipelineHolds() {
+  void aSoundVoterCatchesUpThoughEachApplyIsMoreThanItsPipelineHolds() {
     settings =
-        Tuning.with(Tuning.withBounds(Settings.DEFAULTS, 1 << 20, 256), "foldNanos", millis(300));
+        Tuning.with(Tuning.withBounds(Settings.DEFAULTS, 1 << 20, 256), "applyNanos", millis(300));
     settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
     givenReplicas(3);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
@@ -348,9 +348,9 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  void aNewcomerIsFilledThoughEachFoldIsMoreThanItsPipelineHolds() {
+  void aNewcomerIsFilledThoughEachApplyIsMoreThanItsPipelineHolds() {
     settings =
-        Tuning.with(Tuning.withBounds(Settings.DEFAULTS, 1 << 20, 256), "foldNanos", millis(300));
+        Tuning.with(Tuning.withBounds(Settings.DEFAULTS, 1 << 20, 256), "applyNanos", millis(300));
     settings = Tuning.with(Tuning.with(settings, "batchBytes", 100), "windowBytes", 1L << 10);
     givenReplicas(3);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
@@ -367,8 +367,9 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
-  void aFollowerCatchesUpWithAShardThatWritesAllThatItsFoldsMakeRoomFor() {
-    settings = Tuning.with(Tuning.withBounds(settings, 8 << 10, 1 << 20), "foldNanos", millis(200));
+  void aFollowerCatchesUpWithAShardThatWritesAllThatItsAppliesMakeRoomFor() {
+    settings =
+        Tuning.with(Tuning.withBounds(settings, 8 << 10, 1 << 20), "applyNanos", millis(200));
     settings = Tuning.with(settings, "windowBytes", 512L);
     givenReplicas(3);
     c.pause();
@@ -441,7 +442,7 @@ class SeedingStoriesTest extends Stories {
 
   private BoxOffice givenASlowSpareThatWritesWaitFor() {
     // As with the usual bounds, the shard has room to leave a slow member far behind.
-    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    settings = Tuning.with(settings, "unappliedBytesMax", 256L << 10);
     givenReplicasAndSpares(3, 1);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
     answer(busy.create(() -> {}).persist());
@@ -458,7 +459,7 @@ class SeedingStoriesTest extends Stories {
   }
 
   private BoxOffice givenAVoterThatIsBehind(Runnable slowDown) {
-    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    settings = Tuning.with(settings, "unappliedBytesMax", 256L << 10);
     givenReplicasAndSpares(3, spares);
     BoxOffice busy = world.addShow("busy", showSeats, 0, 3_600_000);
     answer(busy.create(() -> {}).persist());
@@ -472,7 +473,7 @@ class SeedingStoriesTest extends Stories {
 
   /** Each install takes as long as 250 retries. */
   private BoxOffice givenASpareWhoseInstallsAreSlow() {
-    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    settings = Tuning.with(settings, "unappliedBytesMax", 256L << 10);
     settings = Tuning.with(settings, "retryNanos", settings.retryNanos() / 10);
     givenReplicasAndSpares(3, 1);
     BoxOffice busy = world.addShow("busy", showSeats, 0, 3_600_000);
@@ -489,7 +490,7 @@ class SeedingStoriesTest extends Stories {
 
   /** The spare's install outlasts the story, and a hold of another show is due in a second. */
   private void givenALongInstall() {
-    settings = Tuning.with(settings, "unfoldedBytesMax", 256L << 10);
+    settings = Tuning.with(settings, "unappliedBytesMax", 256L << 10);
     givenReplicasAndSpares(3, 1);
     BoxOffice busy = world.addShow("busy", 12_000, 0, 3_600_000);
     answer(busy.create(() -> {}).persist());

@@ -130,7 +130,7 @@ class SlowLinkStoriesTest extends Stories {
   }
 
   @Test
-  void aClaimantWaitsForATailThatTakesSecondsToArrive() {
+  void aCandidateWaitsForATailThatTakesSecondsToArrive() {
     givenReplicas(3);
     b.kill();
     List<String> holds = IntStream.range(0, 40).mapToObj(seat -> hold(a, seat)).toList();
@@ -149,7 +149,7 @@ class SlowLinkStoriesTest extends Stories {
   }
 
   @Test
-  void andTurnsToAnotherVoterIfTheLenderDiesInTheMiddleOfIt() {
+  void andTurnsToAnotherVoterIfTheLogSourceDiesInTheMiddleOfIt() {
     givenReplicas(3);
     b.kill();
     List<String> holds = IntStream.range(0, 40).mapToObj(seat -> hold(a, seat)).toList();
@@ -178,7 +178,7 @@ class SlowLinkStoriesTest extends Stories {
   /** Near a multiple of the time between fences, each tail comes just as nobody awaits it. */
   @ParameterizedTest
   @ValueSource(ints = {196, 198, 300, 398, 400})
-  void aClaimantCatchesUpFromAVoterThatIsFarAway(int roundTripMillis) {
+  void aCandidateCatchesUpFromAVoterThatIsFarAway(int roundTripMillis) {
     givenReplicas(3);
     b.kill();
     List<String> holds = IntStream.range(0, 40).mapToObj(seat -> hold(a, seat)).toList();

@@ -42,7 +42,7 @@ class SocketCostTest {
   @Test
   void turnsThatWriteNothingAddNothingToTheLog() {
     ForumMember member = join();
-    long before = durablePosition();
+    long before = committedPosition();
 
     for (int i = 0; i < 1000; i++) {
       member.glance();
@@ -51,19 +51,19 @@ class SocketCostTest {
     scheduler.runFor(millis(100));
 
     assertThat(member.heard).hasSize(1 + 1000);
-    assertThat(durablePosition()).isEqualTo(before);
+    assertThat(committedPosition()).isEqualTo(before);
   }
 
   @Test
   void anIdleObjectWithAnOpenSocketWritesNothingForMinutes() {
     ForumMember member = join();
     scheduler.runFor(seconds(30));
-    long before = durablePosition();
+    long before = committedPosition();
 
     scheduler.runFor(seconds(120));
 
     assertThat(member.isOpen()).isTrue();
-    assertThat(durablePosition()).isEqualTo(before);
+    assertThat(committedPosition()).isEqualTo(before);
 
     member.say();
     scheduler.runFor(seconds(11));
@@ -82,10 +82,10 @@ class SocketCostTest {
 
     member.leave();
     scheduler.runFor(seconds(30));
-    long atRest = durablePosition();
+    long atRest = committedPosition();
     scheduler.runFor(seconds(30));
     assertThat(socketRows()).isEqualTo(1);
-    assertThat(durablePosition()).isEqualTo(atRest);
+    assertThat(committedPosition()).isEqualTo(atRest);
   }
 
   private ForumMember join() {
@@ -99,8 +99,8 @@ class SocketCostTest {
     return member;
   }
 
-  private long durablePosition() {
-    return this.<Long>askOwner((host, answer) -> answer.accept(host.tenure().durable()));
+  private long committedPosition() {
+    return this.<Long>askOwner((host, answer) -> answer.accept(host.ownership().committed()));
   }
 
   private int socketRows() {
@@ -111,9 +111,9 @@ class SocketCostTest {
 
   private <T> T askOwner(BiConsumer<ObjectHost, Consumer<T>> question) {
     var answers = new ArrayList<T>();
-    NodeProcess owner = cluster.claimantOf(0).flatMap(Machine::node).orElseThrow();
+    NodeProcess owner = cluster.candidateOf(0).flatMap(Machine::node).orElseThrow();
     owner.post(node ->
-        question.accept(node.shards().tenantOf(FORUM).orElseThrow().objects(), answers::add));
+        question.accept(node.shards().engineOf(FORUM).orElseThrow().objects(), answers::add));
     assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(1))).isTrue();
     return answers.getFirst();
   }

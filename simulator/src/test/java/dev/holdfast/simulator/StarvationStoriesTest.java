@@ -305,7 +305,7 @@ class StarvationStoriesTest extends Stories {
 
   private long ownedBy(Machine machine) {
     return world.cluster.coordinator().records().stream()
-        .filter(record -> world.cluster.claimantOf(record.shard()).orElseThrow() == machine)
+        .filter(record -> world.cluster.candidateOf(record.shard()).orElseThrow() == machine)
         .count();
   }
 

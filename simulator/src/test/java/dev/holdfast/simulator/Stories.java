@@ -191,7 +191,7 @@ abstract class Stories {
   }
 
   Machine owner() {
-    return world.cluster.claimantOf(0).orElseThrow();
+    return world.cluster.candidateOf(0).orElseThrow();
   }
 
   ShardMetadata record() {

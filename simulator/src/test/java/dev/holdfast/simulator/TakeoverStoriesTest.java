@@ -76,7 +76,7 @@ class TakeoverStoriesTest extends Stories {
     loseCoordinator(a);
     partition(a);
     Errand waiting = ask(a, 14);
-    // The log becomes durable past the waiting write's position, but with other entries.
+    // The log is committed past the waiting write's position, but with other entries.
     String winner = hold(awaitOwnerOtherThan(a), 14);
 
     heal();
@@ -144,7 +144,7 @@ class TakeoverStoriesTest extends Stories {
 
   /** 7. */
   @Test
-  void aClaimantWhoseLogHasPartedFromTheBestGivesWay() {
+  void aCandidateWhoseLogHasPartedFromTheBestGivesWay() {
     givenReplicas(3);
     loseCoordinator(a, b);
     partition(a);
@@ -168,12 +168,12 @@ class TakeoverStoriesTest extends Stories {
 
   /** 11. */
   @Test
-  void aRestartedFollowerKeepsWhatItNeverLearnedToBeDurable() {
+  void aRestartedFollowerKeepsWhatItNeverLearnedToBeCommitted() {
     givenReplicas(3);
     c.kill();
     String hold = hold(a, 14);
     a.kill();
-    assertThat(status(b).durable()).isLessThan(status(b).end().position());
+    assertThat(status(b).committed()).isLessThan(status(b).end().position());
 
     restart(b);
     restart(c);

@@ -91,6 +91,6 @@ class ThriftStoriesTest extends Stories {
 
     pass(millis(250));
 
-    assertThat(status(b).durable()).isEqualTo(status(a).end().position());
+    assertThat(status(b).committed()).isEqualTo(status(a).end().position());
   }
 }

@@ -28,8 +28,8 @@ final class Tuning {
     }
   }
 
-  /** Sets what a node may hold of unfolded entries, and what it may retain of folded ones. */
-  static Settings withBounds(Settings settings, long unfoldedBytes, long retainedBytes) {
-    return with(settings.withMemory(unfoldedBytes), "retainedBytesMax", retainedBytes);
+  /** Sets what a node may hold of unapplied entries, and what it may retain of applied ones. */
+  static Settings withBounds(Settings settings, long unappliedBytes, long retainedBytes) {
+    return with(settings.withMemory(unappliedBytes), "retainedBytesMax", retainedBytes);
   }
 }

@@ -21,7 +21,7 @@ final class Agenda implements Witness {
   }
 
   @Override
-  public boolean followsDurability() {
+  public boolean followsCommits() {
     return false;
   }
 

@@ -105,7 +105,7 @@ final class Stage {
   /** A socket on the owner's own node would not outlive the first crash of that owner. */
   NodeProcess anyNodeButOwnerOf(ObjectAddress object) {
     await(cluster::isAtFullStrength, "every shard to have an owner");
-    Machine owner = cluster.claimantOf(cluster.shardOf(object)).orElseThrow();
+    Machine owner = cluster.candidateOf(cluster.shardOf(object)).orElseThrow();
     return dice.pick(
         cluster.machines().stream()
             .filter(it -> !it.equals(owner))
@@ -139,7 +139,7 @@ final class Stage {
   void crashOwner(ObjectAddress object) {
     int shard = cluster.shardOf(object);
     await(cluster::isAtFullStrength, "every shard to have an owner");
-    Machine owner = cluster.claimantOf(shard).orElseThrow();
+    Machine owner = cluster.candidateOf(shard).orElseThrow();
     owner.cutPower();
     await(() -> cluster.service(shard).isPresent(), "another node to take " + object + " over");
     owner.start();

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 public final class AcceptLossCommand implements Callable<Integer> {
   private static final String CONFIRMATION = "--confirmed-writes-may-be-lost";
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** A limit of the fault model, of which the operator must know before confirming. */
   private static final String REVIVED_MESSAGES =
@@ -145,7 +145,7 @@ public final class AcceptLossCommand implements Callable<Integer> {
           shards.stream()
               .filter(it -> !survey.open.contains(it) && !survey.sealed.containsKey(it))
               .toList();
-      if (unknown.isEmpty() || System.nanoTime() - began > PATIENCE.toNanos()) {
+      if (unknown.isEmpty() || System.nanoTime() - began > TIMEOUT.toNanos()) {
         return new Outcome(
             names,
             shards,

@@ -25,7 +25,7 @@ import java.util.function.LongSupplier;
 final class Restore {
   private static final int AT_ONCE_MAX = 16;
   private static final Duration PAUSE = Duration.ofMillis(100);
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** A request that fails only after so long has run out of time. */
   private static final Duration TIMED_OUT = Duration.ofSeconds(10);
@@ -105,7 +105,7 @@ final class Restore {
       if (left == 0) {
         return survey;
       }
-      if (nanos.getAsLong() - movedAtNanos > PATIENCE.toNanos()) {
+      if (nanos.getAsLong() - movedAtNanos > TIMEOUT.toNanos()) {
         throw new IOException(
             "%d shards are not open yet. %s See holdfast status, and then run this again."
                 .formatted(left, lastFailure));

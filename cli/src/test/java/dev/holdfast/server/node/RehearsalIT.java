@@ -209,7 +209,7 @@ class RehearsalIT {
     }
   }
 
-  /** The service never answers, so the node uses up all its patience. */
+  /** The service never answers, so the node uses up all its time-out. */
   @Test
   void andWaitsForTheAnswersToItsCalls() throws Exception {
     leaveACallUnanswered();

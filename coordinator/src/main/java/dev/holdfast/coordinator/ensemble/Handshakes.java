@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class Handshakes {
   static final int UNDER_WAY_MAX = 256;
 
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
 
   private final UnderWay<FutureTask<Void>> underWay =
@@ -64,7 +64,7 @@ final class Handshakes {
   private boolean succeeds(FutureTask<Void> handshake) {
     Thread.startVirtualThread(handshake);
     try {
-      handshake.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+      handshake.get(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
       return true;
     } catch (ExecutionException e) {
       LOG.warn("Refused a connection that is not a member's: {}", e.getMessage());

@@ -110,7 +110,7 @@ final class Plot {
   private void midTakeover() {
     try (var _ = drawOut(followers.getLast());
         var _ = arsenal.inflict(dealer.oneOf(KILL, PAUSE, PARTITION, MUTE), owner)) {
-      Member victim = random.nextInt(3) == 0 ? coordinator() : awaitClaimant();
+      Member victim = random.nextInt(3) == 0 ? coordinator() : awaitCandidate();
       try (var _ = arsenal.inflict(dealer.oneOf(KILL, PAUSE, PARTITION, REBOOT), victim)) {
         linger(300, 1500);
       }
@@ -159,7 +159,7 @@ final class Plot {
     try (var _ =
         dealer.has(PARTITION) ? arsenal.cutOff(owner, cluster.coordinators()) : Wound.NONE) {
       ward.awaitService(target, allBut(owner));
-      List<Node> successor = List.of(awaitClaimant());
+      List<Node> successor = List.of(awaitCandidate());
       try (var _ = dealer.has(PARTITION) ? arsenal.cutOff(owner, successor) : Wound.NONE) {
         linger(300, 800);
         pause.close();
@@ -259,7 +259,7 @@ final class Plot {
   }
 
   /** Returns the follower that has claimed the target, the moment that it says so. */
-  private Node awaitClaimant() {
+  private Node awaitCandidate() {
     for (long deadline = Time.after(CUE_LIMIT); Time.now() < deadline; linger(1, 5)) {
       for (Node follower : followers) {
         Optional<Placement> seen = cluster.placement(follower, target.type(), target.name());

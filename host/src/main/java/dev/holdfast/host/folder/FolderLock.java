@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 /** Keeps a second process out of a data folder. The kernel lets go of it if the holder dies. */
 public final class FolderLock implements AutoCloseable {
   /** A killed process holds its locks until its memory is unmapped, and a restart may be faster. */
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -27,7 +27,7 @@ public final class FolderLock implements AutoCloseable {
     var file = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     long start = System.nanoTime();
     while (!tryLock(file)) {
-      if (System.nanoTime() - start > PATIENCE.toNanos()) {
+      if (System.nanoTime() - start > TIMEOUT.toNanos()) {
         file.close();
         throw new FolderRefusedException(
             "the data folder " + folder + " is in use by another process");

@@ -6,10 +6,10 @@ import dev.holdfast.replication.wire.Encoder;
 
 /**
  * Where a takeover left the earlier owners' logs. Whatever they wrote after that point was never
- * durable, and has been discarded for good (D10).
+ * committed, and has been discarded for good (D10).
  *
  * @param after the last entry before the barrier
- * @param epoch that of the barrier, which is durable
+ * @param epoch that of the barrier, which is committed
  */
 public record Fork(LogPoint after, long epoch) {
   static Fork read(Decoder in) {

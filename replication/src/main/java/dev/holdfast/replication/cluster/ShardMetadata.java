@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 at first and after a rebuild, and one higher with each change
  * @param epoch 0 until the first claim
  * @param owner the run that claimed {@code epoch}, if any did
- * @param voters the replicas whose majority makes a write durable
+ * @param voters the replicas whose majority commits a write
  * @param planned the voters to be, while newcomers are seeded as learners (C1); otherwise empty
  * @param next the voters to be, while a majority of both sets is needed (C2); otherwise empty
  * @param waiver an operator has agreed to go on from the log that ends here, or a better one (D4)
- * @param lossEpoch the last epoch that began so, or 0. What was durable before it may be gone.
+ * @param lossEpoch the last epoch that began so, or 0. What was committed before it may be gone.
  * @param provisional a rebuild made the record, and no owner has been established under it. It may
  *     name the wrong voters, so it is no reason to forget a record or to delete a copy (R6).
  * @param forks the latest that owners have noted, newest first (D10)
@@ -62,12 +62,12 @@ public record ShardMetadata(
   }
 
   /** T1. */
-  public ShardMetadata claimedBy(Peer claimant) {
+  public ShardMetadata claimedBy(Peer candidate) {
     return new ShardMetadata(
         shard,
         version + 1,
         epoch + 1,
-        claimant,
+        candidate,
         voters,
         planned,
         next,

@@ -18,7 +18,7 @@ final class CarryOver {
 
   private record Waiting(ReplicaLog copy, long revision) {}
 
-  private final GroupCommit ledger;
+  private final GroupCommit groupCommit;
   private final long windowBytes;
   private final ArrayDeque<Waiting> left = new ArrayDeque<>();
 
@@ -26,8 +26,8 @@ final class CarryOver {
   private long reached;
 
   /** All that the copies hold must have been written before the checkpoint's offset. */
-  CarryOver(GroupCommit ledger, long windowBytes, List<ReplicaLog> copies) {
-    this.ledger = ledger;
+  CarryOver(GroupCommit groupCommit, long windowBytes, List<ReplicaLog> copies) {
+    this.groupCommit = groupCommit;
     this.windowBytes = windowBytes;
     copies.forEach(copy -> left.add(new Waiting(copy, copy.revision())));
   }
@@ -36,12 +36,12 @@ final class CarryOver {
     if (left.stream().anyMatch(it -> it.copy.revision() != it.revision)) {
       return State.OVERTAKEN;
     }
-    long windowEnd = ledger.here().offset() + windowBytes;
+    long windowEnd = groupCommit.here().offset() + windowBytes;
     for (; !left.isEmpty(); left.remove()) {
       ReplicaLog copy = left.element().copy;
-      reached = Math.max(reached, copy.folding());
+      reached = Math.max(reached, copy.applying());
       while (reached < copy.log().end()) {
-        if (ledger.here().offset() >= windowEnd) {
+        if (groupCommit.here().offset() >= windowEnd) {
           return State.UNFINISHED;
         }
         reached = copy.writeBatchAfter(reached);

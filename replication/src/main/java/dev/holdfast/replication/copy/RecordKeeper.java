@@ -17,12 +17,12 @@ import java.util.TreeMap;
  * went. So there is at most one for each shard of the cluster.
  */
 public final class RecordKeeper {
-  private final GroupCommit ledger;
+  private final GroupCommit groupCommit;
   private final SortedMap<Integer, ShardMetadata> records = new TreeMap<>();
   private List<Member> members = List.of();
 
-  RecordKeeper(GroupCommit ledger) {
-    this.ledger = ledger;
+  RecordKeeper(GroupCommit groupCommit) {
+    this.groupCommit = groupCommit;
   }
 
   /** Takes what a starting node knows, which its first checkpoint will save. */
@@ -55,13 +55,13 @@ public final class RecordKeeper {
 
   /** Writes everything again, for a checkpoint. */
   void copyForward() {
-    ledger.append(new LogRecord.RosterSeen(members));
-    records.values().forEach(record -> ledger.append(new LogRecord.RecordSeen(record)));
+    groupCommit.append(new LogRecord.RosterSeen(members));
+    records.values().forEach(record -> groupCommit.append(new LogRecord.RecordSeen(record)));
   }
 
   /** An idle node would otherwise not sync for as long as it stays idle. */
   private void save(LogRecord record) {
-    ledger.append(record);
-    ledger.afterSync(() -> {});
+    groupCommit.append(record);
+    groupCommit.afterSync(() -> {});
   }
 }

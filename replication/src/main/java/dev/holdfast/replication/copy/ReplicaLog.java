@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * This node's copy of one shard, whatever its role: the log, how far that has got on its way to
  * disk and into the store, and whether it is trusted.
  *
- * <pre>base ≤ folded ≤ folding ≤ min(durable, synced);  synced ≤ written ≤ end</pre>
+ * <pre>base ≤ applied ≤ applying ≤ min(committed, synced);  synced ≤ written ≤ end</pre>
  */
 public final class ReplicaLog {
 
@@ -25,7 +25,7 @@ public final class ReplicaLog {
   private final int shard;
   private final ShardLog log;
   private final RetainedLog retained;
-  private final GroupCommit ledger;
+  private final GroupCommit groupCommit;
   private final Store store;
   private final int batchBytes;
   private final Runnable onProgress;
@@ -34,13 +34,13 @@ public final class ReplicaLog {
   private Trust loggedTrust;
   private long written;
   private long synced;
-  private long durable;
-  private long folding;
-  private long folded;
+  private long committed;
+  private long applying;
+  private long applied;
   private long writableBytes = NO_LIMIT;
   private long truncations;
   private long revision;
-  private long foldBeganAt = Long.MIN_VALUE / 2;
+  private long applyBeganAt = Long.MIN_VALUE / 2;
   private boolean hasReaders;
   private boolean installing;
   private boolean dropped;
@@ -48,7 +48,7 @@ public final class ReplicaLog {
   ReplicaLog(
       int shard,
       Recovery.Recovered recovered,
-      GroupCommit ledger,
+      GroupCommit groupCommit,
       Store store,
       Archiver archiver,
       int batchBytes,
@@ -57,15 +57,15 @@ public final class ReplicaLog {
     this.log = recovered.log();
     this.trust = recovered.trust();
     this.loggedTrust = trust;
-    this.ledger = ledger;
+    this.groupCommit = groupCommit;
     this.store = store;
     this.batchBytes = batchBytes;
     this.onProgress = onProgress;
     written = log.end();
     synced = written;
-    folded = log.base().position();
-    folding = folded;
-    durable = folded;
+    applied = log.base().position();
+    applying = applied;
+    committed = applied;
     retained = new RetainedLog(log, archiver, batchBytes);
   }
 
@@ -95,21 +95,21 @@ public final class ReplicaLog {
     return synced;
   }
 
-  public long durable() {
-    return durable;
+  public long committed() {
+    return committed;
   }
 
   /** The position that the store will be at when it gets to an operation asked of it now. */
-  public long folding() {
-    return folding;
+  public long applying() {
+    return applying;
   }
 
-  public long folded() {
-    return folded;
+  public long applied() {
+    return applied;
   }
 
-  public long unfoldedBytes() {
-    return log.weight(folded, log.end());
+  public long unappliedBytes() {
+    return log.weight(applied, log.end());
   }
 
   /** While a snapshot is being installed, the log must be neither changed nor reported. */
@@ -125,23 +125,23 @@ public final class ReplicaLog {
   }
 
   public void truncateAfter(long position) {
-    Invariant.check(position >= durable, "a durable entry would be cut off");
+    Invariant.check(position >= committed, "a durable entry would be cut off");
     revision++;
     log.truncateAfter(position);
     if (written > position) {
-      ledger.append(new LogRecord.Truncated(shard, position));
+      groupCommit.append(new LogRecord.Truncated(shard, position));
       written = position;
       synced = Math.min(synced, position);
       truncations++;
     }
   }
 
-  public void advanceDurable(long position) {
+  public void advanceCommitted(long position) {
     Invariant.check(position <= log.end(), "durable beyond the log's end");
-    durable = Math.max(durable, position);
+    committed = Math.max(committed, position);
   }
 
-  /** Says whether anybody on this node reads the shard from the store, and so waits for folds. */
+  /** Says whether anybody on this node reads the shard from the store, and so waits for applies. */
   public void setHasReaders(boolean any) {
     hasReaders = any;
   }
@@ -151,9 +151,9 @@ public final class ReplicaLog {
   }
 
   public void checkInvariants() {
-    Invariant.check(log.base().position() <= folded, "an entry was dropped before it was folded");
-    Invariant.check(folded <= folding, "folded more than was handed to the store");
-    Invariant.check(folding <= Math.min(durable, synced), "folding what may yet be cut off");
+    Invariant.check(log.base().position() <= applied, "an entry was dropped before it was folded");
+    Invariant.check(applied <= applying, "folded more than was handed to the store");
+    Invariant.check(applying <= Math.min(committed, synced), "folding what may yet be cut off");
     Invariant.check(synced <= written && written <= log.end(), "synced or written out of order");
   }
 
@@ -170,7 +170,7 @@ public final class ReplicaLog {
   public void markTrusted(Runnable trusted) {
     if (loggedTrust != Trust.TRUSTED) {
       loggedTrust = Trust.TRUSTED;
-      ledger.append(new LogRecord.TrustChanged(shard, loggedTrust));
+      groupCommit.append(new LogRecord.TrustChanged(shard, loggedTrust));
       afterSync(() -> {
         trust = Trust.TRUSTED;
         trusted.run();
@@ -183,7 +183,7 @@ public final class ReplicaLog {
   public void write() {
     if (hasUnwritten()) {
       writeLingering();
-      ledger.hurry();
+      groupCommit.hurry();
     }
   }
 
@@ -191,7 +191,7 @@ public final class ReplicaLog {
   public void writeLingering() {
     if (hasUnwritten()) {
       writeAfter(written);
-      ledger.afterAnySync(onceSynced(onProgress));
+      groupCommit.afterAnySync(onceSynced(onProgress));
     }
   }
 
@@ -203,22 +203,23 @@ public final class ReplicaLog {
 
   /** Whether a snapshot that ends at {@code point} is ahead of this copy's log. */
   public boolean lacks(LogPoint point) {
-    return point.position() > durable && !log.contains(point);
+    return point.position() > committed && !log.contains(point);
   }
 
-  /** Whether a log that has {@code point} differs from what this copy knows to be durable. */
+  /** Whether a log that has {@code point} differs from what this copy knows to be committed. */
   public boolean contradicts(LogPoint point) {
     if (point.position() < log.base().position()) {
       return point.epoch() > log.base().epoch();
     }
-    return point.position() <= durable && !log.contains(point);
+    return point.position() <= committed && !log.contains(point);
   }
 
   /** Replaces the copy with the snapshot in the store's staging area. */
   public void install(LogPoint point, Runnable done) {
     Invariant.check(!installing && lacks(point), "snapshot is not ahead of the log");
     installing = true;
-    // Entries from here on conflict with a durable one, so they never can be durable themselves.
+    // Entries from here on conflict with a committed one, so they never can be committed
+    // themselves.
     // Cut them first, or a crash would leave them looking like the snapshot's continuation.
     truncateAfter(Math.min(log.end(), point.position() - 1));
     afterSync(() -> store.install(shard, point, unlessDropped(() -> installed(point, done))));
@@ -230,10 +231,10 @@ public final class ReplicaLog {
     log.restartAt(point);
     written = point.position();
     synced = written;
-    durable = written;
-    folding = written;
-    folded = written;
-    ledger.append(new LogRecord.Installed(shard, written));
+    committed = written;
+    applying = written;
+    applied = written;
+    groupCommit.append(new LogRecord.Installed(shard, written));
     afterSync(() -> {
       installing = false;
       done.run();
@@ -245,32 +246,32 @@ public final class ReplicaLog {
   }
 
   /**
-   * The next entries for the store, if any. They must be synced here as well as durable, so that
+   * The next entries for the store, if any. They must be synced here as well as committed, so that
    * the store never runs ahead of a truncation that the write-ahead log might lose.
    */
-  Store.@Nullable Fold beginFold(long bytesMax, long now) {
-    if (!hasMoreToFold()) {
+  Store.@Nullable Apply beginApply(long bytesMax, long now) {
+    if (!hasMoreToApply()) {
       return null;
     }
-    List<Entry> entries = log.slice(folding, Math.min(durable, synced), bytesMax);
+    List<Entry> entries = log.slice(applying, Math.min(committed, synced), bytesMax);
     revision++;
-    folding += entries.size();
-    foldBeganAt = now;
-    ledger.append(new LogRecord.Durable(shard, log.pointAt(folding)));
-    return new Store.Fold(
-        shard, entries.stream().map(Entry::changes).toList(), log.pointAt(folding));
+    applying += entries.size();
+    applyBeganAt = now;
+    groupCommit.append(new LogRecord.Committed(shard, log.pointAt(applying)));
+    return new Store.Apply(
+        shard, entries.stream().map(Entry::changes).toList(), log.pointAt(applying));
   }
 
-  long foldBeganAt() {
-    return foldBeganAt;
+  long applyBeganAt() {
+    return applyBeganAt;
   }
 
-  boolean hasMoreToFold() {
-    return !installing && folding < Math.min(durable, synced);
+  boolean hasMoreToApply() {
+    return !installing && applying < Math.min(committed, synced);
   }
 
-  void endFold(long position) {
-    folded = position;
+  void endApply(long position) {
+    applied = position;
     unlessDropped(onProgress).run();
   }
 
@@ -279,8 +280,8 @@ public final class ReplicaLog {
     return revision;
   }
 
-  long shelvedBytesToFold() {
-    return log.weight(folding, log.shelvedThrough());
+  long shelvedBytesToApply() {
+    return log.weight(applying, log.shelvedThrough());
   }
 
   /** It is negative once the owner has written more than its limit. */
@@ -288,37 +289,37 @@ public final class ReplicaLog {
     return writableBytes;
   }
 
-  /** What the entries that are folded, but still in memory, weigh. */
+  /** What the entries that are applied, but still in memory, weigh. */
   long retainedInMemory() {
-    return log.weight(0, folded);
+    return log.weight(0, applied);
   }
 
   /** Writes again all that the store will not have, so that no older record is needed. */
   void copyForward() {
     writeTrust();
     // From the store's end and in order: a restart takes any jump ahead for lost data.
-    writeAfter(folding);
+    writeAfter(applying);
     awaitSync(onProgress);
   }
 
   /** Writes one batch of the entries after {@code after} again, and returns where it ends. */
   long writeBatchAfter(long after) {
     List<Entry> entries = log.slice(after, log.end(), batchBytes);
-    ledger.append(new LogRecord.Appended(shard, after, entries));
+    groupCommit.append(new LogRecord.Appended(shard, after, entries));
     return after + entries.size();
   }
 
   void writeTrust() {
-    ledger.append(new LogRecord.TrustChanged(shard, loggedTrust));
+    groupCommit.append(new LogRecord.TrustChanged(shard, loggedTrust));
   }
 
   void drop(Runnable done) {
     revision++;
     dropped = true;
     retained.clear();
-    ledger.append(new LogRecord.Dropped(shard));
+    groupCommit.append(new LogRecord.Dropped(shard));
     // In this order, a crash cannot leave a trusted copy with nothing in it.
-    ledger.afterSync(() -> store.drop(shard, done));
+    groupCommit.afterSync(() -> store.drop(shard, done));
   }
 
   private void writeAfter(long position) {
@@ -329,7 +330,7 @@ public final class ReplicaLog {
   }
 
   private void awaitSync(Runnable action) {
-    ledger.afterSync(onceSynced(action));
+    groupCommit.afterSync(onceSynced(action));
   }
 
   private Runnable onceSynced(Runnable action) {

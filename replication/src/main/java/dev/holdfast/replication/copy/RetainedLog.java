@@ -8,9 +8,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * The entries that one copy has folded, and keeps only for replicas that lag. The newest are still
+ * The entries that one copy has applied, and keeps only for replicas that lag. The newest are still
  * in the {@link ShardLog}'s memory, and the rest are in blocks of the node's archive. All of them
- * are durable, so they never change.
+ * are committed, so they never change.
  */
 public final class RetainedLog {
   /** What {@link #pinAfter} is given when no entry need be pinned. */
@@ -101,15 +101,15 @@ public final class RetainedLog {
   }
 
   /** Lets go of the entries that no replica needs. */
-  void trim(long folded) {
-    dropThrough(Math.min(folded, retainAfter));
+  void trim(long applied) {
+    dropThrough(Math.min(applied, retainAfter));
   }
 
-  /** Moves the entries up to {@code folded} from memory to the archive. */
-  void evict(long folded) {
-    while (log.evicted() < folded) {
+  /** Moves the entries up to {@code applied} from memory to the archive. */
+  void evict(long applied) {
+    while (log.evicted() < applied) {
       long after = log.evicted();
-      List<Entry> entries = log.slice(after, folded, blockBytes);
+      List<Entry> entries = log.slice(after, applied, blockBytes);
       long last = after + entries.size();
       blocks.put(
           last, new Block(archiver.write(entries, () -> dropThrough(last)), after, archivedWeight));
@@ -119,18 +119,18 @@ public final class RetainedLog {
   }
 
   /** What counts against the node's bound. */
-  long unpinnedBytes(long folded) {
-    long through = Math.min(pinAfter, folded);
+  long unpinnedBytes(long applied) {
+    long through = Math.min(pinAfter, applied);
     if (through <= log.base().position()) {
       return 0;
     }
     long leastBytes = (long) blocks.size() * blockBytes / BLOCK_SHARE_MIN;
-    return Math.max(weight(log.base().position(), through), through == folded ? leastBytes : 0);
+    return Math.max(weight(log.base().position(), through), through == applied ? leastBytes : 0);
   }
 
   /** Lets go of the older half of the entries, needed or not, unless they are pinned. */
-  void shed(long folded) {
-    dropThrough(Math.min(pinAfter, folded - (folded - log.base().position()) / 2));
+  void shed(long applied) {
+    dropThrough(Math.min(pinAfter, applied - (applied - log.base().position()) / 2));
   }
 
   /** Deletes all blocks. */

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Bounds the folded entries that a node's copies keep for replicas that lag. The newest stay in
+ * Bounds the applied entries that a node's copies keep for replicas that lag. The newest stay in
  * memory, for a follower that hiccups. The rest go to the archive, so that a replica which is away
  * costs disk and little heap. Whoever needs more than the archive may hold gets a snapshot.
  */
@@ -22,7 +22,7 @@ final class Retention {
   Retention(List<ReplicaLog> copies, Archiver archiver, Settings settings) {
     this.copies = copies;
     this.archiver = archiver;
-    memoryBytesMax = settings.unfoldedBytesMax();
+    memoryBytesMax = settings.unappliedBytesMax();
     bytesMax = settings.retainedBytesMax();
   }
 
@@ -34,13 +34,13 @@ final class Retention {
   void tick() {
     long unpinnedBytes = 0;
     for (ReplicaLog copy : copies) {
-      copy.retained().trim(copy.folded());
+      copy.retained().trim(copy.applied());
       unpinnedBytes += unpinnedBytes(copy);
     }
     if (unpinnedBytes > bytesMax) {
       ReplicaLog largest =
           Collections.max(copies, Comparator.comparingLong(Retention::unpinnedBytes));
-      largest.retained().shed(largest.folded());
+      largest.retained().shed(largest.applied());
     }
     long memoryBytes = 0;
     for (ReplicaLog copy : copies) {
@@ -58,11 +58,11 @@ final class Retention {
       ReplicaLog largest =
           Collections.max(copies, Comparator.comparingLong(ReplicaLog::retainedInMemory));
       left -= largest.retainedInMemory();
-      largest.retained().evict(largest.folded());
+      largest.retained().evict(largest.applied());
     }
   }
 
   private static long unpinnedBytes(ReplicaLog copy) {
-    return copy.retained().unpinnedBytes(copy.folded());
+    return copy.retained().unpinnedBytes(copy.applied());
   }
 }

@@ -87,7 +87,7 @@ public sealed interface Message {
       int shard, long epoch, long version, long incarnation, List<LogPoint> history, Trust trust)
       implements AboutShard {}
 
-  /** T3. A claimant whose log ends at {@code end} asks a voter with a better one for the rest. */
+  /** T3. A candidate whose log ends at {@code end} asks a voter with a better one for the rest. */
   record Fetch(int shard, long epoch, LogPoint end) implements AboutShard {}
 
   /**
@@ -99,7 +99,7 @@ public sealed interface Message {
       implements AboutShard {}
 
   /**
-   * T3. A claimant whose log ends before a voter's base asks that voter for a snapshot. It keeps
+   * T3. A candidate whose log ends before a voter's base asks that voter for a snapshot. It keeps
    * asking, and the voter begins one or goes on with the one that it has begun.
    */
   record FetchSnapshot(int shard, long epoch, Addressee to) implements AboutShard {}
@@ -168,7 +168,7 @@ public sealed interface Message {
       Addressee to,
       LogPoint previous,
       List<Entry> entries,
-      long durable,
+      long committed,
       long retainAfter,
       long round,
       long trustAt,
@@ -178,7 +178,7 @@ public sealed interface Message {
   /**
    * The owner's log is synced here through {@code position}, and {@code round} has arrived.
    *
-   * @param mark the highest durable position that has arrived in an append with no entries. One
+   * @param mark the highest committed position that has arrived in an append with no entries. One
    *     that comes with entries is acknowledged with them.
    */
   record Ack(

@@ -116,7 +116,7 @@ public final class MessageCodec {
         writeSubject(m, out.tag(APPEND)).number(m.to().run()).number(m.to().incarnation());
         m.previous().write(out);
         out.list(m.entries(), Entry::write);
-        out.number(m.durable()).number(m.retainAfter()).number(m.round()).number(m.trustAt());
+        out.number(m.committed()).number(m.retainAfter()).number(m.round()).number(m.trustAt());
         out.flag(m.isAwaited());
       }
       case Ack m ->
@@ -282,7 +282,7 @@ public final class MessageCodec {
         m.to().incarnation(),
         m.previous().epoch(),
         m.previous().position(),
-        m.durable(),
+        m.committed(),
         m.retainAfter(),
         m.round(),
         m.trustAt(),

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Scratch space on disk for folded entries that a lagging replica may still need. No restart keeps
+ * Scratch space on disk for applied entries that a lagging replica may still need. No restart keeps
  * it, and any block may be lost: that costs a snapshot, and nothing else. Operations take effect in
  * the order of the calls.
  */

@@ -27,7 +27,7 @@ public interface Network {
    * Sends a frame in the live lane, and in order, but lets it wait some 40 ms for a packet that
    * leaves anyway.
    */
-  default void sendAtLeisure(NodeId to, byte[] frame) {
+  default void sendLingering(NodeId to, byte[] frame) {
     send(to, Lane.LIVE, frame);
   }
 

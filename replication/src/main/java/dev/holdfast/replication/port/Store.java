@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Each shard's state, as of the last entry folded into it. Only durable entries get here, so
+ * Each shard's state, as of the last entry applied into it. Only committed entries get here, so
  * nothing is ever undone.
  *
  * <p>Operations take effect one at a time, each whole, in the order of the calls, and their
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  */
 public interface Store extends StoreReader {
   /** Changes that take a shard's state up to {@code through}. */
-  record Fold(int shard, List<byte[]> changes, LogPoint through) {}
+  record Apply(int shard, List<byte[]> changes, LogPoint through) {}
 
   /** Where in which run's write-ahead log a restart must begin to read. */
   record Checkpoint(long run, long offset) {}
@@ -28,7 +28,7 @@ public interface Store extends StoreReader {
   record Part(byte[] rows, boolean isLast) {}
 
   /**
-   * One shard as of one fold, whatever is folded, installed or dropped afterwards. It holds on to
+   * One shard as of one apply, whatever is applied, installed or dropped afterwards. It holds on to
    * disk but not to memory, so it may stay open for as long as a copy takes.
    */
   interface Export {
@@ -42,12 +42,12 @@ public interface Store extends StoreReader {
   }
 
   /** Once {@code done} runs, readers see the changes. */
-  void fold(List<Fold> folds, Runnable done);
+  void apply(List<Apply> applies, Runnable done);
 
   /** Records {@code checkpoint}, and calls back once it and all before it have reached the disk. */
   void checkpoint(Checkpoint checkpoint, Runnable done);
 
-  /** Opens an export that shows every fold asked for so far, and perhaps later ones. */
+  /** Opens an export that shows every apply asked for so far, and perhaps later ones. */
   void export(int shard, Consumer<Export> done);
 
   /** Empties the shard's staging area: a second copy, which no reader sees and no restart keeps. */
@@ -57,7 +57,7 @@ public interface Store extends StoreReader {
   void stage(int shard, byte[] rows, boolean isLast, Runnable done);
 
   /**
-   * Makes the staging area the shard's state in one step, as folded through {@code through}, and
+   * Makes the staging area the shard's state in one step, as applied through {@code through}, and
    * calls back once that has reached the disk. Staging the last part must have called back.
    */
   void install(int shard, LogPoint through, Runnable done);

@@ -2,7 +2,7 @@ package dev.holdfast.replication.port;
 
 import org.jspecify.annotations.Nullable;
 
-/** Reads a shard's folded state. Any thread may call it, and it may block: the loop must not. */
+/** Reads a shard's applied state. Any thread may call it, and it may block: the loop must not. */
 public interface StoreReader {
   /**
    * The length of a key's <em>prefix</em>: its kind of row, and its object's hash. A store may keep

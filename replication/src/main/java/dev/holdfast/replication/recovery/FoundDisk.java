@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a starting node found in its data folder. Whoever reads it syncs it first (D5).
  *
  * @param checkpoint the store's last one, or null if the store is new
- * @param folded how far the store has folded each shard that it holds
+ * @param applied how far the store has applied each shard that it holds
  * @param records the checkpoint's log, from its offset up to the first record that is not intact.
  *     It may be longer than the heap, so it is read anew each time, and only until the first
  *     checkpoint
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FoundDisk(
     Store.@Nullable Checkpoint checkpoint,
-    SortedMap<Integer, LogPoint> folded,
+    SortedMap<Integer, LogPoint> applied,
     Iterable<byte[]> records,
     long logEnd,
     boolean damaged,
@@ -35,11 +35,11 @@ public record FoundDisk(
   /** A disk whose log is all in memory. */
   public FoundDisk(
       Store.@Nullable Checkpoint checkpoint,
-      SortedMap<Integer, LogPoint> folded,
+      SortedMap<Integer, LogPoint> applied,
       List<byte[]> records,
       long logEnd,
       boolean damaged) {
-    this(checkpoint, folded, records, logEnd, damaged, null);
+    this(checkpoint, applied, records, logEnd, damaged, null);
   }
 
   public static FoundDisk empty() {
@@ -53,7 +53,7 @@ public record FoundDisk(
 
   /** The same disk, known to be an old copy (D9). */
   public FoundDisk rolledBack() {
-    return new FoundDisk(checkpoint, folded, records, logEnd, true, shelf);
+    return new FoundDisk(checkpoint, applied, records, logEnd, true, shelf);
   }
 
   /** The shards of which the disk has a copy, be it only in the log. */
@@ -66,7 +66,7 @@ public record FoundDisk(
         default -> {}
       }
     }
-    logged.addAll(folded.keySet());
+    logged.addAll(applied.keySet());
     return logged;
   }
 
@@ -77,7 +77,7 @@ public record FoundDisk(
   public Set<Integer> shardsBehindTheirRecords() {
     var epochs = new TreeMap<Integer, Long>();
     var behind = new TreeSet<Integer>();
-    folded.forEach((shard, point) -> epochs.put(shard, point.epoch()));
+    applied.forEach((shard, point) -> epochs.put(shard, point.epoch()));
     for (byte[] bytes : records) {
       switch (LogRecord.decode(bytes)) {
         case LogRecord.Appended(int shard, _, List<Entry> entries) when !entries.isEmpty() ->

@@ -28,8 +28,8 @@ public sealed interface LogRecord {
 
   record Dropped(int shard) implements OfCopy {}
 
-  /** The entries up to {@code through} are being folded, so a restart may fold them too (D8). */
-  record Durable(int shard, LogPoint through) implements OfCopy {}
+  /** The entries up to {@code through} are being applied, so a restart may apply them too (D8). */
+  record Committed(int shard, LogPoint through) implements OfCopy {}
 
   /** Kept for a rebuild of the coordinator (R1). */
   record RecordSeen(ShardMetadata record) implements LogRecord {}
@@ -50,7 +50,7 @@ public sealed interface LogRecord {
       case Dropped r -> out.tag(4).number(r.shard);
       case RecordSeen r -> r.record.write(out.tag(5));
       case RosterSeen r -> out.tag(6).list(r.members, Member::write);
-      case Durable r -> r.through.write(out.tag(7).number(r.shard));
+      case Committed r -> r.through.write(out.tag(7).number(r.shard));
     }
     return out.toBytes();
   }
@@ -66,7 +66,7 @@ public sealed interface LogRecord {
           case 4 -> new Dropped(in.count());
           case 5 -> new RecordSeen(ShardMetadata.read(in));
           case 6 -> new RosterSeen(in.list(Member::read));
-          case 7 -> new Durable(in.count(), LogPoint.read(in));
+          case 7 -> new Committed(in.count(), LogPoint.read(in));
           default -> throw new MalformedException("unknown kind of log record");
         };
     in.expectEnd();

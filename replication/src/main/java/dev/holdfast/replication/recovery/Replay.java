@@ -20,15 +20,15 @@ final class Replay {
   /** Where the log's last epoch begins, or 0 if that is not known. */
   private long barrier;
 
-  private long durable;
+  private long committed;
 
-  /** Is told how far a shard's log is durable, and may let go of its entries up to there. */
+  /** Is told how far a shard's log is committed, and may let go of its entries up to there. */
   interface Listener {
-    void onDurable(int shard, ShardLog log, long position);
+    void onCommitted(int shard, ShardLog log, long position);
   }
 
-  private Replay(LogPoint folded) {
-    log = new ShardLog(folded);
+  private Replay(LogPoint applied) {
+    log = new ShardLog(applied);
   }
 
   /**
@@ -38,7 +38,7 @@ final class Replay {
   static SortedMap<Integer, Replay> of(FoundDisk disk, Listener listener) {
     var cuts = new Cuts(disk);
     var shards = new TreeMap<Integer, Replay>();
-    disk.folded().forEach((shard, folded) -> shards.put(shard, new Replay(folded)));
+    disk.applied().forEach((shard, applied) -> shards.put(shard, new Replay(applied)));
     Shelf shelf = disk.shelf();
     if (shelf != null) {
       shelf.clear();
@@ -52,8 +52,8 @@ final class Replay {
           Replay replay = shards.computeIfAbsent(record.shard(), _ -> new Replay(LogPoint.ORIGIN));
           heldBytes -= replay.heldBytes();
           replay.apply(record);
-          // An accepted loss (D4) may have cut entries that were durable, unknown to this node.
-          listener.onDurable(record.shard(), replay.log, Math.min(replay.durable, kept));
+          // An accepted loss (D4) may have cut entries that were committed, unknown to this node.
+          listener.onCommitted(record.shard(), replay.log, Math.min(replay.committed, kept));
           heldBytes += replay.heldBytes();
         }
       }
@@ -76,9 +76,9 @@ final class Replay {
       case LogRecord.Truncated(_, long after) -> truncate(after);
       case LogRecord.TrustChanged(_, Trust changed) -> trust = changed;
       case LogRecord.Installed(_, long position) -> hasGap |= log.base().position() < position;
-      case LogRecord.Durable(_, LogPoint through) -> {
+      case LogRecord.Committed(_, LogPoint through) -> {
         if (log.contains(through)) {
-          durable = Math.max(durable, through.position());
+          committed = Math.max(committed, through.position());
         }
       }
       case LogRecord.Dropped _ -> {} // All that came before it has been skipped.
@@ -103,7 +103,7 @@ final class Replay {
     if (entry.epoch() > log.endPoint().epoch()) {
       barrier = log.end() + 1;
     } else {
-      durable = Math.max(durable, barrier); // T4: an owner writes nothing more until then.
+      committed = Math.max(committed, barrier); // T4: an owner writes nothing more until then.
     }
     log.append(entry);
   }
@@ -111,7 +111,7 @@ final class Replay {
   private void truncate(long after) {
     log.truncateAfter(Math.max(after, log.base().position()));
     leadsElsewhere &= after >= log.base().position();
-    durable = Math.min(durable, log.end());
+    committed = Math.min(committed, log.end());
     barrier = barrier <= log.end() ? barrier : 0;
   }
 }

@@ -27,7 +27,7 @@ final class AppendStream {
   private @Nullable ArchiveReader archive;
   private long sent;
   private long sentRound;
-  private long sentDurable;
+  private long sentCommitted;
   private long sentMark;
   private long activeAt;
   private boolean ackWanted = true;
@@ -73,10 +73,11 @@ final class AppendStream {
   /** For while the member is up. */
   void tick() {
     boolean overdue = host.hasPassed(host.settings.retryNanos(), activeAt);
-    // An owner that falls idle still says how far the log is durable, so that followers can fold.
+    // An owner that falls idle still says how far the log is committed, so that followers can
+    // apply.
     // Not at once, or a shard with a write every few ticks would send twice as much as it need.
     boolean idle = sent == log.end() && host.hasPassed(host.settings.heartbeatNanos(), activeAt);
-    ackWanted |= (overdue && awaitsAck()) || (idle && sentDurable < durable());
+    ackWanted |= (overdue && awaitsAck()) || (idle && sentCommitted < committed());
   }
 
   void ship(long round) {
@@ -93,10 +94,10 @@ final class AppendStream {
     }
   }
 
-  /** Sends the durable entries that the member lacks. Nobody waits for their acknowledgment. */
+  /** Sends the committed entries that the member lacks. Nobody waits for their acknowledgment. */
   void shipUnawaited() {
-    if (sent >= log.evicted() && sent < durable() && hasWindow()) {
-      send(log.slice(sent, durable(), host.settings.batchBytes()), sentRound, false);
+    if (sent >= log.evicted() && sent < committed() && hasWindow()) {
+      send(log.slice(sent, committed(), host.settings.batchBytes()), sentRound, false);
     }
   }
 
@@ -110,7 +111,7 @@ final class AppendStream {
 
   void checkInvariants() {
     Invariant.check(sent <= log.end(), "sent beyond the log's end");
-    Invariant.check(sentDurable <= durable(), "told a follower of more than is durable");
+    Invariant.check(sentCommitted <= committed(), "told a follower of more than is durable");
   }
 
   /** Returns no entries while they are being read from the archive, or wait for their turn. */
@@ -125,7 +126,7 @@ final class AppendStream {
   }
 
   private boolean awaitsAck() {
-    // A follower that missed the last durable mark would keep its tail unfolded for ever, and that
+    // A follower that missed the last durable mark would keep its tail unapplied for ever, and that
     // can leave its node no room for the shards that it owns.
     return contact.acknowledged < sent
         || contact.echoedRound < sentRound
@@ -137,12 +138,12 @@ final class AppendStream {
   private boolean hasWindow() {
     long inFlight = replica.copy.retained().weight(contact.acknowledged, sent);
     Settings settings = host.settings;
-    return inFlight < (sent < durable() ? catchUpWindowBytes(settings) : settings.windowBytes())
+    return inFlight < (sent < committed() ? catchUpWindowBytes(settings) : settings.windowBytes())
         && (inFlight < settings.batchBytes() || host.ports.network().hasRoom(node));
   }
 
-  private long durable() {
-    return replica.copy.durable();
+  private long committed() {
+    return replica.copy.committed();
   }
 
   private void send(List<Entry> entries, long round, boolean isAwaited) {
@@ -156,7 +157,7 @@ final class AppendStream {
             contact.addressee,
             log.pointAt(sent),
             entries,
-            durable(),
+            committed(),
             replica.copy.retained().retainAfter(),
             round,
             contact.trustAt,
@@ -164,13 +165,13 @@ final class AppendStream {
     if (isAwaited) {
       host.send(node, append);
     } else {
-      host.sendAtLeisure(node, append);
+      host.sendLingering(node, append);
     }
     isUnhurried = !isAwaited;
     sent += entries.size();
     sentRound = round;
-    sentDurable = durable();
-    sentMark = entries.isEmpty() ? sentDurable : sentMark;
+    sentCommitted = committed();
+    sentMark = entries.isEmpty() ? sentCommitted : sentMark;
     ackWanted &= !isAwaited;
   }
 }

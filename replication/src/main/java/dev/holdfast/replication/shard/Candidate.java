@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Holds the epoch, and fences the voters (T2) until it knows whose log to take (T3). If that is
  * another's, it catches up with it through a {@link LogFetcher}, which needs no coordinator. Only
- * if the two have parted does it give up, and have that voter named as the next claimant.
+ * if the two have parted does it give up, and have that voter named as the next candidate.
  */
 final class Candidate implements Role {
   /** A claim that gets nowhere for this many silences is given up, so that another may be made. */
-  private static final int PATIENCE = 4;
+  private static final int TIMEOUT = 4;
 
   private final Replica replica;
   private final Host host;
@@ -37,8 +37,8 @@ final class Candidate implements Role {
   private int copiesGivenUp;
   private boolean hasGivenUpATail;
 
-  private @Nullable LogFetcher borrower;
-  private @Nullable NodeId lastLender;
+  private @Nullable LogFetcher fetcher;
+  private @Nullable NodeId lastLogSource;
 
   private record Answer(Peer from, Message.Promise promise) {
     Report report() {
@@ -65,29 +65,29 @@ final class Candidate implements Role {
     if (message instanceof Message.Promise promise) {
       answers.put(from.node(), new Answer(from, promise));
       choose();
-    } else if (borrower != null && from.node().equals(borrower.lender())) {
-      borrower.onMessage(message);
+    } else if (fetcher != null && from.node().equals(fetcher.logSource())) {
+      fetcher.onMessage(message);
     }
   }
 
   @Override
   public void onNewRun(Peer peer) {
     answers.remove(peer.node());
-    if (borrower != null && peer.node().equals(borrower.lender())) {
+    if (fetcher != null && peer.node().equals(fetcher.logSource())) {
       stopBorrowing();
     }
   }
 
   @Override
   public void tick() {
-    if (borrower != null && borrower.isCopying()) {
+    if (fetcher != null && fetcher.isCopying()) {
       progressAt = host.now();
       copyingNanos += host.now() - tickedAt;
-    } else if (borrower != null && borrower.isReceivingTail()) {
+    } else if (fetcher != null && fetcher.isReceivingTail()) {
       progressAt = host.now();
     }
     tickedAt = host.now();
-    if (host.hasPassed(PATIENCE * host.settings.silenceNanos(), progressAt)) {
+    if (host.hasPassed(TIMEOUT * host.settings.silenceNanos(), progressAt)) {
       if (copyingNanos == 0) {
         abandon();
         return;
@@ -98,14 +98,14 @@ final class Candidate implements Role {
       host.sendToOthers(replica.record().electors(), new Message.TimeoutNow(replica.record()));
     }
     syncOwnLog();
-    if (borrower != null) {
-      borrower.tick();
+    if (fetcher != null) {
+      fetcher.tick();
     }
-    if (borrower != null && borrower.isOverdue()) {
-      // The lender may have died since it answered. If not, it will answer the next fence.
-      answers.remove(borrower.lender());
-      copiesGivenUp += borrower.hasBegunToCopy() ? 1 : 0;
-      hasGivenUpATail |= !borrower.hasBegunToCopy();
+    if (fetcher != null && fetcher.isOverdue()) {
+      // The log's source may have died since it answered. If not, it will answer the next fence.
+      answers.remove(fetcher.logSource());
+      copiesGivenUp += fetcher.hasBegunToCopy() ? 1 : 0;
+      hasGivenUpATail |= !fetcher.hasBegunToCopy();
       stopBorrowing();
       choose();
     } else if (host.hasPassed(host.settings.retryNanos(), fencedAt)) {
@@ -160,7 +160,7 @@ final class Candidate implements Role {
   /** The log has come nearer to the best one. It counts once it is synced. */
   void onBorrowed() {
     if (replica.hasRole(this)) {
-      lastLender = borrower == null ? null : borrower.lender();
+      lastLogSource = fetcher == null ? null : fetcher.logSource();
       stopBorrowing();
       progressAt = host.now();
       synced = false;
@@ -224,9 +224,9 @@ final class Candidate implements Role {
       var owner = new Owner(replica, forks ? new Fork(end, record.epoch()) : null);
       replica.become(owner);
       answers.values().forEach(answer -> owner.onMessage(answer.from(), answer.promise()));
-    } else if (borrower == null && Takeover.allows(best.end(), record, reports, host.roster())) {
-      borrower = new LogFetcher(replica, this, lenderOf(best));
-      borrower.begin();
+    } else if (fetcher == null && Takeover.allows(best.end(), record, reports, host.roster())) {
+      fetcher = new LogFetcher(replica, this, logSourceOf(best));
+      fetcher.begin();
     }
   }
 
@@ -238,14 +238,17 @@ final class Candidate implements Role {
     ShardLog log = replica.copy.log();
     if (log.endPoint().epoch() < fork.epoch()
         && log.contains(fork.after())
-        && fork.after().position() >= replica.copy.durable()) {
+        && fork.after().position() >= replica.copy.committed()) {
       replica.copy.truncateAfter(fork.after().position());
     }
   }
 
-  /** Only the last lender has kept the entries after its snapshot. Another would send a second. */
-  private NodeId lenderOf(Report best) {
-    Answer last = lastLender == null ? null : answers.get(lastLender);
+  /**
+   * Only the last log's source has kept the entries after its snapshot. Another would send a
+   * second.
+   */
+  private NodeId logSourceOf(Report best) {
+    Answer last = lastLogSource == null ? null : answers.get(lastLogSource);
     boolean asGood = last != null && last.report().end().equals(best.end());
     return last != null && asGood ? last.from().node() : best.from().node();
   }
@@ -259,9 +262,9 @@ final class Candidate implements Role {
   }
 
   private void stopBorrowing() {
-    if (borrower != null) {
-      borrower.stop();
-      borrower = null;
+    if (fetcher != null) {
+      fetcher.stop();
+      fetcher = null;
     }
   }
 }

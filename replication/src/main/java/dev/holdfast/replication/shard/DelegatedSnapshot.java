@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * member runs the transfer ({@link DonorFetcher}), so any later owner finds it under way.
  */
 final class DelegatedSnapshot {
-  /** A donor that must fold first begins only when it is asked again. */
+  /** A donor that must apply first begins only when it is asked again. */
   private static final int ASKS_PER_HEARTBEAT = 4;
 
   private final Replica replica;
@@ -31,7 +31,7 @@ final class DelegatedSnapshot {
     this.node = node;
     this.to = to;
     this.donor = donor;
-    wantedThrough = replica.copy.folding();
+    wantedThrough = replica.copy.applying();
     position = replica.copy.log().base().position();
   }
 

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 
 /**
  * Sends snapshots to the members that ask for them ({@link DonorFetcher}). A snapshot holds only
- * durable entries, so it goes on through takeovers, whichever role this replica gets.
+ * committed entries, so it goes on through takeovers, whichever role this replica gets.
  */
 final class Donor {
   private final Replica replica;
@@ -44,7 +44,7 @@ final class Donor {
       return;
     }
     stop(from);
-    LogPoint stored = replica.copy.log().pointAt(replica.copy.folding());
+    LogPoint stored = replica.copy.log().pointAt(replica.copy.applying());
     // Without an entry of this epoch, the store might hold writes that were given up as lost (D4).
     if (stored.epoch() == replica.epoch()
         && stored.position() >= request.through()
@@ -53,7 +53,7 @@ final class Donor {
       transfers.put(from, transfer);
       transfer.sender.start();
     } else {
-      host.copies.foldSoon();
+      host.copies.applySoon();
     }
   }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DonorFetcher {
   /** A donor that is up may send nothing for this many silences, as while its store drains. */
-  private static final int PATIENCE = 15;
+  private static final int TIMEOUT = 15;
 
   private final Replica replica;
   private final Host host;
@@ -38,7 +38,7 @@ final class DonorFetcher {
     }
 
     boolean isStuck() {
-      int silences = host.liveness.isUp(donor) ? PATIENCE : 1;
+      int silences = host.liveness.isUp(donor) ? TIMEOUT : 1;
       return !replica.copy.isInstalling()
           && host.hasPassed(silences * host.settings.silenceNanos(), progressAt);
     }

@@ -23,22 +23,22 @@ final class FailureDetector {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** Nodes start seconds apart, so a new shard waits this many deferences for its first voter. */
-  private static final int FIRST_CLAIM_PATIENCE = 10;
+  private static final int FIRST_CLAIM_TIMEOUT = 10;
 
   /** And this many, if that voter is heard from: then it is the coordinator that is slow. */
-  private static final int QUEUED_CLAIM_PATIENCE = 150;
+  private static final int QUEUED_CLAIM_TIMEOUT = 150;
 
   /**
    * A voter that would have to fetch waits this many more. By then the one with the best log may
    * well be out of the coordinator's reach.
    */
-  private static final int BEHIND_PATIENCE = 10;
+  private static final int BEHIND_TIMEOUT = 10;
 
   /** An owner may go unheard for this many silences while a frame from it is still arriving. */
-  private static final int FRAME_PATIENCE = 10;
+  private static final int FRAME_TIMEOUT = 10;
 
   /** An owner that keeps stalling may go unheard for this many silences, by a node no better. */
-  private static final int STALL_PATIENCE = 5;
+  private static final int STALL_TIMEOUT = 5;
 
   private final Replica replica;
   private final Host host;
@@ -149,7 +149,7 @@ final class FailureDetector {
         : !host.hasPassed(host.settings.silenceNanos() / 2, heardAt);
   }
 
-  /** T1. The replica becomes the claimant when, and if, it sees itself in the record. */
+  /** T1. The replica becomes the candidate when, and if, it sees itself in the record. */
   void claim() {
     if (!claiming && replica.record().electors().contains(host.self.node())) {
       claiming = true;
@@ -173,10 +173,10 @@ final class FailureDetector {
     Peer owner = replica.record().owner();
     if (owner != null
         && isNobodyBetterThan(owner)
-        && !host.hasPassed(STALL_PATIENCE * silenceNanos, heardAt)) {
+        && !host.hasPassed(STALL_TIMEOUT * silenceNanos, heardAt)) {
       return false;
     }
-    boolean patient = host.hasLagged() || !host.hasPassed(FRAME_PATIENCE * silenceNanos, heardAt);
+    boolean patient = host.hasLagged() || !host.hasPassed(FRAME_TIMEOUT * silenceNanos, heardAt);
     return !(patient && owner != null && host.isReceiving(owner.node()));
   }
 
@@ -244,7 +244,7 @@ final class FailureDetector {
       return;
     }
     eligibleSince = Math.min(eligibleSince, host.now());
-    long extraNanos = behind ? BEHIND_PATIENCE * host.settings.deferenceNanos() : 0;
+    long extraNanos = behind ? BEHIND_TIMEOUT * host.settings.deferenceNanos() : 0;
     if (host.hasPassed(deferenceNanos(record, own, reports) + extraNanos, eligibleSince)) {
       claim();
     }
@@ -254,8 +254,8 @@ final class FailureDetector {
     long deference = host.settings.deferenceNanos();
     if (record.epoch() == 0) {
       NodeId first = record.voters().getFirst().node();
-      int patience = host.liveness.isUp(first) ? QUEUED_CLAIM_PATIENCE : FIRST_CLAIM_PATIENCE;
-      return host.isSelf(first) ? 0 : patience * deference;
+      int timeout = host.liveness.isUp(first) ? QUEUED_CLAIM_TIMEOUT : FIRST_CLAIM_TIMEOUT;
+      return host.isSelf(first) ? 0 : timeout * deference;
     }
     if (host.isLeaving()) {
       return 2 * deference;

@@ -21,7 +21,7 @@ final class Follower implements Role {
   private final ReplicaLog copy;
   private final FailureDetector watch;
   private final SnapshotReceiver snapshots;
-  private final LogServer lender;
+  private final LogServer logSource;
 
   /** The log is known to be the same as this epoch's owner's up to here. */
   private long matched;
@@ -42,7 +42,7 @@ final class Follower implements Role {
     this.copy = replica.copy;
     watch = new FailureDetector(replica);
     snapshots = new SnapshotReceiver(replica, () -> {});
-    lender = new LogServer(replica);
+    logSource = new LogServer(replica);
   }
 
   @Override
@@ -50,14 +50,14 @@ final class Follower implements Role {
     switch (message) {
       case Message.Append append -> onAppend(from.node(), append);
       case Message.Fence _ -> onFence(from.node());
-      case Message.Fetch fetch -> lender.onFetch(from.node(), fetch);
-      case Message.FetchSnapshot fetch -> lender.onFetchSnapshot(from.node(), fetch);
-      case Message.SnapshotReceipt receipt -> lender.onReceipt(receipt);
+      case Message.Fetch fetch -> logSource.onFetch(from.node(), fetch);
+      case Message.FetchSnapshot fetch -> logSource.onFetchSnapshot(from.node(), fetch);
+      case Message.SnapshotReceipt receipt -> logSource.onReceipt(receipt);
       case Message.SnapshotPart part -> onSnapshotPart(from, part);
       case Message.CopyFrom order -> onCopyFrom(from.node(), order);
       case Message.PreVote doubt -> watch.onDoubt(from, doubt);
       case Message.Lagging _ -> watch.onOwnerLagging();
-      case Message.TimeoutNow _ -> onInvite();
+      case Message.TimeoutNow _ -> onTimeoutNow();
       default -> {}
     }
   }
@@ -68,16 +68,16 @@ final class Follower implements Role {
 
   /**
    * A node that is leaving takes nothing from an owner, who can go on without it. But if this epoch
-   * has had no owner, the invitation is from a claimant that is stuck, and the shard is shut.
+   * has had no owner, the invitation is from a candidate that is stuck, and the shard is shut.
    */
-  private void onInvite() {
+  private void onTimeoutNow() {
     if (!host.isLeaving() || owner == null) {
       watch.claim();
     }
   }
 
   /** T2. The promise was made on learning the record; what is left is to report the log. */
-  private void onFence(NodeId claimant) {
+  private void onFence(NodeId candidate) {
     if (copy.isInstalling()) {
       return;
     }
@@ -89,17 +89,17 @@ final class Follower implements Role {
             replica.incarnation,
             copy.log().history(),
             copy.trust());
-    // Sync first: the claimant counts what is reported as a copy on this disk.
-    copy.afterSync(() -> host.send(claimant, promise));
+    // Sync first: the candidate counts what is reported as a copy on this disk.
+    copy.afterSync(() -> host.send(candidate, promise));
   }
 
   private void onAppend(NodeId from, Message.Append append) {
-    if (copy.isInstalling() || !admit(from, append.to(), lastPointUpTo(copy.durable(), append))) {
+    if (copy.isInstalling() || !admit(from, append.to(), lastPointUpTo(copy.committed(), append))) {
       return;
     }
     ShardLog log = copy.log();
     LogPoint previous = append.previous();
-    // What lies before the base is durable, so every owner has the same there.
+    // What lies before the base is committed, so every owner has the same there.
     if (previous.position() >= log.base().position() && !log.contains(previous)) {
       host.send(from, new Message.AppendRejected(replica.shard(), replica.epoch()));
       return;
@@ -108,22 +108,22 @@ final class Follower implements Role {
       return; // The owner will offer these again.
     }
     if (host.copies.isStoreBehind(copy)) {
-      // At one fold a period, like its owner, it would never gain on a shard that is always full.
-      host.copies.foldSoon();
+      // At one apply a period, like its owner, it would never gain on a shard that is always full.
+      host.copies.applySoon();
       return; // The owner will offer these again.
     }
     watch.onAppend();
     replica.onOwnerProven();
     accept(previous.position(), append.entries());
-    copy.advanceDurable(Math.min(append.durable(), matched));
+    copy.advanceCommitted(Math.min(append.committed(), matched));
     copy.retained().retainAfter(append.retainAfter());
-    lender.stop(); // The claimant has become the owner.
+    logSource.stop(); // The candidate has become the owner.
     replica.fetcher.end();
     owner = from;
     round = Math.max(round, append.round());
     trustAt = append.trustAt();
     if (append.entries().isEmpty()) {
-      mark = Math.max(mark, append.durable());
+      mark = Math.max(mark, append.committed());
       lastAck = null;
     }
     if (append.isAwaited()) {
@@ -151,12 +151,13 @@ final class Follower implements Role {
       }
       return;
     }
-    // A claimant that gave up may still hear from its lenders, whose parts must not be mixed.
+    // A candidate that gave up may still hear from its log's sources, whose parts must not be
+    // mixed.
     if (!from.equals(replica.record().owner()) || !admit(from.node(), part.to(), part.last())) {
       return;
     }
     if (mayBeReplacedFor(from.node())) {
-      lender.stop();
+      logSource.stop();
       replica.fetcher.end();
       snapshots.onPart(from.node(), part);
     }
@@ -208,7 +209,7 @@ final class Follower implements Role {
         if (position <= log.base().position() || log.pointAt(position).epoch() == entry.epoch()) {
           continue;
         }
-        // T4: an earlier owner wrote this, and it never became durable.
+        // T4: an earlier owner wrote this, and it never became committed.
         copy.truncateAfter(position - 1);
         replica.report(Event.Kind.TAIL_CUT);
       }
@@ -230,7 +231,7 @@ final class Follower implements Role {
   private void sendLingeringAck() {
     isAckLingering = false;
     if (replica.hasRole(this)) {
-      acknowledge(host::sendAtLeisure);
+      acknowledge(host::sendLingering);
     }
   }
 
@@ -291,6 +292,6 @@ final class Follower implements Role {
   public void end() {
     watch.stopDoubting();
     snapshots.abandon();
-    lender.stop();
+    logSource.stop();
   }
 }

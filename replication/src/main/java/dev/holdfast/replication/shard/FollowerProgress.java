@@ -139,7 +139,7 @@ final class FollowerProgress {
   boolean isCloseBehind() {
     return state instanceof Replicate
         && host.liveness.isUp(node)
-        && retained.weight(acknowledged(), replica.copy.durable()) <= host.settings.windowBytes();
+        && retained.weight(acknowledged(), replica.copy.committed()) <= host.settings.windowBytes();
   }
 
   /** The member has restarted, and may have come back with less than it acknowledged. */
@@ -207,7 +207,7 @@ final class FollowerProgress {
     }
   }
 
-  /** Sends the durable entries that the member lacks. Nobody waits for their acknowledgment. */
+  /** Sends the committed entries that the member lacks. Nobody waits for their acknowledgment. */
   void shipUnawaited() {
     if (state instanceof Replicate(var stream)) {
       stream.shipUnawaited();
@@ -355,7 +355,7 @@ final class FollowerProgress {
     long backlog = retained.weight(takenThrough, log.end());
     underWay.tick(seedingPhase(), backlog, isNewcomer() && !isCloseBehind());
 
-    boolean hasSucceeded = state instanceof Replicate && needsAfter >= replica.copy.folded();
+    boolean hasSucceeded = state instanceof Replicate && needsAfter >= replica.copy.applied();
     boolean isLeftBehind = !isCopying() && !isNewcomer() && underWay.isLeftBehind();
     if (isLeftBehind && contact != null) {
       contact.isLeftBehind = true;

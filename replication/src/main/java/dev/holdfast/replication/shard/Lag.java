@@ -37,7 +37,7 @@ final class Lag {
   /** {@code round} is the last that was sent. */
   void tick(long round) {
     long silenceNanos = host.settings.silenceNanos();
-    boolean answered = owner.durable() >= timedPosition && owner.confirmedRound() >= timedRound;
+    boolean answered = owner.committed() >= timedPosition && owner.confirmedRound() >= timedRound;
     boolean isLate = host.hasPassed(silenceNanos, timedAt);
     boolean isExcused = isLate && !answered && lacksMajority();
     if (isExcused || (answered && !isLate)) {

@@ -10,9 +10,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A voter's side of a {@link LogFetcher}: it lends its log, or its store, to the claimant. It waits
- * out any gap in a snapshot, since the shard takes no writes meanwhile and so nothing piles up. It
- * sends nothing unasked, so a claimant that has turned elsewhere need not say so.
+ * A voter's side of a {@link LogFetcher}: it lends its log, or its store, to the candidate. It
+ * waits out any gap in a snapshot, since the shard takes no writes meanwhile and so nothing piles
+ * up. It sends nothing unasked, so a candidate that has turned elsewhere need not say so.
  */
 final class LogServer {
   private final Replica replica;
@@ -28,7 +28,7 @@ final class LogServer {
     this.copy = replica.copy;
   }
 
-  void onFetch(NodeId claimant, Message.Fetch fetch) {
+  void onFetch(NodeId candidate, Message.Fetch fetch) {
     stop(); // Each attempt begins with this, and has no use for the last one's snapshot.
     ShardLog log = copy.log();
     long epoch = replica.epoch();
@@ -36,7 +36,7 @@ final class LogServer {
     Consumer<List<Entry>> answer =
         entries ->
             host.send(
-                claimant,
+                candidate,
                 new Message.Tail(
                     replica.shard(), epoch, fetch.end(), log.base().position(), entries));
     if (copy.isInstalling() || !log.contains(fetch.end())) {
@@ -49,14 +49,14 @@ final class LogServer {
     }
   }
 
-  /** The store holds only what is durable, so a voter's snapshot is as good as an owner's. */
-  void onFetchSnapshot(NodeId claimant, Message.FetchSnapshot fetch) {
+  /** The store holds only what is committed, so a voter's snapshot is as good as an owner's. */
+  void onFetchSnapshot(NodeId candidate, Message.FetchSnapshot fetch) {
     if (snapshot != null) {
       snapshot.repeatOverdue();
     } else if (!copy.isInstalling()) {
       snapshot =
           new SnapshotSender(
-              replica, claimant, fetch.to(), new RepairPace(replica, () -> true), this::stop);
+              replica, candidate, fetch.to(), new RepairPace(replica, () -> true), this::stop);
       copy.retained().retainAfter(snapshot.position());
       snapshot.start();
     }

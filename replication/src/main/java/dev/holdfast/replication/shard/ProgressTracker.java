@@ -127,7 +127,7 @@ final class ProgressTracker {
   void tick() {
     ReplicaLog copy = replica.copy;
     countWrites(copy.log().totalWeight());
-    long retainAfter = copy.durable();
+    long retainAfter = copy.committed();
     long pinAfter = RetainedLog.NO_PIN;
     long writableBytes = ReplicaLog.NO_LIMIT;
     for (FollowerProgress follower : byNode.values()) {

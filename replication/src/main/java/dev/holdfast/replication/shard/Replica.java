@@ -73,7 +73,7 @@ public final class Replica {
         record,
         copy.trust(),
         copy.log().endPoint(),
-        copy.durable(),
+        copy.committed(),
         isServing(),
         inSync,
         hearsOwner);
@@ -259,10 +259,10 @@ public final class Replica {
     return false;
   }
 
-  /** The owner's log lacks what is durable here. Only an accepted loss (D4) excuses that. */
+  /** The owner's log lacks what is committed here. Only an accepted loss (D4) excuses that. */
   void disown() {
     Invariant.check(
-        copy.log().pointAt(copy.durable()).epoch() < record.lossEpoch(),
+        copy.log().pointAt(copy.committed()).epoch() < record.lossEpoch(),
         "the owner's log lacks a durable entry");
     disowned = true;
   }

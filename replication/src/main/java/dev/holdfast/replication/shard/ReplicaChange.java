@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaChange {
   private final Replica replica;
-  private final ProgressTracker shippers;
+  private final ProgressTracker tracker;
 
   /** What this owner notes once it is established, if its takeover proved it (D10). */
   private final @Nullable Fork fork;
@@ -28,19 +28,19 @@ final class ReplicaChange {
   private List<List<ReplicaId>> electorates;
   private @Nullable ShardMetadata proposed;
 
-  /** Entries up to here may have been made durable by the old voters alone. */
+  /** Entries up to here may have been committed by the old voters alone. */
   private long jointFrom;
 
   /** The newest version of the record that is known to be on this node's own disk. */
   private long savedVersion;
 
-  ReplicaChange(Replica replica, ProgressTracker shippers, long barrier, @Nullable Fork fork) {
+  ReplicaChange(Replica replica, ProgressTracker tracker, long barrier, @Nullable Fork fork) {
     this.replica = replica;
-    this.shippers = shippers;
+    this.tracker = tracker;
     this.fork = fork;
     electorates = replica.record().electorates();
     jointFrom = barrier;
-    savedVersion = replica.record().version(); // The claimant has synced since it won.
+    savedVersion = replica.record().version(); // The candidate has synced since it won.
   }
 
   /** The sets of which the owner needs a majority, for writes and for rounds. */
@@ -81,7 +81,7 @@ final class ReplicaChange {
     if (!replica.record().next().isEmpty()) {
       long version = replica.record().version();
       replica.copy.afterSync(() -> savedVersion = version);
-      shippers.askToSaveRecord();
+      tracker.askToSaveRecord();
     }
   }
 
@@ -114,9 +114,9 @@ final class ReplicaChange {
   private boolean reseat() {
     ShardMetadata record = replica.record();
     for (ReplicaId seat : record.seats().toList()) {
-      ReplicaId disk = shippers.trustedDisk(seat.node());
+      ReplicaId disk = tracker.trustedDisk(seat.node());
       if (disk != null && !disk.equals(seat) && maySeat(seat.node())) {
-        long run = shippers.runOf(seat.node());
+        long run = tracker.runOf(seat.node());
         propose(record.reseated(disk), () -> onReseatingSettled(disk, run));
         return true;
       }
@@ -125,7 +125,7 @@ final class ReplicaChange {
   }
 
   private boolean maySeat(NodeId node) {
-    return shippers.hasCaughtUp(node) && shippers.runOf(node) > refusedRuns.getOrDefault(node, 0L);
+    return tracker.hasCaughtUp(node) && tracker.runOf(node) > refusedRuns.getOrDefault(node, 0L);
   }
 
   /** The run that has replaced a refused one may never be heard, and asking again is in vain. */
@@ -138,22 +138,22 @@ final class ReplicaChange {
   private boolean newcomersHaveCaughtUp(ShardMetadata record) {
     List<ReplicaId> planned = record.planned();
     // Without a working majority of the new set, the joint step would stop the shard.
-    return planned.stream().allMatch(v -> record.voters().contains(v) || shippers.isInSync(v))
-        && planned.stream().filter(shippers::isInSync).count() > planned.size() / 2;
+    return planned.stream().allMatch(v -> record.voters().contains(v) || tracker.isInSync(v))
+        && planned.stream().filter(tracker::isInSync).count() > planned.size() / 2;
   }
 
   private boolean maySettle() {
-    return isDurableInBoth() && isRecordSavedInBoth();
+    return isCommittedInBoth() && isRecordSavedInBoth();
   }
 
   /** R2. Otherwise the old voters could tell a rebuild that they are still in charge. */
   private boolean isRecordSavedInBoth() {
-    return shippers.majority(electorates, savedVersion, FollowerProgress::savedVersion)
+    return tracker.majority(electorates, savedVersion, FollowerProgress::savedVersion)
         >= replica.record().version();
   }
 
-  private boolean isDurableInBoth() {
-    return shippers.majority(electorates, replica.copy.synced(), FollowerProgress::acknowledged)
+  private boolean isCommittedInBoth() {
+    return tracker.majority(electorates, replica.copy.synced(), FollowerProgress::acknowledged)
         >= jointFrom;
   }
 

@@ -32,7 +32,7 @@ sealed interface Role permits Follower, Candidate, Owner {
   /** A run of that node has been heard from for the first time. */
   default void onNewRun(Peer peer) {}
 
-  /** More of this node's copy is synced or folded. */
+  /** More of this node's copy is synced or applied. */
   default void onProgress() {}
 
   /** Sends what has gathered, if the role asked for that with {@link Replica#flushSoon}. */

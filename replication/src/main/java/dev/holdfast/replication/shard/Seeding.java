@@ -65,7 +65,7 @@ final class Seeding {
     this.node = node;
     progressAt = host.now();
     written = log.totalWeight();
-    backlog = log.weight(replica.copy.folding(), log.end());
+    backlog = log.weight(replica.copy.applying(), log.end());
   }
 
   /** The member has confirmed some entries, or so many bytes of rows. */

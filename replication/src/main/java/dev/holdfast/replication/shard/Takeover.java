@@ -12,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Rule T3: when do the voters' reports prove that a log holds every durable entry? */
+/** Rule T3: when do the voters' reports prove that a log holds every committed entry? */
 final class Takeover {
   private Takeover() {}
 
@@ -46,7 +46,7 @@ final class Takeover {
   }
 
   /**
-   * Whether a trusted majority shows that nothing after {@code end} was ever durable. Unproven
+   * Whether a trusted majority shows that nothing after {@code end} was ever committed. Unproven
    * disks do not: they may all have gone back in time, and the newer ones may yet be put back.
    */
   static boolean proves(

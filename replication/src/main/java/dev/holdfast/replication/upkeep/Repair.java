@@ -25,7 +25,7 @@ public final class Repair {
   private static final int CHANGES_MAX = 4;
 
   /** A newcomer has this many silences to be heard from, before another is tried. */
-  private static final int NEWCOMER_PATIENCE = 5;
+  private static final int NEWCOMER_TIMEOUT = 5;
 
   /** What the whole cluster should begin in a second. Each costs the coordinator three writes. */
   private static final int REPLACEMENTS_PER_SECOND = 300;
@@ -118,9 +118,9 @@ public final class Repair {
   private Optional<ReplicaId> toReplace(Replica replica) {
     Roster roster = host.roster();
     List<ReplicaId> voters = replica.record().voters();
-    long patience = settings.repairGraceNanos() + turnNanos(replica.record());
+    long timeout = settings.repairGraceNanos() + turnNanos(replica.record());
     return voters.stream()
-        .filter(v -> roster.isBarred(v.node()) || isMissing(v.node(), patience))
+        .filter(v -> roster.isBarred(v.node()) || isMissing(v.node(), timeout))
         .findFirst()
         .or(() -> voters.stream().filter(v -> replica.hasLeftBehind(v.node())).findFirst())
         .or(() -> voters.stream().filter(v -> roster.isDraining(v.node())).findFirst());
@@ -143,7 +143,7 @@ public final class Repair {
     ShardMetadata record = replica.record();
     for (ReplicaId planned : record.planned()) {
       if (!record.voters().contains(planned)
-          && isMissing(planned.node(), NEWCOMER_PATIENCE * settings.silenceNanos())) {
+          && isMissing(planned.node(), NEWCOMER_TIMEOUT * settings.silenceNanos())) {
         shunnedSince.put(planned.node(), host.now());
         replica.move(record.voters());
       }

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopiesTest {
-  private static final long SHARD_BYTES_MAX = Settings.DEFAULTS.unfoldedBytesMax();
+  private static final long SHARD_BYTES_MAX = Settings.DEFAULTS.unappliedBytesMax();
   private static final Entry ENTRY = new Entry(1, new byte[64 << 10]);
 
   private final Copies copies =
@@ -46,12 +46,12 @@ class CopiesTest {
     for (ReplicaLog copy : followed) {
       while (!copies.isStoreBehind(copy)) {
         copy.append(ENTRY);
-        copy.advanceDurable(copy.log().end());
+        copy.advanceCommitted(copy.log().end());
         copies.tick();
       }
     }
 
-    assertThat(followed.stream().mapToLong(ReplicaLog::unfoldedBytes).sum())
+    assertThat(followed.stream().mapToLong(ReplicaLog::unappliedBytes).sum())
         .isBetween(4 * SHARD_BYTES_MAX, 5 * SHARD_BYTES_MAX);
   }
 
@@ -70,8 +70,9 @@ class CopiesTest {
           @Override
           public void delete(long block) {}
         };
-    var ledger = new GroupCommit(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0);
-    var node = new Copies(ledger, stuck(Store.class), archive, Settings.DEFAULTS, () -> 0);
+    var groupCommit =
+        new GroupCommit(stuck(WriteAheadLog.class), stuck(MarkFile.class), 1, () -> 0);
+    var node = new Copies(groupCommit, stuck(Store.class), archive, Settings.DEFAULTS, () -> 0);
     ReplicaLog copy = node.open(0, recovered(0), () -> {});
     copy.retained().pinAfter(0);
     long bytesMax = Settings.DEFAULTS.retainedBytesMax();
@@ -80,7 +81,7 @@ class CopiesTest {
       assertThat(node.hasRoomForNewWrites(copy)).isTrue();
       assertThat(copy.retainedInMemory()).isLessThanOrEqualTo(SHARD_BYTES_MAX);
       copy.append(ENTRY);
-      copy.endFold(copy.log().end());
+      copy.endApply(copy.log().end());
       node.tick();
     }
     assertThat(copy.log().base()).isEqualTo(LogPoint.ORIGIN);
@@ -127,10 +128,10 @@ class CopiesTest {
   void whatFollowersHoldForAStuckLogIsBoundedForTheWholeNode() {
     var log = new SlowLog();
     long[] now = {0};
-    var ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> now[0]);
+    var groupCommit = new GroupCommit(log, stuck(MarkFile.class), 1, () -> now[0]);
     var node =
         new Copies(
-            ledger,
+            groupCommit,
             stuck(Store.class),
             stuck(LogArchive.class),
             Settings.DEFAULTS.withMemory(1 << 20),
@@ -141,7 +142,7 @@ class CopiesTest {
       if (!node.isStoreBehind(copy)) {
         copy.append(ENTRY);
         copy.write();
-        ledger.flush();
+        groupCommit.flush();
       }
       now[0] += Settings.TICK_NANOS;
     }
@@ -152,28 +153,30 @@ class CopiesTest {
   @Test
   void aStartCopiesItsUndecidedEntriesForwardAWindowAtATime() {
     var log = new SlowLog();
-    var ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
+    var groupCommit = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
     var node =
-        new Copies(ledger, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
+        new Copies(
+            groupCommit, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
     IntStream.range(0, 3).forEach(shard -> node.open(shard, recovered(200), () -> {}));
 
     node.start(() -> {});
 
     long synced = 0;
-    for (ledger.flush(); !log.syncs.isEmpty(); ledger.flush()) {
+    for (groupCommit.flush(); !log.syncs.isEmpty(); groupCommit.flush()) {
       assertThat(log.end() - synced).isLessThan(2 * Settings.DEFAULTS.windowBytes());
       synced = log.end();
       log.syncs.remove().run();
     }
-    assertThat(ledger.entriesWritten()).isEqualTo(600);
+    assertThat(groupCommit.entriesWritten()).isEqualTo(600);
   }
 
   @Test
   void andWritesAShardsVerdictOnlyAfterThem() {
     var log = new SlowLog();
-    var ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
+    var groupCommit = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
     var node =
-        new Copies(ledger, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
+        new Copies(
+            groupCommit, stuck(Store.class), stuck(LogArchive.class), Settings.DEFAULTS, () -> 0);
     node.open(0, recovered(10), () -> {});
 
     node.start(() -> {});
@@ -192,7 +195,7 @@ class CopiesTest {
     node.copies.tick();
     node.syncAll();
 
-    assertThat(node.ledger.entriesWritten()).isEqualTo(entries);
+    assertThat(node.groupCommit.entriesWritten()).isEqualTo(entries);
     assertThat(node.checkpoints).hasSize(1);
   }
 
@@ -207,8 +210,8 @@ class CopiesTest {
       case "truncate" -> node.shut.truncateAfter(599);
       case "drop" -> node.copies.drop(node.shut, () -> {});
       default -> {
-        node.shut.advanceDurable(1);
-        node.copies.foldSoon();
+        node.shut.advanceCommitted(1);
+        node.copies.applySoon();
       }
     }
     node.syncAll();
@@ -223,7 +226,7 @@ class CopiesTest {
   /** A node that is due a checkpoint, with one copy whose entries are all shelved. */
   private static final class ShelvingNode {
     final SlowLog log = new SlowLog();
-    final GroupCommit ledger = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
+    final GroupCommit groupCommit = new GroupCommit(log, stuck(MarkFile.class), 1, () -> 0);
     final List<Object> checkpoints = new ArrayList<>();
     final Copies copies;
     final ReplicaLog shut;
@@ -243,7 +246,7 @@ class CopiesTest {
                   Store.class.getClassLoader(), new Class<?>[] {Store.class}, notingCheckpoints);
       copies =
           new Copies(
-              ledger,
+              groupCommit,
               store,
               stuck(LogArchive.class),
               Settings.DEFAULTS.withMemory(4 << 20),
@@ -260,7 +263,7 @@ class CopiesTest {
     }
 
     void syncAll() {
-      for (ledger.flush(); !log.syncs.isEmpty(); ledger.flush()) {
+      for (groupCommit.flush(); !log.syncs.isEmpty(); groupCommit.flush()) {
         assertThat(log.end() - synced).isLessThan(Settings.DEFAULTS.windowBytes() * 5 / 4);
         synced = log.end();
         log.syncs.remove().run();
@@ -305,7 +308,7 @@ class CopiesTest {
     long bytes = 0;
     for (; hasRoom.test(copy) && bytes < 8 * SHARD_BYTES_MAX; bytes += ENTRY.weight()) {
       copy.append(ENTRY);
-      copy.endFold(copy.log().end());
+      copy.endApply(copy.log().end());
       copies.tick();
     }
     return bytes;

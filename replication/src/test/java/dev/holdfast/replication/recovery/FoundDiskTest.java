@@ -19,8 +19,8 @@ class FoundDiskTest {
                 new LogRecord.Dropped(2))
             .map(LogRecord::encode)
             .toList();
-    var folded = new TreeMap<>(Map.of(0, new LogPoint(1, 5)));
+    var applied = new TreeMap<>(Map.of(0, new LogPoint(1, 5)));
 
-    assertThat(new FoundDisk(null, folded, log, 0, false).shardsHeld()).containsExactly(0, 1);
+    assertThat(new FoundDisk(null, applied, log, 0, false).shardsHeld()).containsExactly(0, 1);
   }
 }

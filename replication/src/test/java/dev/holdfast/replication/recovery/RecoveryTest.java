@@ -108,7 +108,7 @@ class RecoveryTest {
     assertThatThrownBy(() -> recover(PROOF, newer)).hasMessageContaining("rebuild-coordinator");
   }
 
-  /** Recovers from a store that has folded through position 10. */
+  /** Recovers from a store that has applied through position 10. */
   private static Recovery.Recovered recover(Optional<Mark> mark, LogRecord... records) {
     var disk =
         new FoundDisk(

@@ -2,7 +2,7 @@ package dev.holdfast.runtime.admission;
 
 import dev.holdfast.replication.Ownership;
 
-/** One shard's share of its {@link NodeRoom}, and the room in its log, for one tenure. */
+/** One shard's share of its {@link NodeRoom}, and the room in its log, for one ownership. */
 public final class ShardRoom {
   final NodeRoom node;
   final Budget arrivals;
@@ -10,15 +10,15 @@ public final class ShardRoom {
   final Budget busyObjects;
   final long ownedSinceNanos;
   boolean followsOutage;
-  private final Ownership tenure;
+  private final Ownership ownership;
 
   private volatile boolean logHasRoom = true;
   private volatile boolean logTakesNewWrites = true;
 
-  /** Makes the share of a tenure that begins now. */
-  public ShardRoom(NodeRoom node, Ownership tenure, long nowNanos) {
+  /** Makes the share of an ownership that begins now. */
+  public ShardRoom(NodeRoom node, Ownership ownership, long nowNanos) {
     this.node = node;
-    this.tenure = tenure;
+    this.ownership = ownership;
     arrivals = node.arrivals.shareForShard();
     results = node.results.shareForShard();
     busyObjects = node.busyObjects.shareForShard();
@@ -27,8 +27,8 @@ public final class ShardRoom {
 
   /** For the loop: asks the log how much room it has, on behalf of the workers. */
   public void refresh() {
-    boolean takesNewWrites = tenure.hasRoomForNewWrites();
-    boolean hasRoom = takesNewWrites || tenure.hasRoom();
+    boolean takesNewWrites = ownership.hasRoomForNewWrites();
+    boolean hasRoom = takesNewWrites || ownership.hasRoom();
     // Workers read these in every turn, and a needless write would cost each a cache miss.
     if (takesNewWrites != logTakesNewWrites || hasRoom != logHasRoom) {
       logTakesNewWrites = takesNewWrites;

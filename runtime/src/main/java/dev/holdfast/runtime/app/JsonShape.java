@@ -38,7 +38,7 @@ interface JsonShape {
   static void writeNumber(long value, Encoder out) {
     if (value < 0) {
       writeAscii(Long.toString(value), out);
-      } else {
+    } else {
       out.digits(value);
     }
   }

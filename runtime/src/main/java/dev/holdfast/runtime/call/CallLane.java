@@ -52,7 +52,7 @@ final class CallLane implements Runner, Guarded {
    */
   private long backlogDueMillis = Lane.NEVER;
 
-  /** The series and the tenure never change while the activation lives. */
+  /** The series and the ownership never change while the activation lives. */
   private @Nullable String handlePrefix;
 
   /** The call whose handler is running, which that handler must not end a second time. */
@@ -177,7 +177,7 @@ final class CallLane implements Runner, Guarded {
     turn.state().endChange();
     if (handlePrefix == null) {
       String destination = caller.name().destination();
-      handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.tenure());
+      handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.ownership());
     }
     return queues.nameCall(handlePrefix, number);
   }

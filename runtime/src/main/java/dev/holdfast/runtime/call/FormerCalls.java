@@ -15,7 +15,7 @@ import dev.holdfast.runtime.state.Key;
 
 /** Converts the calls that data formats 1 to 5 kept in their shard's outboxes. */
 public final class FormerCalls implements Converter {
-  /** Destination, tenure, count: the call. */
+  /** Destination, ownership, count: the call. */
   private static final Key PREFIX = Index.START.tag(4);
 
   private record Former(ObjectAddress caller, String kind, StoredCall call) {
@@ -60,7 +60,7 @@ public final class FormerCalls implements Converter {
 
   /**
    * E12: makes an open call in doubt of a row that had a call and its parked answer. The row says
-   * neither where the call went nor in which tenure it was made.
+   * neither where the call went nor in which ownership it was made.
    */
   public static void convertParked(byte[] value, Conversion into) {
     var in = new Decoder(value);

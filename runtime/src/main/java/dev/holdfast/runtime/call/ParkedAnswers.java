@@ -30,7 +30,7 @@ public final class ParkedAnswers {
   }
 
   static Notice noticeOf(LaneName lane, ItemNumber number, StoredCall call, String reason) {
-    String subject = lane.text() + " " + number.tenure() + " " + number.count();
+    String subject = lane.text() + " " + number.ownership() + " " + number.count();
     return new Notice(Notice.Kind.ANSWER, call.label(lane), subject, 1, reason);
   }
 

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the calls of one shard's objects share, for one tenure: the series of their keys, their
+ * What the calls of one shard's objects share, for one ownership: the series of their keys, their
  * backlogs, and what an operator sees of them. For the loop, but where a method says otherwise.
  */
 public final class ShardCalls implements Runner.Factory {
@@ -141,15 +141,15 @@ public final class ShardCalls implements Runner.Factory {
   }
 
   /** Takes an earlier owner's answer, or returns false if it should be brought again later. */
-  public boolean take(Invocation.Answer errand) {
-    AnswerBudget.Share room = node.answers().shareFor(errand.object());
-    Answer answer = Answer.passedOn(errand, room, node.courier());
+  public boolean take(Invocation.Answer invocation) {
+    AnswerBudget.Share room = node.answers().shareFor(invocation.object());
+    Answer answer = Answer.passedOn(invocation, room, node.courier());
     if (node.dispatcherOf(answer.destination()) == null) {
       return true;
     }
-    boolean fits = room.tryResize(errand.body().length);
+    boolean fits = room.tryResize(invocation.body().length);
     if (fits) {
-      host.deliver(errand.object(), answer);
+      host.deliver(invocation.object(), answer);
     }
     return fits;
   }
@@ -173,7 +173,7 @@ public final class ShardCalls implements Runner.Factory {
     var found = new TroubledCalls(host.ports().clock().wallMillis());
     WakeRows.forEach(
         store,
-        queues.tenure(),
+        queues.ownership(),
         (object, lanes) -> {
           for (Lane lane : lanes) {
             Outlet outlet = lane.kind() == Lane.Kind.CALLS ? outletOf(object, lane) : null;

@@ -27,14 +27,14 @@ final class CrashLoop {
 
   private static final int DOUBLINGS_MAX = 6;
 
-  private final Ownership tenure;
+  private final Ownership ownership;
   private final long beganAtNanos;
   private long lastingEpoch;
   private volatile boolean lasting;
   private boolean used;
 
-  CrashLoop(Ownership tenure, Head head, long beganAtNanos) {
-    this.tenure = tenure;
+  CrashLoop(Ownership ownership, Head head, long beganAtNanos) {
+    this.ownership = ownership;
     this.beganAtNanos = beganAtNanos;
     lastingEpoch = head.record(Layout.LASTING_EPOCH).map(Decoder::number).orElse(FIRST_EPOCH);
   }
@@ -43,14 +43,14 @@ final class CrashLoop {
   int carefulTurns() {
     used = true;
     // The epochs that a rebuild of the coordinator skips (R4) had no owners.
-    long firstEpoch = Generation.floorOf(tenure.epoch()) + FIRST_EPOCH;
-    long briefTenures = tenure.epoch() - Math.max(lastingEpoch, firstEpoch) - 1;
-    return lasting || briefTenures < 1
+    long firstEpoch = Generation.floorOf(ownership.epoch()) + FIRST_EPOCH;
+    long briefOwnerships = ownership.epoch() - Math.max(lastingEpoch, firstEpoch) - 1;
+    return lasting || briefOwnerships < 1
         ? 0
-        : CAREFUL_TURNS << Math.min(briefTenures - 1, DOUBLINGS_MAX);
+        : CAREFUL_TURNS << Math.min(briefOwnerships - 1, DOUBLINGS_MAX);
   }
 
-  /** Whether this tenure has lasted, so that no turn need be careful. Any thread may ask. */
+  /** Whether this ownership has lasted, so that no turn need be careful. Any thread may ask. */
   boolean isOver() {
     return lasting;
   }
@@ -58,10 +58,10 @@ final class CrashLoop {
   void tick(long nowNanos) {
     lasting = nowNanos - beganAtNanos >= LASTING_NANOS;
     // An idle shard writes nothing.
-    if (lasting && used && lastingEpoch != tenure.epoch()) {
-      lastingEpoch = tenure.epoch();
+    if (lasting && used && lastingEpoch != ownership.epoch()) {
+      lastingEpoch = ownership.epoch();
       byte[] key = Layout.LASTING_EPOCH.bytes();
-      tenure.appendAtLeisure(
+      ownership.appendLingering(
           new Changes().put(key, new Encoder().number(lastingEpoch).toBytes()).toBytes());
     }
   }

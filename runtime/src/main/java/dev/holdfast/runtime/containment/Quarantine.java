@@ -52,11 +52,11 @@ public final class Quarantine {
   /** An event that has not come again in this time was a request that nobody repeats. */
   private static final long SUSPICION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  final Ownership tenure;
+  final Ownership ownership;
   final CrashLoop crashLoop;
   private final Clock clock;
   private final Function<ObjectAddress, @Nullable Supervisor> supervisors;
-  private final List<Supervisor> awaitingDurable = new ArrayList<>();
+  private final List<Supervisor> awaitingCommitted = new ArrayList<>();
   private final Consumer<ObjectAddress> retryParked;
   private final Map<ObjectAddress, InForce> restricted = new LinkedHashMap<>();
   private final SavedRestrictions saved;
@@ -64,24 +64,24 @@ public final class Quarantine {
   private record InForce(Restriction restriction, long sinceNanos) {}
 
   /**
-   * Makes the quarantine of a tenure that begins now.
+   * Makes the quarantine of an ownership that begins now.
    *
    * @param supervisors gives that of an object which is in memory, or else null
    * @param retryParked has the parked events of an object tried again
    */
   public Quarantine(
-      Ownership tenure,
+      Ownership ownership,
       Clock clock,
       Head head,
       Function<ObjectAddress, @Nullable Supervisor> supervisors,
       Consumer<ObjectAddress> retryParked) {
     long now = clock.nanos();
-    this.tenure = tenure;
+    this.ownership = ownership;
     this.clock = clock;
     this.supervisors = supervisors;
-    crashLoop = new CrashLoop(tenure, head, now);
+    crashLoop = new CrashLoop(ownership, head, now);
     this.retryParked = retryParked;
-    saved = new SavedRestrictions(tenure);
+    saved = new SavedRestrictions(ownership);
     head.restrictions()
         .forEach((object, stored) -> {
           Restriction found = Restriction.decode(stored);
@@ -134,7 +134,7 @@ public final class Quarantine {
     }
   }
 
-  /** Returns the objects that are quarantined or suspended, as far as that is durable. */
+  /** Returns the objects that are quarantined or suspended, as far as that is committed. */
   public Stream<StoppedObject> stopped(long nowNanos) {
     return saved.list(nowNanos);
   }
@@ -148,23 +148,23 @@ public final class Quarantine {
     }
     for (ObjectAddress object : List.copyOf(restricted.keySet())) {
       InForce inForce = review(object);
-      if (inForce != null && tenure.hasRoom()) {
+      if (inForce != null && ownership.hasRoom()) {
         expire(object, inForce.restriction, nowNanos - inForce.sinceNanos);
       }
     }
   }
 
-  /** Lets the turns begin whose accusations have become durable. */
+  /** Lets the turns begin whose accusations have been committed. */
   public void advanced(long nowNanos) {
-    if (!awaitingDurable.isEmpty()) {
-      awaitingDurable.removeIf(held -> held.release(tenure.durable(), nowNanos));
+    if (!awaitingCommitted.isEmpty()) {
+      awaitingCommitted.removeIf(held -> held.release(ownership.committed(), nowNanos));
     }
   }
 
-  /** Has a supervisor released once the log is durable far enough. */
-  void awaitDurable(Supervisor held, long nowNanos) {
-    if (!held.release(tenure.durable(), nowNanos)) {
-      awaitingDurable.add(held);
+  /** Has a supervisor released once the log is committed far enough. */
+  void awaitCommitted(Supervisor held, long nowNanos) {
+    if (!held.release(ownership.committed(), nowNanos)) {
+      awaitingCommitted.add(held);
     }
   }
 
@@ -206,13 +206,13 @@ public final class Quarantine {
   long accuse(ObjectAddress object, Label event, Company company) {
     Restriction before = restrictionOf(object);
     if (before != null && before.stopsObject()) {
-      return tenure.durable();
+      return ownership.committed();
     }
     Restriction history =
         before != null && (company != Company.ANY || before.suspects(event))
             ? before
             : new Restriction(State.SUSPECT, event);
-    return log(object, history.ifLostDuring(event, tenure.owner(), company));
+    return log(object, history.ifLostDuring(event, ownership.owner(), company));
   }
 
   /** Records that an accused event has ended without harm. */
@@ -236,7 +236,7 @@ public final class Quarantine {
     if (before == null || !before.restriction.awaitsFates()) {
       return before;
     }
-    Restriction after = before.restriction.given(tenure::fateOf);
+    Restriction after = before.restriction.given(ownership::fateOf);
     if (after.deaths() > before.restriction.deaths() && after.deaths() >= DEATHS_TO_QUARANTINE) {
       logQuarantine(object, after);
       apply(object, after.in(State.QUARANTINED));
@@ -295,6 +295,6 @@ public final class Quarantine {
     } else {
       entry.put(key.bytes(), restriction.encode());
     }
-    return tenure.append(entry.toBytes());
+    return ownership.append(entry.toBytes());
   }
 }

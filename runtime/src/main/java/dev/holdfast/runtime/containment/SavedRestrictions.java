@@ -12,31 +12,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of one shard that its next owner would find stopped. An operator learns the outcome
- * of an order only from this list, so a change shows here once it is durable (G2), though the
+ * of an order only from this list, so a change shows here once it is committed (G2), though the
  * {@link Quarantine} acts on it at once. For the loop only.
  */
 final class SavedRestrictions {
-  private final Ownership tenure;
+  private final Ownership ownership;
   private final Map<ObjectAddress, Change> stopped = new LinkedHashMap<>();
 
-  /** Each has an entry in the log that is not known to be durable. */
+  /** Each has an entry in the log that is not known to be committed. */
   private final ArrayDeque<Change> unsaved = new ArrayDeque<>(0);
 
   private record Change(
       ObjectAddress object, @Nullable Restriction restriction, long position, long atNanos) {}
 
-  SavedRestrictions(Ownership tenure) {
-    this.tenure = tenure;
+  SavedRestrictions(Ownership ownership) {
+    this.ownership = ownership;
   }
 
-  /** Notes what is in force from a position of the log. What a tenure inherits has position 0. */
+  /**
+   * Notes what is in force from a position of the log. What an ownership inherits has position 0.
+   */
   void add(ObjectAddress object, @Nullable Restriction restriction, long position, long nowNanos) {
     unsaved.add(new Change(object, restriction, position, nowNanos));
   }
 
-  /** Takes in the changes that have become durable. */
+  /** Takes in the changes that have been committed. */
   void advance() {
-    while (!unsaved.isEmpty() && unsaved.element().position <= tenure.durable()) {
+    while (!unsaved.isEmpty() && unsaved.element().position <= ownership.committed()) {
       Change change = unsaved.remove();
       if (change.restriction != null && change.restriction.stopsObject()) {
         stopped.put(change.object, change);

@@ -34,7 +34,7 @@ public interface Supervised {
   /** Called at each tick while it is attended. */
   void tick(long nowNanos);
 
-  /** Sends a worker back to a turn that has waited so long for its accusation to be durable. */
+  /** Sends a worker back to a turn that has waited so long for its accusation to be committed. */
   void resumeAfter(long waitedNanos);
 
   /** Refuses the arrivals that have waited in its mailbox since before then. */

@@ -35,7 +35,7 @@ public final class Supervisor {
 
   private @Nullable Work accused;
 
-  /** The worker has left this turn, and is sent back once its accusation is durable. */
+  /** The worker has left this turn, and is sent back once its accusation is committed. */
   private @Nullable Work held;
 
   /** The turn that is held is a trial, which the {@link Quarantine} has not allowed yet. */
@@ -125,7 +125,7 @@ public final class Supervisor {
       accused = held;
       accusedAtNanos = nowNanos;
       logAccusation(held, beside);
-      quarantine.awaitDurable(this, nowNanos);
+      quarantine.awaitCommitted(this, nowNanos);
     }
   }
 
@@ -159,12 +159,14 @@ public final class Supervisor {
     }
   }
 
-  /** Whether the log has yet to make the latest accusation durable. */
+  /** Whether the log has yet to commit the latest accusation. */
   boolean isAccusedUnsaved() {
-    return accused != null && !object.isOver() && quarantine.tenure.durable() < accusedAtPosition;
+    return accused != null
+        && !object.isOver()
+        && quarantine.ownership.committed() < accusedAtPosition;
   }
 
-  /** Whether the object stands still only until an accusation is durable. */
+  /** Whether the object stands still only until an accusation is committed. */
   public boolean awaitsLog() {
     return held != null && held == accused;
   }
@@ -174,8 +176,8 @@ public final class Supervisor {
   }
 
   /** Sends the worker back to the turn that is held, and returns false if it is too early. */
-  boolean release(long durablePosition, long nowNanos) {
-    if (held != null && durablePosition >= accusedAtPosition) {
+  boolean release(long committedPosition, long nowNanos) {
+    if (held != null && committedPosition >= accusedAtPosition) {
       object.resumeAfter(nowNanos - accusedAtNanos);
       held = null;
       seenForNanos = 0;
@@ -230,7 +232,7 @@ public final class Supervisor {
   }
 
   private void accuseIfRoom(Work turn, Label label) {
-    if (accused == null && !label.equals(Label.NONE) && quarantine.tenure.hasRoom()) {
+    if (accused == null && !label.equals(Label.NONE) && quarantine.ownership.hasRoom()) {
       accused = turn;
       logAccusation(turn, Company.ANY);
     }

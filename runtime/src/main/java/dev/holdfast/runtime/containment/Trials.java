@@ -49,7 +49,7 @@ final class Trials {
     advance(nowNanos);
   }
 
-  /** Takes in that an accused turn is greedy, and has it proceed once that is durable. */
+  /** Takes in that an accused turn is greedy, and has it proceed once that is committed. */
   void onGreedy(Supervisor object, Runnable proceed, long nowNanos) {
     greedy.add(object);
     var concerned = new ArrayList<>(List.of(object));

@@ -93,7 +93,7 @@ final class Channel {
       if (isAwaited) {
         network.send(peer, Network.Lane.LIVE, frame);
       } else {
-        network.sendAtLeisure(peer, frame);
+        network.sendLingering(peer, frame);
       }
     }
   }

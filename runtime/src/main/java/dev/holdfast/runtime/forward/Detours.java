@@ -27,7 +27,7 @@ public final class Detours implements Network {
   private static final long PING_NANOS = 200_000_000;
 
   /** A way that has brought no answer for this long is given up for one that does. */
-  private static final long PATIENCE_NANOS = 2 * PING_NANOS;
+  private static final long TIMEOUT_NANOS = 2 * PING_NANOS;
 
   /** How long the direct way is watched after the last suspicion. */
   private static final long WATCH_NANOS = 5 * PING_NANOS;
@@ -60,7 +60,7 @@ public final class Detours implements Network {
     }
 
     boolean hasFailed(long nowNanos) {
-      return nowNanos - provenAtNanos >= PATIENCE_NANOS;
+      return nowNanos - provenAtNanos >= TIMEOUT_NANOS;
     }
 
     void take(@Nullable NodeId helper, long nowNanos) {
@@ -92,9 +92,9 @@ public final class Detours implements Network {
   }
 
   @Override
-  public void sendAtLeisure(NodeId to, byte[] frame) {
+  public void sendLingering(NodeId to, byte[] frame) {
     if (isDirect(to)) {
-      network.sendAtLeisure(to, frame);
+      network.sendLingering(to, frame);
     } else {
       send(to, Lane.LIVE, frame);
     }
@@ -171,7 +171,7 @@ public final class Detours implements Network {
     Way way = ways.get(from);
     long now = now();
     if (way != null
-        && now - ping.sentAtNanos() < PATIENCE_NANOS
+        && now - ping.sentAtNanos() < TIMEOUT_NANOS
         && (via == null || via.equals(way.via) || way.hasFailed(now))) {
       way.take(via, now);
     }

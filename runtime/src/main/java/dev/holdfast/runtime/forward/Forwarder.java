@@ -24,9 +24,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes errands to their objects' owners and brings back the outcomes, through lost frames and
- * changes of owner. Each shard's errands wait in a {@link Route}, and the owner's {@link Responder}
- * answers them. This node is an owner like any other, only without the frames. For the loop only.
+ * Takes invocations to their objects' owners and brings back the outcomes, through lost frames and
+ * changes of owner. Each shard's invocations wait in a {@link Route}, and the owner's {@link
+ * Responder} answers them. This node is an owner like any other, only without the frames. For the
+ * loop only.
  */
 public final class Forwarder {
   /** The first byte of its frames. */
@@ -82,24 +83,24 @@ public final class Forwarder {
   }
 
   /**
-   * Carries an errand, and reports its outcome exactly once, perhaps inline. That is {@code
+   * Carries an invocation, and reports its outcome exactly once, perhaps inline. That is {@code
    * Refused} only if no attempt can ever run, {@code UNKNOWN} at the deadline, and never {@code
    * NOT_OWNER}.
    *
    * @return what to run if nobody waits for the outcome any more, which still comes
    */
-  public Runnable carry(Invocation errand, Consumer<Outcome> done) {
-    int shard = errand.object().shard(map);
+  public Runnable carry(Invocation invocation, Consumer<Outcome> done) {
+    int shard = invocation.object().shard(map);
     long now = ports.clock().nanos();
     Route route = routeTo(shard, now);
-    addDemand(shard, errand instanceof Invocation.Request(var it) && it.readOnly() ? 0 : 1);
-    if (!hasRoomIn(route, errand)) {
+    addDemand(shard, invocation instanceof Invocation.Request(var it) && it.readOnly() ? 0 : 1);
+    if (!hasRoomIn(route, invocation)) {
       done.accept(new Outcome.Refused(Refusal.NODE_FULL));
       return () -> {};
     }
-    var invocation = new PendingInvocation(errand, done, now);
-    route.add(invocation);
-    return () -> route.cancel(invocation);
+    var unfinished = new PendingInvocation(invocation, done, now);
+    route.add(unfinished);
+    return () -> route.cancel(unfinished);
   }
 
   /** For any thread: returns whether a client's request is to be refused without being carried. */
@@ -132,7 +133,9 @@ public final class Forwarder {
     responder.onServing(shard);
   }
 
-  /** Looks for the owners that are missing or silent, and gives up on errands that are overdue. */
+  /**
+   * Looks for the owners that are missing or silent, and gives up on invocations that are overdue.
+   */
   public void tick(long nowNanos) {
     for (Route route : List.copyOf(routes.values())) {
       route.tick(nowNanos);
@@ -159,7 +162,7 @@ public final class Forwarder {
     gathering.flush();
   }
 
-  /** Returns whether an errand or a frame is waiting for time to pass. */
+  /** Returns whether an invocation or a frame is waiting for time to pass. */
   public boolean isWaiting() {
     return pendingCount > 0 || gathering.isBundling() || !resequencer.isEmpty();
   }
@@ -180,7 +183,7 @@ public final class Forwarder {
     return taken;
   }
 
-  /** Returns the number of errands that have no outcome yet. */
+  /** Returns the number of invocations that have no outcome yet. */
   public int pendingCount() {
     return pendingCount;
   }
@@ -210,7 +213,7 @@ public final class Forwarder {
     }
   }
 
-  /** Errands have waited long, which may be the fault of this node's link to the owner. */
+  /** Invocations have waited long, which may be the fault of this node's link to the owner. */
   void suspectLink(int shard) {
     ShardMetadata record = map.record(shard);
     if (record != null && record.owner() != null) {
@@ -219,7 +222,7 @@ public final class Forwarder {
   }
 
   void send(NodeId to, Note note) {
-    send(to, note, note instanceof Note.Run run && run.errand().canWait());
+    send(to, note, note instanceof Note.Run run && run.invocation().canWait());
   }
 
   void send(NodeId to, Note note, boolean canWait) {
@@ -264,12 +267,12 @@ public final class Forwarder {
 
   /**
    * A shard with no owner fills its part of the bound, and leaves the rest to the others. Large
-   * errands leave the last quarter to small ones, which are not refused for their shard's large
+   * invocations leave the last quarter to small ones, which are not refused for their shard's large
    * ones either. Otherwise a few that wait for a blocked handler would shut everybody out.
    */
-  private boolean hasRoomIn(Route route, Invocation errand) {
+  private boolean hasRoomIn(Route route, Invocation invocation) {
     long leftBytes = limits.nodeWaitingBytes() - pendingBytes;
-    return errand.weightBytes() > Route.LARGE_BYTES
+    return invocation.weightBytes() > Route.LARGE_BYTES
         ? route.bytes() < leftBytes - limits.nodeWaitingBytes() / 4
         : route.smallBytes() < leftBytes;
   }
@@ -349,11 +352,11 @@ public final class Forwarder {
     if (note instanceof Note.Run run
         && before instanceof Note.Run like
         && run.shard() == like.shard()
-        && run.errand().object().equals(like.errand().object())) {
+        && run.invocation().object().equals(like.invocation().object())) {
       return note;
     }
     if (note.shard() >= map.shardCount()
-        || (note instanceof Note.Run run && run.errand().object().shard(map) != run.shard())) {
+        || (note instanceof Note.Run run && run.invocation().object().shard(map) != run.shard())) {
       throw new MalformedException("a note names the wrong shard");
     }
     return note;

@@ -81,11 +81,11 @@ final class Gathering implements Network {
 
   /** Frames that are bundled share their packets already, and none may pass them. */
   @Override
-  public void sendAtLeisure(NodeId to, byte[] frame) {
+  public void sendLingering(NodeId to, byte[] frame) {
     if (ways.containsKey(to) || bundles.isBundlingFor(to)) {
       send(to, Lane.LIVE, frame);
     } else {
-      network.sendAtLeisure(to, frame);
+      network.sendLingering(to, frame);
     }
   }
 

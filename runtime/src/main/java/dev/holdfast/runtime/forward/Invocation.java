@@ -37,8 +37,8 @@ public sealed interface Invocation {
   void write(Encoder out);
 
   /**
-   * Reads an errand from a peer. A crowd's requests are alike, so it shares what it can with the
-   * one {@code before}.
+   * Reads an invocation from a peer. A crowd's requests are alike, so it shares what it can with
+   * the one {@code before}.
    */
   static Invocation read(Decoder in, @Nullable Invocation before) {
     return switch (in.tag()) {

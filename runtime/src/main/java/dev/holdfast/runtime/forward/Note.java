@@ -11,7 +11,7 @@ sealed interface Note {
   int shard();
 
   /** Run this, but only in this epoch. */
-  record Run(int shard, long epoch, long attempt, Invocation errand) implements Note {}
+  record Run(int shard, long epoch, long attempt, Invocation invocation) implements Note {}
 
   /** The answer to {@link Run}. */
   record Done(int shard, long attempt, Outcome outcome) implements Note {}
@@ -35,7 +35,7 @@ sealed interface Note {
               shard,
               in.number(),
               in.number(),
-              Invocation.read(in, before instanceof Run run ? run.errand : null));
+              Invocation.read(in, before instanceof Run run ? run.invocation : null));
       case 1 -> new Done(shard, in.number(), Outcome.read(in));
       case 2 -> new Inquiry(shard);
       case 3 -> new Status(shard, in.number(), in.flag() ? ShardMetadata.read(in) : null);
@@ -47,7 +47,7 @@ sealed interface Note {
   default void write(Encoder out) {
     out.number(shard());
     switch (this) {
-      case Run run -> run.errand.write(out.tag(0).number(run.epoch).number(run.attempt));
+      case Run run -> run.invocation.write(out.tag(0).number(run.epoch).number(run.attempt));
       case Done done -> done.outcome.write(out.tag(1).number(done.attempt));
       case Cancel cancel -> out.tag(4).number(cancel.attempt);
       case Inquiry _ -> out.tag(2);

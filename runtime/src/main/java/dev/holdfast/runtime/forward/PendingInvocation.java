@@ -14,12 +14,12 @@ final class PendingInvocation {
   final Consumer<Outcome> done;
   final long startedAtNanos;
 
-  // Copied from the errand, whose parts have left the cache by the time that its outcome comes.
+  // Copied from the invocation, whose parts have left the cache by the time that its outcome comes.
   final ObjectAddress object;
   final int weightBytes;
   final boolean urgent;
 
-  Invocation errand;
+  Invocation invocation;
 
   /** The number of its last attempt, or 0. */
   long attempt;
@@ -38,18 +38,18 @@ final class PendingInvocation {
   /** The window in which it took a place, if it had to. */
   Throttle.@Nullable Window window;
 
-  PendingInvocation(Invocation errand, Consumer<Outcome> done, long startedAtNanos) {
-    this.errand = errand;
+  PendingInvocation(Invocation invocation, Consumer<Outcome> done, long startedAtNanos) {
+    this.invocation = invocation;
     this.done = done;
-    object = errand.object();
-    weightBytes = errand.weightBytes();
-    urgent = errand.isUrgent();
+    object = invocation.object();
+    weightBytes = invocation.weightBytes();
+    urgent = invocation.isUrgent();
     this.startedAtNanos = startedAtNanos;
   }
 
   /** Returns the client's request, or null if this is a message or an answer. */
   @Nullable ObjectRequest request() {
-    return errand instanceof Invocation.Request(var request) ? request : null;
+    return invocation instanceof Invocation.Request(var request) ? request : null;
   }
 
   /** A caller takes "not run" to be true of every attempt, so it is said only if it is. */

@@ -10,7 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** The owner's end of forwarding: it runs errands, and says which shards this node serves. */
+/** The owner's end of forwarding: it runs invocations, and says which shards this node serves. */
 final class Responder {
   private final Peer self;
   private final ShardMap map;
@@ -34,18 +34,18 @@ final class Responder {
 
   void onRun(Peer from, Note.Run run) {
     unanswered += from.equals(self) ? 0 : 1;
-    var answer = new Attempt(from, run.shard(), run.attempt(), run.errand().canWait());
+    var answer = new Attempt(from, run.shard(), run.attempt(), run.invocation().canWait());
     // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
     if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
       answer.accept(Miss.NOT_OWNER);
     } else if (!forwarder.hasRoom(from.node())) {
       answer.accept(new Outcome.Refused(Refusal.LINK_FULL));
     } else {
-      reception.receive(run.shard(), run.errand(), answer);
+      reception.receive(run.shard(), run.invocation(), answer);
     }
   }
 
-  /** Returns how many of other nodes' errands have no outcome yet. */
+  /** Returns how many of other nodes' invocations have no outcome yet. */
   int unansweredCount() {
     return unanswered;
   }

@@ -15,12 +15,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's unfinished errands for one shard.
+ * This node's unfinished invocations for one shard.
  *
- * <p>While it trusts an owner it sends errands there, in order. On any sign that one will not be
- * answered it goes into <em>doubt</em>: it holds them all and sends only inquiries, until some node
- * says that it serves the shard. Then it sends every unanswered errand there, once. If the same
- * owner has only turned some back, it sends just those, or a backlog would be run twice.
+ * <p>While it trusts an owner it sends invocations there, in order. On any sign that one will not
+ * be answered it goes into <em>doubt</em>: it holds them all and sends only inquiries, until some
+ * node says that it serves the shard. Then it sends every unanswered invocation there, once. If the
+ * same owner has only turned some back, it sends just those, or a backlog would be run twice.
  */
 final class Route {
   static final int LARGE_BYTES = 8 << 10;
@@ -34,15 +34,17 @@ final class Route {
    */
   private static final long INQUIRY_BACKOFF_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** Inquiries are at least this part of the time apart that errands have waited. */
+  /** Inquiries are at least this part of the time apart that invocations have waited. */
   private static final int INQUIRIES_PER_WAIT = 20;
 
-  /** An owner may be swamped if it has so many of one object's errands, and the first is late. */
+  /**
+   * An owner may be swamped if it has so many of one object's invocations, and the first is late.
+   */
   private static final int LATE_ATTEMPTS_MAX = 16;
 
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** No takeover leaves errands without any outcome for this long. */
+  /** No takeover leaves invocations without any outcome for this long. */
   static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final int shard;
@@ -69,7 +71,7 @@ final class Route {
   private boolean answered; // since the last tick
   private boolean heard; // from the owner, since the last tick
 
-  /** Whether the errands in {@link #sent} that were not turned back may never be answered. */
+  /** Whether the invocations in {@link #sent} that were not turned back may never be answered. */
   private boolean mayHaveLostSome;
 
   /** Null while in doubt. */
@@ -96,36 +98,36 @@ final class Route {
     }
   }
 
-  void add(PendingInvocation invocation) {
-    account(invocation.weightBytes, 1);
-    throttle.offer(invocation);
+  void add(PendingInvocation unfinished) {
+    account(unfinished.weightBytes, 1);
+    throttle.offer(unfinished);
     drainSoon();
-    send(invocation.startedAtNanos);
+    send(unfinished.startedAtNanos);
   }
 
   /** Spares the owner an invocation whose client has gone, if its turn has yet to begin. */
-  void cancel(PendingInvocation invocation) {
-    invocation.cancelled = true;
-    if (owner != null && sent.containsKey(invocation.attempt)) {
-      forwarder.send(owner, new Note.Cancel(shard, invocation.attempt));
+  void cancel(PendingInvocation unfinished) {
+    unfinished.cancelled = true;
+    if (owner != null && sent.containsKey(unfinished.attempt)) {
+      forwarder.send(owner, new Note.Cancel(shard, unfinished.attempt));
     }
   }
 
   void onOutcome(long attempt, Outcome outcome) {
-    PendingInvocation invocation = sent.get(attempt);
-    if (invocation == null) {
+    PendingInvocation unfinished = sent.get(attempt);
+    if (unfinished == null) {
       return;
     }
     if (outcome == Miss.NOT_OWNER || outcome == Miss.UNKNOWN) {
-      invocation.outstanding = outcome == Miss.UNKNOWN;
+      unfinished.outstanding = outcome == Miss.UNKNOWN;
       mayHaveLostSome |= outcome == Miss.UNKNOWN;
       doubt();
     } else {
       sent.remove(attempt);
       heard = true;
       answered = true;
-      invocation.outstanding = false;
-      end(invocation, outcome);
+      unfinished.outstanding = false;
+      end(unfinished, outcome);
     }
   }
 
@@ -139,7 +141,7 @@ final class Route {
     }
   }
 
-  /** Errands to {@code node}, or their answers, may have been lost. */
+  /** Invocations to {@code node}, or their answers, may have been lost. */
   void onLoss(NodeId node) {
     if ((owner == null || node.equals(owner)) && !sent.isEmpty()) {
       mayHaveLostSome = true;
@@ -221,7 +223,7 @@ final class Route {
     return bytes;
   }
 
-  /** Returns the part of {@link #bytes} that is not in large errands. */
+  /** Returns the part of {@link #bytes} that is not in large invocations. */
   long smallBytes() {
     return smallBytes;
   }
@@ -246,10 +248,10 @@ final class Route {
 
   private void takeBackUnanswerable() {
     for (var latest = sent.sequencedValues().reversed().iterator(); latest.hasNext(); ) {
-      PendingInvocation invocation = latest.next();
-      if (mayHaveLostSome || !invocation.outstanding) {
+      PendingInvocation unfinished = latest.next();
+      if (mayHaveLostSome || !unfinished.outstanding) {
         latest.remove();
-        unsent.addFirst(invocation);
+        unsent.addFirst(unfinished);
       }
     }
     mayHaveLostSome = false;
@@ -271,11 +273,11 @@ final class Route {
   private void reviewLateAttempts(long nowNanos) {
     reviewedAtNanos = nowNanos;
     var late = new HashMap<ObjectAddress, Integer>();
-    for (PendingInvocation invocation : List.copyOf(sent.values())) {
-      ObjectAddress object = invocation.object;
-      if (nowNanos - invocation.startedAtNanos >= deadlineNanos) {
-        giveUp(invocation);
-      } else if ((late.containsKey(object) || nowNanos - invocation.attemptedAtNanos >= LATE_NANOS)
+    for (PendingInvocation unfinished : List.copyOf(sent.values())) {
+      ObjectAddress object = unfinished.object;
+      if (nowNanos - unfinished.startedAtNanos >= deadlineNanos) {
+        giveUp(unfinished);
+      } else if ((late.containsKey(object) || nowNanos - unfinished.attemptedAtNanos >= LATE_NANOS)
           && late.merge(object, 1, Integer::sum) == LATE_ATTEMPTS_MAX) {
         throttle.open(object, nowNanos);
       }
@@ -298,36 +300,36 @@ final class Route {
 
   private void send(long nowNanos) {
     while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
-      PendingInvocation invocation = unsent.remove();
-      if (invocation.cancelled) {
-        end(invocation, new Outcome.Refused(Refusal.CANCELLED));
+      PendingInvocation unfinished = unsent.remove();
+      if (unfinished.cancelled) {
+        end(unfinished, new Outcome.Refused(Refusal.CANCELLED));
         continue;
       }
-      if (invocation.outstanding) {
-        invocation.repeated = true;
-        invocation.errand = invocation.errand.repeated();
+      if (unfinished.outstanding) {
+        unfinished.repeated = true;
+        unfinished.invocation = unfinished.invocation.repeated();
         forwarder.count(Count.RESENT_REQUESTS);
       }
-      invocation.outstanding = true;
-      invocation.attempt = forwarder.nextAttempt();
-      invocation.attemptedAtNanos = nowNanos;
-      sent.put(invocation.attempt, invocation);
-      forwarder.send(owner, new Note.Run(shard, epoch, invocation.attempt, invocation.errand));
+      unfinished.outstanding = true;
+      unfinished.attempt = forwarder.nextAttempt();
+      unfinished.attemptedAtNanos = nowNanos;
+      sent.put(unfinished.attempt, unfinished);
+      forwarder.send(owner, new Note.Run(shard, epoch, unfinished.attempt, unfinished.invocation));
     }
   }
 
   /** Finishes an invocation that has passed the throttle. */
-  private void end(PendingInvocation invocation, Outcome outcome) {
-    throttle.onOutcome(invocation, outcome, forwarder.nanos());
+  private void end(PendingInvocation unfinished, Outcome outcome) {
+    throttle.onOutcome(unfinished, outcome, forwarder.nanos());
     drainSoon();
     finish(
-        invocation,
-        outcome instanceof Outcome.Refused(var reason) ? invocation.refusal(reason) : outcome);
+        unfinished,
+        outcome instanceof Outcome.Refused(var reason) ? unfinished.refusal(reason) : outcome);
   }
 
-  private void finish(PendingInvocation invocation, Outcome outcome) {
-    account(-invocation.weightBytes, -1);
-    invocation.done.accept(outcome);
+  private void finish(PendingInvocation unfinished, Outcome outcome) {
+    account(-unfinished.weightBytes, -1);
+    unfinished.done.accept(outcome);
   }
 
   private void account(long byteChange, int countChange) {

@@ -2,7 +2,7 @@ package dev.holdfast.runtime.forward;
 
 import java.util.function.Consumer;
 
-/** Whoever sent an errand, as its owner sees them. They are told one outcome, on the loop. */
+/** Whoever sent an invocation, as its owner sees them. They are told one outcome, on the loop. */
 public interface Sender extends Consumer<Outcome> {
   /** Returns whether nobody waits for the outcome any more. Any thread may ask. */
   boolean hasGone();

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Answers a {@link Lister} for one shard. It reads only the store, which holds nothing that can be
- * lost, so a question first waits until the store has all that was durable when it arrived.
+ * lost, so a question first waits until the store has all that was committed when it arrived.
  */
 public final class Clerk {
   private static final int WAITING_MAX = 64;
@@ -38,7 +38,8 @@ public final class Clerk {
     if (waiting.size() == WAITING_MAX) {
       done.accept(new Outcome.Refused(Refusal.OVERLOADED));
     } else {
-      waiting.add(new Question(request, PageQuery.read(request), host.tenure().durable(), done));
+      waiting.add(
+          new Question(request, PageQuery.read(request), host.ownership().committed(), done));
       advanced();
     }
   }
@@ -46,7 +47,7 @@ public final class Clerk {
   /** Reads the next question's page, once the store has caught up with it. */
   public void advanced() {
     Question next = waiting.peek();
-    if (!reading && next != null && next.position <= host.tenure().folded()) {
+    if (!reading && next != null && next.position <= host.ownership().applied()) {
       reading = true;
       host.read(store -> Json.write(ShardPage.read(store, next.query)), this::onRead);
     }

@@ -19,18 +19,20 @@ public final class Lister {
   private static final int SHARDS_PER_PAGE_MAX = 64;
 
   private final ShardMap map;
-  private final BiConsumer<ObjectRequest, Consumer<Response>> desk;
+  private final BiConsumer<ObjectRequest, Consumer<Response>> ingress;
   private final Consumer<Response> done;
   private final List<String> ids = new ArrayList<>();
   private int shardsAsked;
 
   private record Page(List<String> ids, @Nullable String next) {}
 
-  /** Makes a lister that sends its questions to {@code desk}, and the page to {@code done}. */
+  /** Makes a lister that sends its questions to {@code ingress}, and the page to {@code done}. */
   public Lister(
-      ShardMap map, BiConsumer<ObjectRequest, Consumer<Response>> desk, Consumer<Response> done) {
+      ShardMap map,
+      BiConsumer<ObjectRequest, Consumer<Response>> ingress,
+      Consumer<Response> done) {
     this.map = map;
-    this.desk = desk;
+    this.ingress = ingress;
     this.done = done;
   }
 
@@ -41,7 +43,7 @@ public final class Lister {
     if (!more || query.limit() == 0 || isSpent) {
       done.accept(new Response(200, Json.write(new Page(ids, more ? query.cursor() : null))));
     } else {
-      desk.accept(query.toRequest(clerkOf(query.shard())), answer -> onAnswer(query, answer));
+      ingress.accept(query.toRequest(clerkOf(query.shard())), answer -> onAnswer(query, answer));
     }
   }
 

@@ -17,7 +17,7 @@ import java.util.Map;
  * loss takes only the latest turns of an object, so the questions up to that number are exactly
  * those that survived.
  *
- * @param since every tenure of the present timeline, and none of an earlier one, is above this
+ * @param since every ownership of the present timeline, and none of an earlier one, is above this
  */
 public record AskedQuestions(long since) {
   /** Within the turn that asks. It reads nothing. */
@@ -27,13 +27,13 @@ public record AskedQuestions(long since) {
 
   /** Within a turn of the asker. It reads the store only for a question of an earlier timeline. */
   boolean contains(Turn turn, ItemNumber question) {
-    if (question.tenure() > since) {
+    if (question.ownership() > since) {
       return true;
     }
     Key prefix = Layout.ASKED;
     return turn
         .state()
-        .scan(prefix, prefix.number(question.tenure()), Integer.MAX_VALUE)
+        .scan(prefix, prefix.number(question.ownership()), Integer.MAX_VALUE)
         .list()
         .stream()
         .map(Map.Entry::getValue)

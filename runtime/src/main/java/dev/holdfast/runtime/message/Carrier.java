@@ -101,12 +101,12 @@ final class Carrier {
       int patient = countPatient(attempts);
       boolean canWait = patient == attempts.size() && !outlet.isCrowded();
       boolean gathers = canWait && pace.isBusy(nowNanos);
-      boolean isAtLeisure = gathers || (canWait && nodePace.isBusy(nowNanos));
+      boolean mayLinger = gathers || (canWait && nodePace.isBusy(nowNanos));
       pace.add(patient, nowNanos);
       nodePace.add(patient, nowNanos);
       gathered.addAll(attempts);
       if (!gathers || gathered.size() >= GATHERED_MESSAGES_MAX) {
-        ship(isAtLeisure);
+        ship(mayLinger);
       } else if (gathering.add(this)) {
         gatheringSinceNanos = nowNanos;
       }

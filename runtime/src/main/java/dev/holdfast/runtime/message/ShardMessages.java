@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the messages of one shard's objects share, for one tenure: their way out, and their backlog.
- * For the loop, but where a method says otherwise.
+ * What the messages of one shard's objects share, for one ownership: their way out, and their
+ * backlog. For the loop, but where a method says otherwise.
  */
 public final class ShardMessages implements Runner.Factory {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMessages.class);

@@ -26,7 +26,7 @@ public final class Migration {
 
   private static final long NO_ENTRY = Long.MAX_VALUE;
 
-  private final Ownership tenure;
+  private final Ownership ownership;
   private final ShardStore store;
   private final RuntimePorts ports;
   private final ArrayDeque<Converter> converters;
@@ -43,13 +43,13 @@ public final class Migration {
 
   /** Makes a migration that runs {@code converters} in their order, and then {@code onDone}. */
   public Migration(
-      Ownership tenure,
+      Ownership ownership,
       ShardStore store,
       RuntimePorts ports,
       List<Converter> converters,
       BooleanSupplier shortOfDisk,
       Runnable onDone) {
-    this.tenure = tenure;
+    this.ownership = ownership;
     this.store = store;
     this.ports = ports;
     this.converters = new ArrayDeque<>(converters);
@@ -69,7 +69,7 @@ public final class Migration {
 
   /** Goes on once the store has the last entry, since a converter may read what that wrote. */
   public void advanced() {
-    if (tenure.folded() >= awaitedPosition) {
+    if (ownership.applied() >= awaitedPosition) {
       awaitedPosition = NO_ENTRY;
       start();
     }
@@ -111,7 +111,7 @@ public final class Migration {
     }
     for (byte[] entry : entries) {
       loggedBytes += entry.length;
-      awaitedPosition = tenure.append(entry);
+      awaitedPosition = ownership.append(entry);
     }
   }
 

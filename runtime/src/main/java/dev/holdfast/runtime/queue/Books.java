@@ -21,7 +21,7 @@ public final class Books {
   private static final Lane[] NO_LANES = {};
 
   private final @Nullable Storage storage;
-  private final long tenure;
+  private final long ownership;
   private Lane[] lanes = NO_LANES;
 
   /** The lanes as of the last commit. The loop may seal a batch while a turn adds another. */
@@ -36,23 +36,23 @@ public final class Books {
   private boolean isChanged;
 
   /** Without a {@code storage}, only what the wake row says can be asked. */
-  Books(@Nullable Storage storage, long tenure, byte @Nullable [] stored) {
+  Books(@Nullable Storage storage, long ownership, byte @Nullable [] stored) {
     this.storage = storage;
-    this.tenure = tenure;
+    this.ownership = ownership;
     if (stored != null) {
       isStored = true;
       var in = new Decoder(stored);
-      boolean inherited = in.number() != tenure;
+      boolean inherited = in.number() != ownership;
       while (in.hasMore()) {
         add(Lane.load(this, in, inherited));
       }
     }
   }
 
-  /** Reads an object's books, for the tenure of this ordinal. */
-  public static Books read(Storage storage, long tenure) {
+  /** Reads an object's books, for the ownership of this ordinal. */
+  public static Books read(Storage storage, long ownership) {
     boolean hasWork = storage.get(Layout.WORK_SUMMARY) != null;
-    return new Books(storage, tenure, hasWork ? storage.get(Layout.WAKE) : null);
+    return new Books(storage, ownership, hasWork ? storage.get(Layout.WAKE) : null);
   }
 
   /** Returns a lane, which may be a new one. */
@@ -154,12 +154,12 @@ public final class Books {
       onUndo(() -> isStored = !hasWork);
       isStored = hasWork;
     }
-    return Encoder.sizeOf(tenure) + bytesMax;
+    return Encoder.sizeOf(ownership) + bytesMax;
   }
 
   /** Under the batch's lock, on any thread. */
   private byte @Nullable [] encodeCommitted() {
-    Encoder out = new Encoder(128).number(tenure);
+    Encoder out = new Encoder(128).number(ownership);
     boolean hasWork = false;
     for (Lane lane : committedLanes) {
       hasWork |= lane.encodeCommitted(out);

@@ -13,17 +13,17 @@ public record CallId(String destination, long series, ItemNumber number) {
   public static Optional<CallId> parse(String text) {
     int count = text.lastIndexOf('-') + 1;
     int series = text.lastIndexOf(':', count - 1) + 1;
-    int tenure = text.lastIndexOf(':', series - 2) + 1;
-    if (tenure == 0) {
+    int ownership = text.lastIndexOf(':', series - 2) + 1;
+    if (ownership == 0) {
       return Optional.empty();
     }
     try {
       return Optional.of(
           new CallId(
-              text.substring(0, tenure - 1),
+              text.substring(0, ownership - 1),
               Long.parseUnsignedLong(text, series, count - 1, Character.MAX_RADIX),
               new ItemNumber(
-                  Long.parseLong(text, tenure, series - 1, 10),
+                  Long.parseLong(text, ownership, series - 1, 10),
                   Long.parseLong(text, count, text.length(), 10))));
     } catch (NumberFormatException _) {
       return Optional.empty();
@@ -41,17 +41,17 @@ public record CallId(String destination, long series, ItemNumber number) {
 
   /** Returns the text that the handles of a caller's calls have before their counts. */
   public static String handlePrefix(
-      ObjectAddress caller, String destination, long series, long tenure) {
-    return caller.type() + "/" + caller.id() + " " + prefix(destination, series, tenure);
+      ObjectAddress caller, String destination, long series, long ownership) {
+    return caller.type() + "/" + caller.id() + " " + prefix(destination, series, ownership);
   }
 
   @Override
   public String toString() {
-    return prefix(destination, series, number.tenure()) + number.count();
+    return prefix(destination, series, number.ownership()) + number.count();
   }
 
-  private static String prefix(String destination, long series, long tenure) {
+  private static String prefix(String destination, long series, long ownership) {
     String seriesText = Long.toUnsignedString(series, Character.MAX_RADIX);
-    return destination + ":" + tenure + ":" + seriesText + "-";
+    return destination + ":" + ownership + ":" + seriesText + "-";
   }
 }

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** Lets a migration add to an object's books. All that it adds counts as an earlier owner's. */
 public final class ConvertedBooks {
   /** No owner has had it. */
-  private static final long TENURE = 0;
+  private static final long OWNERSHIP = 0;
 
   private ConvertedBooks() {}
 
   /** Runs {@code change}, which may only add rows, as part of a conversion. */
   public static void change(ObjectAddress object, Conversion into, Consumer<Books> change) {
-    Books books = Books.read(new Converted(object, into), TENURE);
+    Books books = Books.read(new Converted(object, into), OWNERSHIP);
     change.accept(books);
     books.saveNow();
   }

@@ -29,11 +29,11 @@ final class HandedOver<T extends Outbox.Item> extends Taken {
   /** Null while it is not known. */
   private @Nullable Key first;
 
-  /** Items of one tenure, in rising order, with gaps where some have left. */
+  /** Items of one ownership, in rising order, with gaps where some have left. */
   final class Ring {
     private Outbox.@Nullable Item[] items = NO_ITEMS;
     private long[] counts = NO_COUNTS;
-    private long tenure;
+    private long ownership;
 
     // Places wrap around, so only their differences count. The head's is never a gap.
     private int head;
@@ -41,14 +41,15 @@ final class HandedOver<T extends Outbox.Item> extends Taken {
     private int held;
 
     private boolean accepts(ItemNumber number) {
-      return held == 0 || (number.tenure() == tenure && number.count() > counts[index(tail - 1)]);
+      return held == 0
+          || (number.ownership() == ownership && number.count() > counts[index(tail - 1)]);
     }
 
     private void add(T item) {
       if (tail - head == items.length) {
         makeRoom();
       }
-      tenure = item.number().tenure();
+      ownership = item.number().ownership();
       items[index(tail)] = item;
       counts[index(tail)] = item.number().count();
       item.ring = this;
@@ -72,7 +73,7 @@ final class HandedOver<T extends Outbox.Item> extends Taken {
 
     private @Nullable T find(ItemNumber number) {
       int low = 0;
-      int high = number.tenure() == tenure ? tail - head : 0;
+      int high = number.ownership() == ownership ? tail - head : 0;
       while (low < high) {
         int middle = (low + high) >>> 1;
         long count = counts[index(head + middle)];
@@ -88,7 +89,7 @@ final class HandedOver<T extends Outbox.Item> extends Taken {
     }
 
     private @Nullable ItemNumber lowest() {
-      return held == 0 ? null : new ItemNumber(tenure, counts[index(head)]);
+      return held == 0 ? null : new ItemNumber(ownership, counts[index(head)]);
     }
 
     /** One item that hangs must not keep a place for each that has come and gone behind it. */

@@ -212,7 +212,7 @@ public final class Index {
   /** As {@link #add}, for a new item that is about to be taken. See {@link UnlistedRows}. */
   void addUnlisted(ObjectState state, ItemNumber number, byte[] value) {
     if (unlisted == null) {
-      unlisted = new UnlistedRows(state, prefix, number.tenure());
+      unlisted = new UnlistedRows(state, prefix, number.ownership());
     }
     grow(number.toKey());
     unlisted.add(number, value);

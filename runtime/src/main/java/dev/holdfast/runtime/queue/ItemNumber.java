@@ -8,10 +8,10 @@ import dev.holdfast.runtime.state.Key;
  * Names and orders the items of an object's outboxes. The numbers have gaps, and keep rising even
  * if the object's data goes back in time, because its shard's epoch never does.
  *
- * @param tenure the ordinal of the tenure in which the item was made
- * @param count how many items the shard had made in that tenure, this one included
+ * @param ownership the ordinal of the ownership in which the item was made
+ * @param count how many items the shard had made in that ownership, this one included
  */
-public record ItemNumber(long tenure, long count) implements Comparable<ItemNumber> {
+public record ItemNumber(long ownership, long count) implements Comparable<ItemNumber> {
   /** Is below the number of every item. */
   public static final ItemNumber NONE = new ItemNumber(0, 0);
 
@@ -22,7 +22,7 @@ public record ItemNumber(long tenure, long count) implements Comparable<ItemNumb
 
   /** Returns a key that keeps the order of the numbers, and that more can follow. */
   public Key toKey() {
-    return Index.START.numbers(tenure, count);
+    return Index.START.numbers(ownership, count);
   }
 
   /** Reads what {@link #encode} wrote. */
@@ -32,7 +32,7 @@ public record ItemNumber(long tenure, long count) implements Comparable<ItemNumb
 
   /** Writes the number as part of a value or a frame, and returns {@code out}. */
   public Encoder encode(Encoder out) {
-    return out.number(tenure).number(count);
+    return out.number(ownership).number(count);
   }
 
   /** Returns whether this number is higher than {@code other}. */
@@ -42,7 +42,7 @@ public record ItemNumber(long tenure, long count) implements Comparable<ItemNumb
 
   @Override
   public int compareTo(ItemNumber other) {
-    int order = Long.compare(tenure, other.tenure);
+    int order = Long.compare(ownership, other.ownership);
     return order != 0 ? order : Long.compare(count, other.count);
   }
 }

@@ -68,13 +68,13 @@ public final class Lane {
     RESTS_UNTIL_MILLIS(false),
     /** How many items are in no doubt. */
     UNDOUBTED(false),
-    /** This tenure's items are in doubt up to this count, as all of earlier tenures are. */
+    /** This ownership's items are in doubt up to this count, as all of earlier ownerships are. */
     DOUBTED_THROUGH(false);
 
-    private final boolean outlastsTenure;
+    private final boolean outlastsOwnership;
 
-    Figure(boolean outlastsTenure) {
-      this.outlastsTenure = outlastsTenure;
+    Figure(boolean outlastsOwnership) {
+      this.outlastsOwnership = outlastsOwnership;
     }
   }
 
@@ -115,7 +115,7 @@ public final class Lane {
     }
     for (int i = 0; i < FIGURES.length; i++, present >>= 1) {
       long value = (present & 1) != 0 ? in.number() : 0;
-      lane.figures[i] = inherited && !FIGURES[i].outlastsTenure ? 0 : value;
+      lane.figures[i] = inherited && !FIGURES[i].outlastsOwnership ? 0 : value;
       lane.committedFigures[i] = lane.figures[i];
     }
     return lane;

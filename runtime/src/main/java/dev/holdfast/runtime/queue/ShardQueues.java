@@ -20,11 +20,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * What the queues of one shard's objects share, for one tenure: their numbers, their tallies, and
- * being woken. It knows nothing of any single call, message or timer.
+ * What the queues of one shard's objects share, for one ownership: their numbers, their tallies,
+ * and being woken. It knows nothing of any single call, message or timer.
  */
 public final class ShardQueues implements Companion.Keeper {
-  private final long tenure;
+  private final long ownership;
   private final long seed;
   private final Clock clock;
   private final Waker waker;
@@ -40,9 +40,12 @@ public final class ShardQueues implements Companion.Keeper {
   /** E5: for each object that has been given up, how many items the shard had made by then. */
   private final Map<ObjectAddress, Long> givenUpAt = new ConcurrentHashMap<>();
 
-  /** For the loop: opens the queues of the tenure with this ordinal. Its first tick reads them. */
-  public ShardQueues(ObjectHost host, long tenure, Function<Lane.Kind, Runner.Factory> factories) {
-    this.tenure = tenure;
+  /**
+   * For the loop: opens the queues of the ownership with this ordinal. Its first tick reads them.
+   */
+  public ShardQueues(
+      ObjectHost host, long ownership, Function<Lane.Kind, Runner.Factory> factories) {
+    this.ownership = ownership;
     this.factories = factories;
     seed = host.ports().random().nextLong();
     clock = host.ports().clock();
@@ -51,7 +54,7 @@ public final class ShardQueues implements Companion.Keeper {
 
   @Override
   public Companion create(Turn turn, Postbox postbox) {
-    Books books = Books.read(turn.state(), tenure);
+    Books books = Books.read(turn.state(), ownership);
     var queues = new ObjectQueues(this, turn, postbox, books);
     if (isInherited(books.lanes()) && census.claimForActivation(wakeRowOf(turn.address()))) {
       count(turn.address(), books.lanes());
@@ -95,9 +98,9 @@ public final class ShardQueues implements Companion.Keeper {
     active.values().forEach(ObjectQueues::close);
   }
 
-  /** Returns the ordinal of the tenure. */
-  public long tenure() {
-    return tenure;
+  /** Returns the ordinal of the ownership. */
+  public long ownership() {
+    return ownership;
   }
 
   /** For any thread: returns the count of the items for a destination. */
@@ -120,7 +123,7 @@ public final class ShardQueues implements Companion.Keeper {
   void scan(ShardStore store, BiConsumer<ObjectAddress, Lane> visitor) {
     WakeRows.forEach(
         store,
-        tenure,
+        ownership,
         (object, lanes) -> {
           if (census.claimForPass(wakeRowOf(object)) && isInherited(lanes)) {
             count(object, lanes);
@@ -137,16 +140,16 @@ public final class ShardQueues implements Companion.Keeper {
   }
 
   ItemNumber nextNumber() {
-    return new ItemNumber(tenure, made.incrementAndGet());
+    return new ItemNumber(ownership, made.incrementAndGet());
   }
 
   ItemNumber latestNumber() {
-    return new ItemNumber(tenure, made.get());
+    return new ItemNumber(ownership, made.get());
   }
 
   /** For any thread: as {@link ObjectQueues#abandonedThrough}. */
   public ItemNumber abandonedThrough(ObjectAddress object) {
-    return new ItemNumber(tenure, givenUpAt.getOrDefault(object, 0L));
+    return new ItemNumber(ownership, givenUpAt.getOrDefault(object, 0L));
   }
 
   RandomGenerator newRandom() {

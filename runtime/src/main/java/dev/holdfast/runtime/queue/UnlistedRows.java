@@ -19,7 +19,7 @@ final class UnlistedRows {
 
   private final ObjectState state;
   private final Key prefix;
-  private final long tenure;
+  private final long ownership;
 
   private Ended ended = new Ended();
   private Ended endedBefore = new Ended();
@@ -35,10 +35,10 @@ final class UnlistedRows {
     long stamp;
   }
 
-  UnlistedRows(ObjectState state, Key prefix, long tenure) {
+  UnlistedRows(ObjectState state, Key prefix, long ownership) {
     this.state = state;
     this.prefix = prefix;
-    this.tenure = tenure;
+    this.ownership = ownership;
   }
 
   /** Logs the row of a new item. */
@@ -94,6 +94,6 @@ final class UnlistedRows {
   }
 
   private Key keyOf(long count) {
-    return prefix.numbers(tenure, count);
+    return prefix.numbers(ownership, count);
   }
 }

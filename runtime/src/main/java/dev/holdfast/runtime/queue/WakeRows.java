@@ -19,7 +19,7 @@ public final class WakeRows {
 
   /** Visits every object of a shard that has work. The visitor may read its lanes, and no more. */
   public static void forEach(
-      ShardStore store, long tenure, BiConsumer<ObjectAddress, List<Lane>> visitor) {
+      ShardStore store, long ownership, BiConsumer<ObjectAddress, List<Lane>> visitor) {
     Key from = Layout.WAKE;
     Rows page;
     do {
@@ -27,7 +27,7 @@ public final class WakeRows {
       for (var row : page.list()) {
         ObjectAddress object = Layout.objectOf(row.getKey());
         visitor.accept(
-            object, new Books(new Stored(store, object), tenure, row.getValue()).lanes());
+            object, new Books(new Stored(store, object), ownership, row.getValue()).lanes());
         from = row.getKey().successor();
       }
     } while (page.isFull());

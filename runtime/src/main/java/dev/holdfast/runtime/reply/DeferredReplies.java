@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replies that one shard's objects have put off, for one tenure. Any worker may use it.
+ * The replies that one shard's objects have put off, for one ownership. Any worker may use it.
  *
  * <p>Each is a row among its object's idempotency keys, so it outlives the object's deletion and
  * expires by itself. Its deadline needs no timer: the first turn that meets the row after that time
@@ -48,11 +48,11 @@ public final class DeferredReplies {
     }
   }
 
-  /** {@code tenure} is a name that no other tenure of the shard has had, in any timeline. */
-  public DeferredReplies(RequestKeys keys, ReplyNotifier notifier, String tenure) {
+  /** {@code ownership} is a name that no other ownership of the shard has had, in any timeline. */
+  public DeferredReplies(RequestKeys keys, ReplyNotifier notifier, String ownership) {
     this.keys = keys;
     this.notifier = notifier;
-    idPrefix = tenure + "-";
+    idPrefix = ownership + "-";
   }
 
   /** Within a turn: as {@link dev.holdfast.api.Context#defer}. */

@@ -22,7 +22,7 @@ public final class Ingress {
   private final String keyPrefix;
   private long keysMade;
 
-  /** Makes a desk for one run of a node. */
+  /** Makes an ingress for one run of a node. */
   public Ingress(Forwarder forwarder, ReplyWaiters waiters, RuntimePorts ports) {
     this.waiters = waiters;
     this.forwarder = forwarder;

@@ -13,33 +13,33 @@ import java.util.TreeMap;
  * made. For the loop only.
  *
  * <p>Every node first holds its outboxes. Then every node pins its store, once that {@linkplain
- * #isSettled has all that was durable}. Then every node resumes. A message that a pinned receiver
+ * #isSettled has all that was committed}. Then every node resumes. A message that a pinned receiver
  * has accepted was sent before its sender's hold, so the pinned sender knows of sending it. One
  * that a pinned sender has forgotten was accepted before that hold, so the pinned receiver has it.
  * The argument needs each shard to have had one owner throughout, which {@link #isConfirmed}
  * proves.
  */
 public final class Cut {
-  private final List<ShardEngine> tenants;
+  private final List<ShardEngine> engines;
   private final Map<ShardEngine, Long> positions = new LinkedHashMap<>();
   private final Map<ShardEngine, Long> rounds = new LinkedHashMap<>();
   private boolean holding = true;
 
   Cut(Collection<ShardEngine> served) {
-    tenants = List.copyOf(served);
-    tenants.forEach(tenant -> tenant.messages().hold());
+    engines = List.copyOf(served);
+    engines.forEach(engine -> engine.messages().hold());
   }
 
-  /** Returns its shards, each with the {@linkplain Origin#ordinalOf ordinal} of its tenure. */
+  /** Returns its shards, each with the {@linkplain Origin#ordinalOf ordinal} of its ownership. */
   public SortedMap<Integer, Long> shards() {
     var shards = new TreeMap<Integer, Long>();
-    tenants.forEach(it -> shards.put(tenure(it).shard(), it.origin().ordinalOf(tenure(it))));
+    engines.forEach(it -> shards.put(ownership(it).shard(), it.origin().ordinalOf(ownership(it))));
     return shards;
   }
 
   /** Returns whether a shard has changed hands. If so, nothing but {@link #resume} may be used. */
   public boolean isBroken() {
-    return tenants.stream().anyMatch(tenant -> tenant.objects().isFenced());
+    return engines.stream().anyMatch(engine -> engine.objects().isFenced());
   }
 
   /** Returns whether the outboxes have been held without a break. */
@@ -47,37 +47,37 @@ public final class Cut {
     return holding;
   }
 
-  /** Notes how far each shard is durable. Call it only once every node holds. */
+  /** Notes how far each shard is committed. Call it only once every node holds. */
   public void settle() {
-    tenants.forEach(tenant -> positions.put(tenant, tenure(tenant).durable()));
+    engines.forEach(engine -> positions.put(engine, ownership(engine).committed()));
   }
 
-  /** Returns whether the store has all that was durable at {@link #settle}. */
+  /** Returns whether the store has all that was committed at {@link #settle}. */
   public boolean isSettled() {
     return positions.entrySet().stream()
-        .allMatch(it -> tenure(it.getKey()).folded() >= it.getValue());
+        .allMatch(it -> ownership(it.getKey()).applied() >= it.getValue());
   }
 
   /** Lets messages flow again. It may be repeated. */
   public void resume() {
     if (holding) {
       holding = false;
-      tenants.forEach(tenant -> tenant.messages().resume());
+      engines.forEach(engine -> engine.messages().resume());
     }
   }
 
   /** G3: asks each shard's voters to confirm its epoch. Call it only once every node has pinned. */
   public void confirm() {
-    tenants.forEach(tenant -> rounds.put(tenant, tenure(tenant).nextRound()));
+    engines.forEach(engine -> rounds.put(engine, ownership(engine).nextRound()));
   }
 
   /** Returns whether no other owner can have served any of the shards before {@link #confirm}. */
   public boolean isConfirmed() {
     return rounds.entrySet().stream()
-        .allMatch(it -> tenure(it.getKey()).confirmedRound() >= it.getValue());
+        .allMatch(it -> ownership(it.getKey()).confirmedRound() >= it.getValue());
   }
 
-  private static Ownership tenure(ShardEngine tenant) {
-    return tenant.objects().tenure();
+  private static Ownership ownership(ShardEngine engine) {
+    return engine.objects().ownership();
   }
 }

@@ -5,15 +5,16 @@ import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.state.Origin;
 
 /**
- * A shard that waits for its part of a backup, for one tenure. It runs no turn, timer or call. The
- * data goes through its log like any other write, so a restore needs no rules of its own for disks
- * or takeovers. For the loop only.
+ * A shard that waits for its part of a backup, for one ownership. It runs no turn, timer or call.
+ * The data goes through its log like any other write, so a restore needs no rules of its own for
+ * disks or takeovers. For the loop only.
  *
- * <p>It opens only after this one tenure has logged every chunk. What an earlier tenure logged may
- * have gone with an accepted loss, whereas a log that has a tenure's last entry has all before it.
+ * <p>It opens only after this one ownership has logged every chunk. What an earlier ownership
+ * logged may have gone with an accepted loss, whereas a log that has an ownership's last entry has
+ * all before it.
  */
 public final class SealedShard {
-  private final Ownership tenure;
+  private final Ownership ownership;
   private final Runnable onRestored;
   private long lastEntry = Long.MAX_VALUE;
   private int chunksLogged;
@@ -21,8 +22,8 @@ public final class SealedShard {
   private boolean restored;
   private boolean fenced;
 
-  SealedShard(Ownership tenure, Runnable onRestored) {
-    this.tenure = tenure;
+  SealedShard(Ownership ownership, Runnable onRestored) {
+    this.ownership = ownership;
     this.onRestored = onRestored;
   }
 
@@ -33,10 +34,10 @@ public final class SealedShard {
 
   /** Returns whether the log can take another entry now. */
   public boolean hasRoom() {
-    return tenure.hasRoomForNewWrites();
+    return ownership.hasRoomForNewWrites();
   }
 
-  /** Returns whether this tenure has logged the first {@code count} chunks of the backup. */
+  /** Returns whether this ownership has logged the first {@code count} chunks of the backup. */
   public boolean hasChunks(int count) {
     return chunksLogged >= count;
   }
@@ -58,23 +59,23 @@ public final class SealedShard {
     return finishWith(origin.toEntry());
   }
 
-  /** Returns whether the tenure is over. */
+  /** Returns whether the ownership is over. */
   public boolean isFenced() {
     return fenced;
   }
 
-  /** Returns whether an entry is durable. It must not be asked once the shard is fenced. */
-  public boolean isDurable(long position) {
-    return tenure.durable() >= position;
+  /** Returns whether an entry is committed. It must not be asked once the shard is fenced. */
+  public boolean isCommitted(long position) {
+    return ownership.committed() >= position;
   }
 
   /** Opens the shard without the backup. Whatever part of that it still has is deleted. */
   void finishEmpty(Origin origin) {
-    finishWith(origin.toEmptyingEntry(tenure.epoch()));
+    finishWith(origin.toEmptyingEntry(ownership.epoch()));
   }
 
   void advanced() {
-    if (!restored && tenure.folded() >= lastEntry) {
+    if (!restored && ownership.applied() >= lastEntry) {
       restored = true;
       onRestored.run();
     }
@@ -86,7 +87,7 @@ public final class SealedShard {
 
   private long append(byte[] entry) {
     Invariant.check(isLoading(), "a backup's data reached a shard that is not sealed");
-    return tenure.append(entry);
+    return ownership.append(entry);
   }
 
   private long finishWith(byte[] entry) {

@@ -52,7 +52,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One shard in one tenure: its objects, and the keys, timers and outboxes that they share. */
+/** One shard in one ownership: its objects, and the keys, timers and outboxes that they share. */
 public final class ShardEngine {
   private final Blueprint application;
   private final Subscribers subscribers;
@@ -69,22 +69,22 @@ public final class ShardEngine {
   private final ShardQueues queues;
   private final ShardMessages messages;
   private final ShardCalls calls;
-  private int errands;
+  private int invocations;
 
-  /** Workers read it for each request, so it is not a field beside {@link #errands}. */
+  /** Workers read it for each request, so it is not a field beside {@link #invocations}. */
   private final AtomicBoolean shortOfDisk = new AtomicBoolean();
 
   private final BooleanSupplier isShortOfDisk = shortOfDisk::get;
 
-  ShardEngine(Ownership tenure, ShardStore store, Head head, Shards node) {
+  ShardEngine(Ownership ownership, ShardStore store, Head head, Shards node) {
     application = node.application();
     subscribers = node.subscribers();
-    epoch = tenure.epoch();
-    lossEpoch = node.lossEpochOf(tenure.shard());
+    epoch = ownership.epoch();
+    lossEpoch = node.lossEpochOf(ownership.shard());
     origin = Origin.of(head);
     objects =
         new ObjectHost(
-            tenure,
+            ownership,
             store,
             head,
             node.activations(),
@@ -104,7 +104,7 @@ public final class ShardEngine {
             isShortOfDisk,
             application.router().typesWithSockets());
     clerk = new Clerk(objects);
-    queues = new ShardQueues(objects, origin.ordinalOf(tenure), this::factoryOf);
+    queues = new ShardQueues(objects, origin.ordinalOf(ownership), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
     timers = new ShardTimers(parked, node.ports().clock());
     messages = new ShardMessages(objects, queues, node.forwarder(), node.messages());
@@ -129,7 +129,7 @@ public final class ShardEngine {
 
   /**
    * Ends a call without running its handler, so that the timers which guard it can fire. It says
-   * whether there was such a call once that is durable, and nothing if the shard is fenced first.
+   * whether there was such a call once that is committed, and nothing if the shard is fenced first.
    */
   public void endCall(ObjectAddress object, String id, Consumer<Boolean> ended) {
     calls.end(object, id, ended);
@@ -139,10 +139,10 @@ public final class ShardEngine {
     this.shortOfDisk.set(shortOfDisk);
   }
 
-  void receive(Invocation errand, Sender answer) {
-    errands++;
-    Sender done = answer.after(() -> errands--);
-    switch (errand) {
+  void receive(Invocation invocation, Sender answer) {
+    invocations++;
+    Sender done = answer.after(() -> invocations--);
+    switch (invocation) {
       case Invocation.Request(var request) -> receive(request, done);
       case Invocation.Delivery delivery ->
           objects.offer(delivery.object(), new DeliveryEvent(delivery, parked, done));
@@ -186,8 +186,8 @@ public final class ShardEngine {
     queues.fence();
   }
 
-  int errands() {
-    return errands;
+  int invocations() {
+    return invocations;
   }
 
   void tick(long nowNanos) {

@@ -17,21 +17,21 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The runtime's side of one tenure, from its start to its fence. It reads the shard's head, and
+ * The runtime's side of one ownership, from its start to its fence. It reads the shard's head, and
  * then opens a {@link ShardEngine}; or first a {@link SealedShard}, if a backup's data is still to
  * come.
  */
 final class ShardLifecycle implements OwnershipListener {
-  private final Ownership tenure;
+  private final Ownership ownership;
   private final ShardStore store;
   private final Shards node;
-  private @Nullable ShardEngine tenant;
+  private @Nullable ShardEngine engine;
   private @Nullable SealedShard seal;
   private @Nullable Migration migration;
   private boolean fenced;
 
-  ShardLifecycle(Ownership tenure, ShardStore store, Shards node) {
-    this.tenure = tenure;
+  ShardLifecycle(Ownership ownership, ShardStore store, Shards node) {
+    this.ownership = ownership;
     this.store = store;
     this.node = node;
   }
@@ -40,7 +40,7 @@ final class ShardLifecycle implements OwnershipListener {
   void start() {
     migration =
         new Migration(
-            tenure,
+            ownership,
             store,
             node.ports(),
             converters(),
@@ -73,8 +73,8 @@ final class ShardLifecycle implements OwnershipListener {
 
   @Override
   public void advanced() {
-    if (tenant != null) {
-      tenant.advanced();
+    if (engine != null) {
+      engine.advanced();
     } else if (migration != null) {
       migration.advanced();
     } else if (seal != null) {
@@ -84,7 +84,7 @@ final class ShardLifecycle implements OwnershipListener {
 
   @Override
   public int requestsInHand() {
-    return tenant == null ? 0 : tenant.errands();
+    return engine == null ? 0 : engine.invocations();
   }
 
   @Override
@@ -102,8 +102,8 @@ final class ShardLifecycle implements OwnershipListener {
     if (migration != null) {
       migration.fence();
     }
-    if (tenant != null) {
-      tenant.fence();
+    if (engine != null) {
+      engine.fence();
     }
   }
 
@@ -120,8 +120,8 @@ final class ShardLifecycle implements OwnershipListener {
       }
       restores.save(store.shard(), origin);
     }
-    tenant = new ShardEngine(tenure, store, head, node);
-    node.onServing(store.shard(), tenant);
+    engine = new ShardEngine(ownership, store, head, node);
+    node.onServing(store.shard(), engine);
   }
 
   /** A shard that was restored once, and has no origin now, has lost it to an accepted loss. */
@@ -129,7 +129,7 @@ final class ShardLifecycle implements OwnershipListener {
     if (fenced) {
       return;
     }
-    var sealed = new SealedShard(tenure, this::start);
+    var sealed = new SealedShard(ownership, this::start);
     seal = sealed;
     restoredBefore.ifPresentOrElse(sealed::finishEmpty, () -> node.onSealed(store.shard(), sealed));
   }

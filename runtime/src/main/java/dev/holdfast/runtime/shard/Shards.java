@@ -69,7 +69,9 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private Set<Integer> shortOfDisk = Set.of();
   private @Nullable RestoreRegistry restores;
 
-  /** Makes the runtime of the node {@code self}, which serves nothing until it is given tenures. */
+  /**
+   * Makes the runtime of the node {@code self}, which serves nothing until it is given ownerships.
+   */
   public Shards(
       Peer self,
       ShardMap map,
@@ -94,27 +96,27 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   }
 
   @Override
-  public OwnershipListener open(Ownership tenure) {
-    var tenancy = new ShardLifecycle(tenure, new ShardStore(store, tenure.shard()), this);
+  public OwnershipListener open(Ownership ownership) {
+    var tenancy = new ShardLifecycle(ownership, new ShardStore(store, ownership.shard()), this);
     tenancy.start();
     return tenancy;
   }
 
   @Override
   public long servedEpoch(int shard) {
-    ShardEngine tenant = serving(shard);
-    if (tenant == null) {
+    ShardEngine engine = serving(shard);
+    if (engine == null) {
       return 0;
     }
     // What waits at a gate never times out, and would fill the room that all shards share. So
-    // errands are left with their forwarders, which have a deadline.
-    Ownership tenure = tenant.objects().tenure();
-    return tenure.isAtStandstill() || tenure.isPaused() ? 0 : tenure.epoch();
+    // invocations are left with their forwarders, which have a deadline.
+    Ownership ownership = engine.objects().ownership();
+    return ownership.isAtStandstill() || ownership.isPaused() ? 0 : ownership.epoch();
   }
 
   @Override
-  public void receive(int shard, Invocation errand, Sender done) {
-    Objects.requireNonNull(serving(shard)).receive(errand, done);
+  public void receive(int shard, Invocation invocation, Sender done) {
+    Objects.requireNonNull(serving(shard)).receive(invocation, done);
   }
 
   @Override
@@ -125,7 +127,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     }
   }
 
-  /** Returns a shard's tenant, if this node is serving it. */
+  /** Returns a shard's engine, if this node is serving it. */
   public @Nullable ShardEngine serving(int shard) {
     return served.get(shard);
   }
@@ -140,7 +142,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
         || dispatchers.areBusy()
         || activations.supervision().hasWork()
         || served.values().stream()
-            .anyMatch(tenant -> tenant.queues().isWaking() || tenant.messages().isGathering());
+            .anyMatch(engine -> engine.queues().isWaking() || engine.messages().isGathering());
   }
 
   /** Returns whether the answer to a call would be lost if the node stopped now. */
@@ -154,7 +156,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
    */
   public void refuseWritesIn(Set<Integer> shards) {
     shortOfDisk = shards;
-    served.forEach((shard, tenant) -> tenant.setShortOfDisk(shards.contains(shard)));
+    served.forEach((shard, engine) -> engine.setShortOfDisk(shards.contains(shard)));
     converting.values().forEach(Migration::disksChanged);
   }
 
@@ -166,7 +168,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     replyNotifier.tick(now);
     socketSessions.tick(now);
     dispatchers.tick();
-    served.values().forEach(tenant -> tenant.tick(now));
+    served.values().forEach(engine -> engine.tick(now));
     activations.supervision().inspect(now, ports.workersSpin().getAsBoolean());
     activations.evict(now);
     activations.evictIfShort(ports.heapShortages().getAsInt());
@@ -201,29 +203,29 @@ public final class Shards implements OwnershipListener.Factory, Reception {
 
   /** Returns how many calls of this node's shards are in doubt, in memory or not. */
   public long callsInDoubt() {
-    return served.values().stream().mapToLong(tenant -> tenant.calls().inDoubt()).sum();
+    return served.values().stream().mapToLong(engine -> engine.calls().inDoubt()).sum();
   }
 
   /** Lists calls that are failing or in doubt: a hundred of each shard and kind, from its store. */
   public void troubledCalls(Consumer<List<TroubledCall>> done) {
-    readAll((tenant, shard) -> tenant.calls().troubled(shard), done);
+    readAll((engine, shard) -> engine.calls().troubled(shard), done);
   }
 
   private <T> void readAll(
       BiFunction<ShardEngine, ShardStore, List<T>> reader, Consumer<List<T>> done) {
-    var tenants = new LinkedHashMap<>(served);
+    var engines = new LinkedHashMap<>(served);
     ports
         .workers()
         .execute(() -> {
           var found = new ArrayList<T>();
-          tenants.forEach(
-              (shard, tenant) -> found.addAll(reader.apply(tenant, new ShardStore(store, shard))));
+          engines.forEach(
+              (shard, engine) -> found.addAll(reader.apply(engine, new ShardStore(store, shard))));
           ports.loop().execute(() -> done.accept(found));
         });
   }
 
-  /** Returns the tenant of an object's shard, if this node is serving it. */
-  public Optional<ShardEngine> tenantOf(ObjectAddress object) {
+  /** Returns the engine of an object's shard, if this node is serving it. */
+  public Optional<ShardEngine> engineOf(ObjectAddress object) {
     return Optional.ofNullable(serving(object.shard(map)));
   }
 
@@ -272,7 +274,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
         activations.cachedBytes(),
         activations.room().waitingBytes(),
         forwarder.pendingCount(),
-        served.values().stream().mapToLong(tenant -> tenant.calls().size()).sum(),
+        served.values().stream().mapToLong(engine -> engine.calls().size()).sum(),
         dispatchers.inFlight());
   }
 
@@ -318,12 +320,12 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     sealed.put(shard, seal);
   }
 
-  void onServing(int shard, ShardEngine tenant) {
+  void onServing(int shard, ShardEngine engine) {
     converting.remove(shard);
     sealed.remove(shard);
-    served.put(shard, tenant);
-    tenant.setShortOfDisk(shortOfDisk.contains(shard));
-    tenant.tick(ports.clock().nanos());
+    served.put(shard, engine);
+    engine.setShortOfDisk(shortOfDisk.contains(shard));
+    engine.tick(ports.clock().nanos());
     forwarder.onServing(shard);
   }
 
@@ -333,7 +335,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     served.remove(shard);
   }
 
-  /** A tenure begins only on a record that this node has, and a later loss would fence it. */
+  /** An ownership begins only on a record that this node has, and a later loss would fence it. */
   long lossEpochOf(int shard) {
     return Objects.requireNonNull(map.record(shard)).lossEpoch();
   }

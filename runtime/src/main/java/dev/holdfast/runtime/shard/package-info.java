@@ -1,4 +1,4 @@
-/** What serves one shard for one tenure, put together, and its part in backups. */
+/** What serves one shard for one ownership, put together, and its part in backups. */
 @NullMarked
 package dev.holdfast.runtime.shard;
 

@@ -4,7 +4,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.wire.Encoder;
 import org.jspecify.annotations.Nullable;
 
-/** What one tenure remembers of a session, and its stream. For the loop, but where noted. */
+/** What one ownership remembers of a session, and its stream. For the loop, but where noted. */
 final class OwnerSession {
   private static final int FRAME_BYTES = 256 << 10;
 

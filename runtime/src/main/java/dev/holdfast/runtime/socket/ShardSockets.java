@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The owner's end of the sockets of one shard's objects, for one tenure. */
+/** The owner's end of the sockets of one shard's objects, for one ownership. */
 public final class ShardSockets {
   /** The method of a request that carries a session's inputs. No route has it. */
   public static final String METHOD = "SOCKET";
@@ -50,7 +50,7 @@ public final class ShardSockets {
   private long streams;
   private long countedAtNanos;
 
-  /** The seconds of this tenure. A pause counts as one, or it would end every session. */
+  /** The seconds of this ownership. A pause counts as one, or it would end every session. */
   private volatile long second;
 
   /**
@@ -175,7 +175,7 @@ public final class ShardSockets {
     return true;
   }
 
-  /** For any thread. A session that this tenure has not heard from counts as heard just now. */
+  /** For any thread. A session that this ownership has not heard from counts as heard just now. */
   OwnerSession sessionOf(ObjectAddress object, long id) {
     return sessions
         .computeIfAbsent(object, _ -> new ConcurrentSkipListMap<>())
@@ -217,7 +217,7 @@ public final class ShardSockets {
         case Release.Attach attach ->
             attach
                 .session()
-                .attach(new StreamPosition(host.tenure().epoch(), ++streams, 0), attach);
+                .attach(new StreamPosition(host.ownership().epoch(), ++streams, 0), attach);
         case Release.Detach(_, OwnerSession session) -> session.detach();
         case Release.Answer(_, OwnerSession session, long handled, Sender done) -> {
           session.onReleased(handled);

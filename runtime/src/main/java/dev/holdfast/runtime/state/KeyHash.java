@@ -9,15 +9,15 @@ public record KeyHash(long seed) {
 
   /** Returns a hash of which any part is as good as any other. */
   long of(Key key) {
-    long hash = fold(fold(seed ^ key.firstWord()) ^ key.secondWord());
+    long hash = apply(apply(seed ^ key.firstWord()) ^ key.secondWord());
     for (int at = 2 * Long.BYTES; at < key.length(); at += Long.BYTES) {
-      hash = fold(hash ^ key.word(at));
+      hash = apply(hash ^ key.word(at));
     }
-    return fold(hash ^ seed ^ key.length());
+    return apply(hash ^ seed ^ key.length());
   }
 
   /** Both halves of the product, so that every bit of the input reaches every bit of the result. */
-  private static long fold(long value) {
+  private static long apply(long value) {
     return value * ODD ^ Math.unsignedMultiplyHigh(value, ODD);
   }
 }

@@ -33,12 +33,12 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
   }
 
   /**
-   * Numbers a tenure among all that the shard's data has had. A new cluster's epochs begin at 1
+   * Numbers an ownership among all that the shard's data has had. A new cluster's epochs begin at 1
    * again. Under those alone, new rows would overwrite the restored ones, and new messages would be
    * taken for repeats.
    */
-  public long ordinalOf(Ownership tenure) {
-    return epochs + tenure.epoch();
+  public long ordinalOf(Ownership ownership) {
+    return epochs + ownership.epoch();
   }
 
   /**

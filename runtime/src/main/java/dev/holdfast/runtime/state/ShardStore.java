@@ -5,7 +5,7 @@ import dev.holdfast.runtime.guard.Guard;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One shard's folded state. It may block, so only workers use it. */
+/** One shard's applied state. It may block, so only workers use it. */
 public record ShardStore(StoreReader reader, int shard) {
   /** The store could not be read. It is no handler's fault, and no handler may carry on from it. */
   public static final class Failure extends Guard.RuntimeError {

@@ -63,7 +63,7 @@ sealed interface Guards {
       }
       case Named(List<ItemNumber> calls) -> {
         out.number(calls.size() + 1L);
-        calls.forEach(call -> out.number(call.tenure()).number(call.count()));
+        calls.forEach(call -> out.number(call.ownership()).number(call.count()));
       }
     }
     return out.toBytes();

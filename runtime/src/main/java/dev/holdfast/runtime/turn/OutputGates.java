@@ -14,7 +14,7 @@ import java.util.List;
  * rise, so an acknowledgment costs what it releases, however many objects wait.
  */
 final class OutputGates {
-  private final Ownership tenure;
+  private final Ownership ownership;
 
   // The next entry and round, and the batches that will share them.
   private final List<Staged> staged = new ArrayList<>();
@@ -23,7 +23,7 @@ final class OutputGates {
   private boolean entryAwaited;
   private boolean needsRound;
 
-  private final ArrayDeque<Waiter> awaitingDurable = new ArrayDeque<>();
+  private final ArrayDeque<Waiter> awaitingCommitted = new ArrayDeque<>();
   private final ArrayDeque<Waiter> awaitingRound = new ArrayDeque<>();
   private final ArrayDeque<Waiter> awaitingStore = new ArrayDeque<>();
 
@@ -32,8 +32,8 @@ final class OutputGates {
   /** An activation that waits for a position or a round. */
   private record Waiter(Activation activation, long until) {}
 
-  OutputGates(Ownership tenure) {
-    this.tenure = tenure;
+  OutputGates(Ownership ownership) {
+    this.ownership = ownership;
   }
 
   /** Takes an activation's next batch. Call {@link #flush} after the last of a burst. */
@@ -58,7 +58,7 @@ final class OutputGates {
     long position = sections.isEmpty() ? 0 : append();
     // G3: with no write of its own to be accepted, only a new round can show that no other owner
     // had taken over, and answered for newer writes, before a turn's event arrived.
-    long round = needsRound ? tenure.nextRound() : 0;
+    long round = needsRound ? ownership.nextRound() : 0;
     needsRound = false;
     for (Staged each : staged) {
       hold(each.activation, each.batch, position, round);
@@ -67,17 +67,17 @@ final class OutputGates {
     staged.clear();
   }
 
-  /** Releases what the tenure now allows. */
+  /** Releases what the ownership now allows. */
   void advanced(long nowNanos) {
-    while (isDue(awaitingDurable, tenure.durable())) {
-      Waiter waiter = awaitingDurable.remove();
+    while (isDue(awaitingCommitted, ownership.committed())) {
+      Waiter waiter = awaitingCommitted.remove();
       awaitingStore.add(waiter);
       waiter.activation.release(nowNanos);
     }
-    while (isDue(awaitingRound, tenure.confirmedRound())) {
+    while (isDue(awaitingRound, ownership.confirmedRound())) {
       awaitingRound.remove().activation.release(nowNanos);
     }
-    while (isDue(awaitingStore, tenure.folded())) {
+    while (isDue(awaitingStore, ownership.applied())) {
       awaitingStore.remove().activation.onApplied();
     }
   }
@@ -87,19 +87,19 @@ final class OutputGates {
    * That order gives G2 for turns that wrote nothing, and yet may reveal the writes before them.
    */
   boolean isOpenFor(Batch batch) {
-    return batch.position <= tenure.durable() && batch.round <= tenure.confirmedRound();
+    return batch.position <= ownership.committed() && batch.round <= ownership.confirmedRound();
   }
 
   /** G4: forgets all that waits. */
   void fence() {
-    awaitingDurable.clear();
+    awaitingCommitted.clear();
     awaitingRound.clear();
     awaitingStore.clear();
   }
 
   private long append() {
     byte[] entry = Changes.join(sections);
-    long position = entryAwaited ? tenure.append(entry) : tenure.appendAtLeisure(entry);
+    long position = entryAwaited ? ownership.append(entry) : ownership.appendLingering(entry);
     sections.clear();
     entryBytes = 0;
     entryAwaited = false;
@@ -110,7 +110,7 @@ final class OutputGates {
     batch.position = batch.section == null ? 0 : position;
     if (batch.section != null) {
       batch.section = null;
-      awaitingDurable.add(new Waiter(activation, position));
+      awaitingCommitted.add(new Waiter(activation, position));
     }
     if (batch.needsRound) {
       batch.round = round;

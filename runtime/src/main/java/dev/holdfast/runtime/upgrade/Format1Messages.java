@@ -21,8 +21,8 @@ final class Format1Messages {
   private static final int MESSAGE = 0;
   private static final int QUESTION = 1;
 
-  /** Every shard has had a first tenure, and the restored one's are later. */
-  private static final long TENURE = 1;
+  /** Every shard has had a first ownership, and the restored one's are later. */
+  private static final long OWNERSHIP = 1;
 
   private record Pair(ObjectAddress sender, ObjectAddress receiver) {}
 
@@ -59,7 +59,7 @@ final class Format1Messages {
         if (isInShard.test(pair.sender)) {
           count++;
           out.accept(
-              Format1Rows.space(Format1Rows.MESSAGES).number(TENURE).number(count),
+              Format1Rows.space(Format1Rows.MESSAGES).number(OWNERSHIP).number(count),
               envelope(pair, count, new Decoder(message)));
         }
         // An asker takes an answer only if this row shows that the turn which asked has survived.
@@ -67,7 +67,7 @@ final class Format1Messages {
         if (message[0] != MESSAGE && isInShard.test(asker)) {
           out.accept(
               Format1Rows.partOf(asker, 'q').number(0),
-              new Encoder().number(TENURE).number(Long.MAX_VALUE).toBytes());
+              new Encoder().number(OWNERSHIP).number(Long.MAX_VALUE).toBytes());
         }
       }
     }
@@ -79,7 +79,7 @@ final class Format1Messages {
     pair.receiver.write(out);
     int kind = in.tag();
     String handler = in.text();
-    out.number(TENURE).number(count).tag(kind).text(handler);
+    out.number(OWNERSHIP).number(count).tag(kind).text(handler);
     out.bytes(payload(kind, pair.receiver.type(), handler, in.bytes()));
     return out.raw(in.raw(in.remaining())).toBytes();
   }
@@ -95,7 +95,7 @@ final class Format1Messages {
               .toBytes();
       default ->
           new Encoder()
-              .number(TENURE)
+              .number(OWNERSHIP)
               .number(1)
               .bytes(values.inline(Kind.ASKER, type, handler, 0, in.bytes()))
               .bytes(values.inline(Kind.ASKER, type, handler, 1, in.bytes()))

@@ -142,7 +142,7 @@ class AnswerSizesTest {
     rig.onLine = handled::add;
     rig.turn("x", _ -> calls.post("/", "q".repeat(1_800_000)));
     rig.turn("x", thing -> thing.timers.set("expiry", Duration.ofSeconds(1)));
-    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+    rig.engine().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
     rig.settle();
     rig.calls.removeFirst().answer(200, LARGE);
     rig.passMillis(3000);

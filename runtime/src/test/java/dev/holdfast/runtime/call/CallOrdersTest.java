@@ -108,7 +108,7 @@ class CallOrdersTest {
     rig.passMillis(2000);
     rig.service = call -> call.answer(call.request().equals("charge") ? 200 : 503, "approved");
 
-    shards().tenantOf(X).orElseThrow().retryCall(X, listed.id(), results::add);
+    shards().engineOf(X).orElseThrow().retryCall(X, listed.id(), results::add);
     rig.passMillis(20);
 
     assertThat(results).containsExactly(true);
@@ -119,7 +119,7 @@ class CallOrdersTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void timersFireOnceAnAnswerThatASuspensionParkedIsHandledOrDropped(boolean dropped) {
-    ShardEngine shard = shards().tenantOf(X).orElseThrow();
+    ShardEngine shard = shards().engineOf(X).orElseThrow();
     shard.objects().quarantine().suspend(X);
     rig.service = call -> call.answer(200, "approved");
     rig.passMillis(5000);
@@ -137,7 +137,7 @@ class CallOrdersTest {
   }
 
   private void end(ObjectAddress object, String id) {
-    shards().tenantOf(object).orElseThrow().endCall(object, id, results::add);
+    shards().engineOf(object).orElseThrow().endCall(object, id, results::add);
     rig.passMillis(20);
   }
 

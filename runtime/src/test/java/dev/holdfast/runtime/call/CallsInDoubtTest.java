@@ -426,7 +426,7 @@ class CallsInDoubtTest {
         rig.turn(
             "x",
             _ -> {
-              rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+              rig.engine().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
               rig.passMillis(1500);
             });
         rig.retry("x");

@@ -343,7 +343,7 @@ class CallsTest {
         rig.get(
             "x",
             _ -> {
-              rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+              rig.engine().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
               rig.passMillis(3000);
               return "a turn that is given up";
             }));

@@ -66,7 +66,7 @@ class ForeignCallsTest {
   @Test
   void alsoByATimerThatASuspensionHasParked() {
     rig.restartWithoutDestination(_ -> {});
-    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+    rig.engine().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
     rig.passMillis(5000);
     rig.takeOver(rig.a);
     rig.passMillis(4000);

@@ -194,8 +194,8 @@ class TimeOutStormTest {
       rig.log.syncs = roll > 216;
     } else if (roll < 245) {
       rig.log.room = roll > 232;
-    } else if (roll < 275 && rig.tenant() != null) {
-      Quarantine quarantine = rig.tenant().objects().quarantine();
+    } else if (roll < 275 && rig.engine() != null) {
+      Quarantine quarantine = rig.engine().objects().quarantine();
       var address = new ObjectAddress("thing", show);
       if (roll < 251) {
         holds.keySet().stream()

@@ -181,7 +181,7 @@ class TimeOutsTest {
   }
 
   @Test
-  void aLongStallJustAfterATakeoverUsesUpNoPatience() {
+  void aLongStallJustAfterATakeoverUsesUpNoTimeout() {
     charge();
     takeOverAfterAnOutage();
     rig.passMillis(20);

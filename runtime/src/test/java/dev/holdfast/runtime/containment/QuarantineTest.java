@@ -171,7 +171,7 @@ class QuarantineTest {
     rig.leap(Duration.ofDays(1));
     assertThat(deaths).isEqualTo(3);
 
-    rig.tenant().drop(X, "timer alarm/lethal");
+    rig.engine().drop(X, "timer alarm/lethal");
     rig.passMillis(100);
 
     assertThat(deaths).isEqualTo(3);
@@ -236,7 +236,7 @@ class QuarantineTest {
   void aResumeOutlastsATakeover() {
     rig.turn(
         "x", x -> List.of("a", "b", "c").forEach(it -> x.timers.set(it, Duration.ofSeconds(1))));
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     rig.passMillis(2000);
     fate = Fate.NOT_OUT_OF_MEMORY;
     deathsMax = 1;
@@ -261,7 +261,7 @@ class QuarantineTest {
   @Test
   void aSuspendedObjectParksItsEventsOnEveryOwnerUntilItIsResumed() {
     rig.turn("x", x -> x.timers.set("timer", Duration.ofSeconds(1)));
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     rig.turn("y", y -> y.notes.send("x", "first"));
     rig.takeOver(rig.b);
     rig.turn("y", y -> y.notes.send("x", "second"));
@@ -285,7 +285,7 @@ class QuarantineTest {
               x.count.add(100);
               rig.passMillis(1100);
               assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.STUCK);
-              rig.tenant().objects().quarantine().suspend(X);
+              rig.engine().objects().quarantine().suspend(X);
               rig.passMillis(20);
               rig.retry("x");
               rig.turn("x", again -> again.count.next());
@@ -318,7 +318,7 @@ class QuarantineTest {
     rig.onLine =
         _ -> {
           rig.onLine = _ -> {};
-          rig.tenant().objects().quarantine().suspendBriefly(X);
+          rig.engine().objects().quarantine().suspendBriefly(X);
           rig.passMillis(2000);
         };
     rig.turn("x", x -> IntStream.range(0, 30).forEach(_ -> x.calls.post("/", "call")));
@@ -352,7 +352,7 @@ class QuarantineTest {
 
   @Test
   void anOwnersBriefSuspensionDoesNotPassForAnOperatorsOrder() {
-    Quarantine quarantine = rig.tenant().objects().quarantine();
+    Quarantine quarantine = rig.engine().objects().quarantine();
     quarantine.suspendBriefly(X);
     rig.settle();
     assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.BRIEFLY_SUSPENDED);
@@ -401,10 +401,10 @@ class QuarantineTest {
           rig.aroundPost = Runnable::run;
           post.run();
           rig.passMillis(1500);
-          rig.tenant().objects().quarantine().suspend(X);
+          rig.engine().objects().quarantine().suspend(X);
           rig.passMillis(20);
         };
-    rig.tenant().objects().deliver(X, new Reading(() -> outcomes[0]++));
+    rig.engine().objects().deliver(X, new Reading(() -> outcomes[0]++));
     rig.settle();
     rig.log.confirms = true;
     rig.passMillis(20);
@@ -537,7 +537,7 @@ class QuarantineTest {
   @Test
   void aSuspensionIsListedOnlyOnceTheNextOwnerWouldFindIt() {
     rig.log.syncs = false;
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     rig.passMillis(1000);
     assertThat(stopped()).isEmpty();
 
@@ -549,10 +549,10 @@ class QuarantineTest {
 
   @Test
   void aSuspensionStaysListedUntilItsEndIsSaved() {
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     rig.settle();
     rig.log.syncs = false;
-    rig.tenant().objects().quarantine().resume(X);
+    rig.engine().objects().quarantine().resume(X);
     rig.passMillis(1000);
     assertThat(stopped()).extracting(StoppedObject::object).containsExactly(X);
 

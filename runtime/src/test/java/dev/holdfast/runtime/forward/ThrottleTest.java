@@ -38,12 +38,12 @@ class ThrottleTest {
       new Throttle(
           1000 * TICK_NANOS,
           shedder,
-          invocation -> {
+          unfinished -> {
             waiting--;
-            sent.add(invocation);
+            sent.add(unfinished);
           },
-          (invocation, outcome) -> {
-            refusedHere.add(invocation);
+          (unfinished, outcome) -> {
+            refusedHere.add(unfinished);
             waiting--;
             endedHere.add(outcome);
           });
@@ -93,7 +93,7 @@ class ThrottleTest {
     offer(HOT);
     offer(new ObjectAddress("show", "quiet"));
 
-    assertThat(sent).extracting(it -> it.errand.object().id()).containsExactly("quiet");
+    assertThat(sent).extracting(it -> it.invocation.object().id()).containsExactly("quiet");
   }
 
   @ParameterizedTest
@@ -219,7 +219,7 @@ class ThrottleTest {
     buyersHaveKeys = keyed;
     requestsDiffer = true;
     play(50, 3000, 300);
-    var again = new PendingInvocation(refusedHere.getLast().errand, _ -> {}, now);
+    var again = new PendingInvocation(refusedHere.getLast().invocation, _ -> {}, now);
     IntStream.range(0, 1500).forEach(_ -> offer(HOT));
     throttle.offer(again);
     pass(1500);

@@ -110,7 +110,7 @@ class BusyPairsTest {
     var random = new Random(windowBytes);
     for (int step = 0; step < 300; step++) {
       rig.log.room = true;
-      rig.log.folds = random.nextBoolean();
+      rig.log.applies = random.nextBoolean();
       rig.log.syncs = false;
       send(random.nextInt(sent.length), random.nextInt(20 + (windowBytes >> 12)));
       rig.log.syncThrough(rig.log.length());
@@ -123,7 +123,7 @@ class BusyPairsTest {
     }
     rig.log.room = true;
     rig.log.syncs = true;
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.passMillis(30_000);
 
     assertAllInOrder();
@@ -141,7 +141,7 @@ class BusyPairsTest {
   /** Each receiver gets a turn in each round, and a neighbour's message has ten seconds. */
   private boolean isServedBesideSlow(int receivers, Duration turn) {
     start(4 << 20);
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     for (int i = 0; i < 40; i++) {
       // Each batch begins with the first receiver, unless there are too many for one.
       int first = receivers > 1000 ? 1000 * i : 0;
@@ -151,7 +151,7 @@ class BusyPairsTest {
     send(0, 1);
     rig.delaysWork = workers::add;
     rig.onLine = rig.onLine.andThen(_ -> rig.standStill(turn));
-    rig.tenant().messages().resume();
+    rig.engine().messages().resume();
 
     for (long end = rig.nanos() + Duration.ofSeconds(10).toNanos(); rig.nanos() < end; ) {
       List<Runnable> round = List.copyOf(workers);

@@ -20,7 +20,7 @@ class GatheringTest {
     rig.turn("quiet", it -> it.notes.send("y", "a neighbour's"));
 
     assertThat(rig.diary("y")).containsExactly("a neighbour's");
-    assertThat(rig.tenant().messages().isGathering()).isTrue();
+    assertThat(rig.engine().messages().isGathering()).isTrue();
 
     rig.passMillis(20);
     rig.turn("x", x -> x.notes.send("y", "prompt"));
@@ -74,11 +74,11 @@ class GatheringTest {
   void aBackupsHoldKeepsTheMessagesThatWereGathered() {
     makeBusy();
     rig.turn("x", x -> x.notes.send("y", "gathered"));
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     rig.passMillis(100);
     assertThat(rig.diary("y")).isEmpty();
 
-    rig.tenant().messages().resume();
+    rig.engine().messages().resume();
     rig.passMillis(10);
     assertThat(rig.diary("y")).containsExactly("gathered");
   }
@@ -91,13 +91,13 @@ class GatheringTest {
       rig.turn("x", x -> x.notes.send(receiver, ""));
     }
     long entriesBefore = rig.log.length();
-    rig.log.leisurelyEntries = 0;
+    rig.log.lingeringEntries = 0;
 
     rig.passMillis(30);
 
     assertThat(rig.store.countMessages()).isZero();
     assertThat(rig.log.length() - entriesBefore).isEqualTo(2);
-    assertThat(rig.log.leisurelyEntries).isEqualTo(2);
+    assertThat(rig.log.lingeringEntries).isEqualTo(2);
   }
 
   @Test
@@ -115,9 +115,9 @@ class GatheringTest {
   }
 
   private int hurriedEntriesOfOneMessage(String sender) {
-    int before = rig.log.length() - rig.log.leisurelyEntries;
+    int before = rig.log.length() - rig.log.lingeringEntries;
     rig.turn(sender, it -> it.notes.send("of-" + sender, "note"));
-    return rig.log.length() - rig.log.leisurelyEntries - before;
+    return rig.log.length() - rig.log.lingeringEntries - before;
   }
 
   private void makeBusy() {

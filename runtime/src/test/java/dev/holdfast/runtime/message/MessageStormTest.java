@@ -94,8 +94,8 @@ class MessageStormTest {
   private void disturb() {
     rig.log.room = random.nextInt(6) > 0;
     rig.log.syncs = random.nextInt(3) == 0;
-    rig.log.folds = random.nextBoolean();
-    if (rig.tenant() == null) {
+    rig.log.applies = random.nextBoolean();
+    if (rig.engine() == null) {
       return; // The new owner's first read is late.
     }
     var receiver = new ObjectAddress("thing", "r" + random.nextInt(receivers));
@@ -106,8 +106,8 @@ class MessageStormTest {
       }
       case 1 -> hold(true);
       case 2, 3, 4, 5 -> hold(false);
-      case 6, 7 -> rig.tenant().objects().quarantine().suspend(receiver);
-      case 8, 9, 10, 11, 12, 13 -> rig.tenant().objects().quarantine().resume(receiver);
+      case 6, 7 -> rig.engine().objects().quarantine().suspend(receiver);
+      case 8, 9, 10, 11, 12, 13 -> rig.engine().objects().quarantine().resume(receiver);
       case 14, 15 -> rig.poison.add(receiver.id());
       case 16 -> rig.poison.clear();
       default -> {}
@@ -116,9 +116,9 @@ class MessageStormTest {
 
   private void hold(boolean wanted) {
     if (wanted && !held) {
-      rig.tenant().messages().hold();
+      rig.engine().messages().hold();
     } else if (held && !wanted) {
-      rig.tenant().messages().resume();
+      rig.engine().messages().resume();
     }
     held = wanted;
   }
@@ -134,7 +134,7 @@ class MessageStormTest {
     rig.delaysWork = _ -> false;
     rig.log.room = true;
     rig.log.syncs = true;
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.poison.clear();
     hold(false);
     late.forEach(it -> it.task.run());

@@ -166,7 +166,7 @@ class MessagesAfterLossTest {
     rig.passMillis(100);
   }
 
-  /** Outboxes are held as for a backup, until the tenure ends. */
+  /** Outboxes are held as for a backup, until the ownership ends. */
   private void askWithoutSending(String text) {
     rig.owner().shards.cut();
     ask(text);

@@ -54,12 +54,12 @@ class MessagesTest {
           self.on(echo, text -> text);
           askers.add(self.asker("echoed", echo, (_, answer) -> lengths.add(answer.length())));
         };
-    rig.tenant().objects().quarantine().suspend(Y);
+    rig.engine().objects().quarantine().suspend(Y);
     for (int i = 0; i < 5; i++) {
       String question = "q".repeat(longest - i);
       rig.turn("x", _ -> askers.getFirst().send("y", question));
     }
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
 
     rig.retry("y");
     rig.passMillis(5000);
@@ -123,7 +123,7 @@ class MessagesTest {
                 2,
                 "java.lang.IllegalStateException: cannot stand bad"));
 
-    assertThat(rig.a.shards.tenantOf(Y)).isEmpty();
+    assertThat(rig.a.shards.engineOf(Y)).isEmpty();
     rig.retry("y");
     assertThat(rig.parked()).hasSize(1);
 
@@ -207,7 +207,7 @@ class MessagesTest {
               .mapToObj(i -> "" + (first + i))
               .toArray(String[]::new);
       rig.log.room = true;
-      rig.log.folds = random.nextBoolean();
+      rig.log.applies = random.nextBoolean();
       rig.log.syncs = false;
       send("x", "y", batch);
       sent += batch.length;

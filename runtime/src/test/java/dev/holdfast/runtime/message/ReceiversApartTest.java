@@ -17,7 +17,7 @@ class ReceiversApartTest {
   /** The new owner finds the first ones ready, behind many others, and the rest set aside. */
   @Test
   void messagesThatWereSetAsideDoNotPassThoseThatTheLastOwnerHadInFlight() {
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     sendToEach("other", 300);
     List<String> notes = sendMany("y", 400);
 

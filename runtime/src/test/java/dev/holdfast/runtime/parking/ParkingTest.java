@@ -107,7 +107,7 @@ class ParkingTest {
   @Test
   void garbageThatWasParkedUnreadIsAskedForAgainUnderTheSameKey() {
     rig.turn("x", x -> x.calls.post("/", "charge"));
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     Rig.Call first = rig.calls.removeFirst();
     answerWithGarbage(first);
     rig.settle();
@@ -134,7 +134,7 @@ class ParkingTest {
     rig.turn("y", y -> y.notes.send("x", "good"));
     rig.passMillis(3000);
 
-    rig.tenant().drop(X, rig.parked().getFirst().event());
+    rig.engine().drop(X, rig.parked().getFirst().event());
     rig.settle();
 
     assertThat(rig.diary("x")).containsExactly("good");
@@ -143,12 +143,12 @@ class ParkingTest {
 
   @Test
   void aDropThatIsRepeatedDeletesOneMessage() {
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     rig.turn("y", y -> List.of("1", "2", "3").forEach(it -> y.notes.send("x", it)));
     String first = rig.parked().getFirst().event();
 
     for (int i = 0; i < 2; i++) {
-      rig.tenant().drop(X, first);
+      rig.engine().drop(X, first);
       rig.settle();
     }
     rig.retry("x");
@@ -162,7 +162,7 @@ class ParkingTest {
     rig.onLine = fired::add;
     List<String> names = List.of("c\uD83D", "c\uD83E");
     rig.turn("x", x -> names.forEach(it -> x.timers.set(it, Duration.ofSeconds(1))));
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     rig.passMillis(1100);
 
     rig.retry("x");
@@ -182,11 +182,11 @@ class ParkingTest {
     String typed = new String(rig.parked().getFirst().event().getBytes(UTF_8), UTF_8).strip();
     List<String> others = names.stream().filter(it -> !it.equals(unwanted)).toList();
     rig.turn("x", x -> others.forEach(it -> x.timers.set(it, Duration.ofSeconds(1))));
-    rig.tenant().objects().quarantine().suspend(X);
+    rig.engine().objects().quarantine().suspend(X);
     rig.passMillis(1100);
     rig.onLine = fired::add;
 
-    rig.tenant().drop(X, typed);
+    rig.engine().drop(X, typed);
     rig.retry("x");
 
     assertThat(fired).containsExactlyInAnyOrderElementsOf(others);

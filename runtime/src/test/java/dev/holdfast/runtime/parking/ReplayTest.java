@@ -398,6 +398,6 @@ class ReplayTest {
   }
 
   private Quarantine quarantine() {
-    return rig.tenant().objects().quarantine();
+    return rig.engine().objects().quarantine();
   }
 }

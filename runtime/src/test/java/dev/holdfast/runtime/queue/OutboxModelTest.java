@@ -62,7 +62,7 @@ class OutboxModelTest {
         };
     rig.calls.forEach(call -> call.answer(200, "ok"));
     rig.passMillis(20_000);
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.passMillis(60_000);
 
     var answers = new ArrayList<>(committed.calls.stream().map(it -> it.request + "=ok").toList());
@@ -91,7 +91,7 @@ class OutboxModelTest {
     } else if (choice < 190) {
       rig.passMillis(random.nextInt(10) == 0 ? 1200 : 20);
     } else if (choice < 199) {
-      rig.log.folds = !rig.log.folds;
+      rig.log.applies = !rig.log.applies;
     } else {
       rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
     }

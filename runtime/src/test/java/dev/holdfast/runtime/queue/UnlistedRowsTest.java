@@ -21,7 +21,7 @@ class UnlistedRowsTest {
     startUnderASecondOwner(100);
     start("answered");
     rig.passMillis(100);
-    rig.log.folds = false;
+    rig.log.applies = false;
     rig.calls.getLast().answer(200, "ok");
     rig.passMillis(100);
 
@@ -36,7 +36,7 @@ class UnlistedRowsTest {
     startUnderASecondOwner(1);
     List.of("first", "cancelled", "last").forEach(this::start);
     rig.passMillis(100);
-    rig.log.folds = false;
+    rig.log.applies = false;
 
     cancel(handles.get(2));
     rig.passMillis(5000);
@@ -75,7 +75,7 @@ class UnlistedRowsTest {
     rig.service = call -> call.answer(200, "ok");
     rig.calls.getFirst().answer(200, "ok");
     rig.passMillis(5000);
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.passMillis(100);
     assertThat(rig.diary("x")).containsExactlyInAnyOrder(answers);
     assertThat(rig.store.countWork()).isZero();

@@ -226,11 +226,11 @@ class RequestKeysTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 60, 220})
-  void keysLiveAnHourAndGoAwayThoughOwnersLastOnlySoManySeconds(int tenure) {
+  void keysLiveAnHourAndGoAwayThoughOwnersLastOnlySoManySeconds(int ownership) {
     rig.a.send(increment.withKey("k", false));
     for (int second = 1; second <= 5 * 3600; second++) {
       rig.leap(Duration.ofSeconds(1));
-      if (second % tenure == 0) {
+      if (second % ownership == 0) {
         rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
       }
       if (second == 3600) {
@@ -243,11 +243,11 @@ class RequestKeysTest {
 
   @ParameterizedTest
   @ValueSource(ints = {100, 3000})
-  void andAlsoIfNoOwnerLastsOverSoManyMillis(int tenure) {
+  void andAlsoIfNoOwnerLastsOverSoManyMillis(int ownership) {
     rig.a.send(increment.withKey("k", false));
     for (int millis = 100; millis <= 5 * 3600_000; millis += 100) {
       rig.leap(Duration.ofMillis(100));
-      if (millis % tenure == 0) {
+      if (millis % ownership == 0) {
         rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
       }
       if (millis == 3600_000) {

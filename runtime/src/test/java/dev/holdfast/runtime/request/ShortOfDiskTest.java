@@ -41,11 +41,11 @@ class ShortOfDiskTest {
 
   @Test
   void readsTimersAndMessagesGoOn() {
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     rig.turn("x", x -> x.timers.set("due", Duration.ofSeconds(1)));
     rig.turn("x", x -> x.notes.send("y", "note"));
     beShort(true);
-    rig.tenant().messages().resume();
+    rig.engine().messages().resume();
     rig.passMillis(2000);
 
     assertThat(rig.diary("x")).containsExactly("due");
@@ -62,7 +62,7 @@ class ShortOfDiskTest {
   }
 
   private void beShort(boolean isShort) {
-    int shard = rig.tenant().objects().tenure().shard();
+    int shard = rig.engine().objects().ownership().shard();
     rig.a.shards.refuseWritesIn(isShort ? Set.of(shard) : Set.of());
   }
 }

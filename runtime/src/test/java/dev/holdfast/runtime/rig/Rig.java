@@ -266,12 +266,12 @@ public final class Rig implements Clock {
   }
 
   /** Returns the shard as its owner serves it, for an operator's commands. */
-  public ShardEngine tenant() {
+  public ShardEngine engine() {
     return owner().shards.serving(0);
   }
 
   public void retry(String id) {
-    tenant().objects().quarantine().resume(new ObjectAddress("thing", id));
+    engine().objects().quarantine().resume(new ObjectAddress("thing", id));
     settle();
   }
 
@@ -451,7 +451,7 @@ public final class Rig implements Clock {
     public final Peer self;
     public final Shards shards;
     private final ShardMap map = new ShardMap(shardCount);
-    private final Ingress desk;
+    private final Ingress ingress;
 
     private Site(String name, long run) {
       this(name, run, application);
@@ -496,7 +496,7 @@ public final class Rig implements Clock {
               feeds.subscribers(),
               ports,
               limits);
-      desk = new Ingress(shards.forwarder(), shards.replyWaiters(), ports);
+      ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), ports);
       sites.add(this);
     }
 
@@ -510,7 +510,7 @@ public final class Rig implements Clock {
     /** Submits a request, and runs nothing yet. */
     public Answer submit(ObjectRequest request) {
       var answer = new Answer();
-      answer.giveUp = desk.submit(request, answer::accept);
+      answer.giveUp = ingress.submit(request, answer::accept);
       return answer;
     }
 

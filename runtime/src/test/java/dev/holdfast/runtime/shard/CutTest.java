@@ -40,14 +40,14 @@ class CutTest {
   }
 
   @Test
-  void itWaitsForTheStoreToHaveWhatIsDurable() {
-    rig.log.folds = false;
+  void itWaitsForTheStoreToHaveWhatIsCommitted() {
+    rig.log.applies = false;
     rig.turn("x", thing -> thing.count.next());
     Cut cut = rig.a.shards.cut();
     cut.settle();
     assertThat(cut.isSettled()).isFalse();
 
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.settle();
     assertThat(cut.isSettled()).isTrue();
   }

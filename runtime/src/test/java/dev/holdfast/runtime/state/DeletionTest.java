@@ -53,11 +53,11 @@ class DeletionTest {
   void aReadAfterADeletionWritesNothing() {
     rig.turn("a", thing -> fill(thing, 100));
     rig.a.send(deletion());
-    long durable = rig.log.durable();
+    long committed = rig.log.committed();
 
     contents();
 
-    assertThat(rig.log.durable()).isEqualTo(durable);
+    assertThat(rig.log.committed()).isEqualTo(committed);
   }
 
   @Test

@@ -65,7 +65,7 @@ class LargeValuesTest {
   }
 
   @Test
-  void readingEachByItsKeyFillsNoCacheThoughTheLastWriteIsNotFolded() {
+  void readingEachByItsKeyFillsNoCacheThoughTheLastWriteIsNotApplied() {
     var store = new ShardStore(rig.store, 0);
     var object = new ObjectAddress("thing", "a");
     var state = new ObjectState(object, store, () -> false, new KeyHash(1), Runnable::run);

@@ -416,7 +416,7 @@ class RollbackTest {
     rig.passMillis(100);
 
     TroubledCall call = rig.troubledCalls().getFirst();
-    rig.tenant().endCall(call.object(), call.id(), _ -> {});
+    rig.engine().endCall(call.object(), call.id(), _ -> {});
     rig.settle();
     install(self -> new Shop<>(self, CardBuyer.class));
     rig.passMillis(2000);
@@ -512,7 +512,7 @@ class RollbackTest {
     var y = new ObjectAddress("thing", "y");
     Map<String, Shop<CardBuyer>> shops = install(self -> new Shop<>(self, CardBuyer.class));
     rig.turn("y", it -> it.timers.set("later", Duration.ofSeconds(5)));
-    rig.tenant().objects().quarantine().suspend(y);
+    rig.engine().objects().quarantine().suspend(y);
     rig.turn("x", _ -> shops.get("x").messages.send("y", ALICE));
     rig.turn("z", z -> z.notes.send("y", "note"));
     rig.passMillis(2000);
@@ -543,7 +543,7 @@ class RollbackTest {
           it.timers.set("parked", Duration.ofMillis(1500));
           it.timers.set("later", Duration.ofSeconds(5));
         });
-    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "y"));
+    rig.engine().objects().quarantine().suspend(new ObjectAddress("thing", "y"));
     rig.passMillis(2000);
     rig.onLine = handled::add;
 
@@ -563,7 +563,7 @@ class RollbackTest {
   void noTimerPassesAParkedAnswerThatNeedsAnotherJar() {
     run(CardBuyer.class, shop -> shop.calls.post("/", ALICE));
     rig.turn("x", x -> x.timers.set("expiry", Duration.ofSeconds(5)));
-    rig.tenant().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
+    rig.engine().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
     rig.calls.getLast().done().accept(new CallTransport.Answered(200, "1".getBytes(UTF_8)));
     rig.settle();
     rig.onLine = handled::add;
@@ -883,7 +883,7 @@ class RollbackTest {
   /** Leaves what the turn sends to the next owner. */
   private void runHoldingMessages(Consumer<Shop<CardBuyer>> turn) {
     Map<String, Shop<CardBuyer>> shops = install(self -> new Shop<>(self, CardBuyer.class));
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     assertThat(rig.turn("x", _ -> turn.accept(shops.get("x"))).status).isEqualTo(200);
   }
 

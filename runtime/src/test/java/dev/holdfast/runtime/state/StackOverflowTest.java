@@ -83,7 +83,7 @@ class StackOverflowTest {
 
   @Test
   void aReadThatOverflowsHidesNoWriteThatTheStoreLacks() {
-    rig.log.folds = false;
+    rig.log.applies = false;
     for (int round = 0; round < ROUNDS; round++) {
       String id = "o" + round;
       rig.turn(id, it -> LongStream.range(0, ITEMS).forEach(n -> it.items.put(n, "kept")));

@@ -169,8 +169,8 @@ class StoredFormatTest {
     rig.turn("sender", it -> it.notes.send("parked", "bad"));
     rig.turn("x", x -> x.notes.send("y", "delivered"));
     rig.passMillis(30_000);
-    rig.tenant().objects().quarantine().suspend(thing("suspended"));
-    rig.tenant().messages().hold();
+    rig.engine().objects().quarantine().suspend(thing("suspended"));
+    rig.engine().messages().hold();
     rig.service = rig.calls::add;
     rig.turn(
         "waiting",

@@ -169,7 +169,7 @@ class TablesTest {
   @RepeatedTest(6)
   void aTableThatIsLongUnreadLeavesMemoryAndThenReadsRight(RepetitionInfo repetition) {
     var random = new Random(repetition.getCurrentRepetition());
-    int turnsPerFold = List.of(1, 50, 1_000).get(repetition.getCurrentRepetition() % 3);
+    int turnsPerApply = List.of(1, 50, 1_000).get(repetition.getCurrentRepetition() % 3);
     cacheBytes = 1 << 30;
     var model = new TreeMap<Key, byte[]>();
     for (int round = 0; round < 3; round++) {
@@ -182,11 +182,11 @@ class TablesTest {
             state.write(key, model.compute(key, (_, _) -> value.length < 20 ? null : value));
           }
         });
-        if (random.nextInt(turnsPerFold) == 0) {
+        if (random.nextInt(turnsPerApply) == 0) {
           applyAll();
         }
       }
-      assertThat(state.weightBytes()).isLessThan(turnsPerFold == 1 ? 16 << 10 : 4 << 20);
+      assertThat(state.weightBytes()).isLessThan(turnsPerApply == 1 ? 16 << 10 : 4 << 20);
 
       for (int n = 0; n < 8_000; n += 1 + round) {
         Key key = LANES.number(n);

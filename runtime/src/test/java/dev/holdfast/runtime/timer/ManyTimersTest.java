@@ -216,7 +216,7 @@ class ManyTimersTest {
         line -> {
           fired.add(line);
           rig.log.room = false;
-          rig.tenant().objects().advanced();
+          rig.engine().objects().advanced();
         };
     rig.passMillis(1100);
     assertThat(fired).hasSize(1);

@@ -151,12 +151,12 @@ class TimersTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
-  void farMoreTimersThanFitInMemoryFireOnTimeThroughLaggingFoldsAndTakeovers(long seed) {
+  void farMoreTimersThanFitInMemoryFireOnTimeThroughLaggingAppliesAndTakeovers(long seed) {
     var random = new Random(seed);
     var due = new HashMap<String, Long>();
     var fired = new ArrayList<String>();
     for (int step = 0; step < 3000; step++) {
-      rig.log.folds = random.nextInt(8) == 0;
+      rig.log.applies = random.nextInt(8) == 0;
       for (int i = 0; i < 3; i++) {
         String name = "t" + random.nextInt(600);
         long delay = random.nextLong(1, random.nextBoolean() ? 100 : 5000);

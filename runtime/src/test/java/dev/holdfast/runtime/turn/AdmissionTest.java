@@ -157,7 +157,7 @@ class AdmissionTest {
   @Test
   void objectsWhoseWritesTheStoreLacksAreBoundedToo() {
     var small = new Rig(Rig.limits(16 << 10, 1 << 20), Rig.SERVICE);
-    small.log.folds = false;
+    small.log.applies = false;
 
     for (int n = 0; n < 5000; n++) {
       small.turn("o" + n, thing -> thing.count.next());

@@ -13,27 +13,27 @@ class HeapShortageTest {
 
   @Test
   void anObjectThatIsNeverIdleIsBuiltAgainOnceAfterItsTurn() {
-    rig.log.folds = false;
+    rig.log.applies = false;
     assertThat(advance()).isEqualTo("[1,1]");
     rig.heapShortages++;
     rig.passMillis(20);
 
     assertThat(advance()).isEqualTo("[2,2]");
     assertThat(advance()).isEqualTo("[1,3]");
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.passMillis(100);
     assertThat(advance()).isEqualTo("[2,4]");
   }
 
   @Test
   void anIdleObjectIsEvictedAsSoonAsTheStoreHasItsWrites() {
-    rig.log.folds = false;
+    rig.log.applies = false;
     advance();
     rig.heapShortages++;
     rig.passMillis(100);
     assertThat(rig.a.shards.stats().objects()).isOne();
 
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.passMillis(100);
 
     assertThat(rig.a.shards.stats().objects()).isZero();

@@ -104,14 +104,14 @@ class NeighboursTest {
   @Test
   void aNewOwnerChargesTheBacklogThatItInheritsToItsSender() {
     rig = new Rig(limits(2 << 20), Rig.SERVICE);
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     for (int count : List.of(90, 4000)) {
       rig.turn("x", x -> IntStream.range(0, count).forEach(_ -> x.notes.send("z", "note")));
     }
     rig.passMillis(20);
     // The backlog's size is saved at every 4,096th change.
     rig.turn("w", w -> IntStream.range(0, 10).forEach(_ -> w.notes.send("z", "note")));
-    rig.onLine = _ -> rig.tenant().messages().hold();
+    rig.onLine = _ -> rig.engine().messages().hold();
     rig.takeOver(rig.b);
     rig.passMillis(500);
 
@@ -121,7 +121,7 @@ class NeighboursTest {
 
   @Test
   void aFullBacklogOfMessagesIsChargedToItsSender() {
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     for (int i = 0; i < 4; i++) {
       rig.turn("x", x -> IntStream.range(0, BACKLOG / 4).forEach(_ -> x.notes.send("z", "note")));
     }
@@ -131,7 +131,7 @@ class NeighboursTest {
     assertThat(rig.turn("x", x -> x.count.next()).status).isEqualTo(429);
     assertThat(stopped()).containsExactly("thing/x BACKLOGGED");
 
-    rig.tenant().messages().resume();
+    rig.engine().messages().resume();
     rig.passMillis(1000);
     assertThat(stopped()).isEmpty();
     assertThat(rig.turn("x", x -> x.count.next()).status).isEqualTo(200);
@@ -164,7 +164,7 @@ class NeighboursTest {
 
   @Test
   void anObjectThatIsMerelyBehindWithMessagesToItselfIsNotSuspended() {
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     for (int i = 0; i < 8; i++) {
       rig.turn("x", x -> IntStream.range(0, BACKLOG / 10).forEach(_ -> x.notes.send("x", "again")));
     }

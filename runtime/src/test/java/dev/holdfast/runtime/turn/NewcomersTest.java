@@ -44,7 +44,7 @@ class NewcomersTest {
 
   @Test
   void anObjectWhoseWriteTheStoreLacksIsNotEvicted() {
-    rig.log.folds = false;
+    rig.log.applies = false;
     advance("x");
 
     useStrangersOnce(2 * Newcomers.COUNT_MAX);
@@ -55,7 +55,7 @@ class NewcomersTest {
   private void loadOthers(int from, int to) {
     for (int i = from; i < to; i++) {
       var other = new ObjectAddress("other", Integer.toHexString(i * 0x9E3779B9));
-      rig.tenant().objects().deliver(other, (Chore) _ -> {});
+      rig.engine().objects().deliver(other, (Chore) _ -> {});
       rig.settle();
     }
     rig.passMillis(10);

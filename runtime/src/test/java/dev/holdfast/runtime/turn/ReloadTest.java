@@ -13,7 +13,7 @@ class ReloadTest {
 
   @Test
   void theFirstTurnAfterAReloadHasANewInstanceAndAllThatWasWritten() {
-    rig.log.folds = false;
+    rig.log.applies = false;
     advance();
     assertThat(advance()).isEqualTo("[2,2]");
 

@@ -28,8 +28,8 @@ class TurnTest {
   private Rig rig = new Rig();
 
   @Test
-  void aTurnThatThrowsLeavesNoTraceAndItsInstanceIsRebuiltFromUnfoldedWrites() {
-    rig.log.folds = false;
+  void aTurnThatThrowsLeavesNoTraceAndItsInstanceIsRebuiltFromUnappliedWrites() {
+    rig.log.applies = false;
     rig.turn("x", thing -> thing.count.next());
 
     Answer failure =
@@ -81,7 +81,7 @@ class TurnTest {
   void idleObjectsAreChargedForTheMessagesThatTheyLastSent() {
     // A sender whose message is in the outlet is charged there instead. This outlet holds one.
     rig = new Rig(Rig.limits(16 << 10, 1 << 20), Rig.SERVICE);
-    rig.tenant().messages().hold();
+    rig.engine().messages().hold();
     for (int i = 0; i < 20; i++) {
       rig.turn("x" + i, thing -> thing.notes.send("y", "m".repeat(200_000)));
       rig.passMillis(1000);
@@ -149,12 +149,12 @@ class TurnTest {
 
   @Test
   void anObjectIsEvictedOnlyOnceTheStoreHasItsWrites() {
-    rig.log.folds = false;
+    rig.log.applies = false;
     rig.turn("x", thing -> thing.count.next());
     rig.leap(Duration.ofMinutes(11));
     assertThat(rig.a.shards.stats().objects()).isEqualTo(1);
 
-    rig.log.folds = true;
+    rig.log.applies = true;
     rig.passMillis(20);
 
     assertThat(rig.a.shards.stats().objects()).isZero();
@@ -179,7 +179,7 @@ class TurnTest {
   void aCrowdOfObjectsThatCannotBeEvictedDoesNotShieldTheRest() {
     // Little room for idle objects, and enough for a crowd that is larger than one round's visits.
     rig = new Rig(Limits.DEFAULTS.withMemory(128 << 20, 50_000, 1 << 20, 1 << 20), Rig.SERVICE);
-    rig.log.folds = false;
+    rig.log.applies = false;
     IntStream.range(0, 5000).forEach(i -> rig.turn("unfolded" + i, thing -> thing.count.next()));
     assertThat(rig.a.send(rig.get("read", thing -> thing.count.get())).status).isEqualTo(200);
 
@@ -239,7 +239,7 @@ class TurnTest {
     var random = new Random(seed);
     var model = new TreeMap<Long, String>();
     for (int step = 0; step < 2000; step++) {
-      rig.log.folds = random.nextInt(20) == 0;
+      rig.log.applies = random.nextInt(20) == 0;
       long key = random.nextLong(-20, 20) * 50;
       long from = random.nextLong(-20, 20) * 50;
       int limit = random.nextInt(10);

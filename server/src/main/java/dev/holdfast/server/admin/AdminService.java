@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /** The routes of the admin port. It is open from the start, long before the node is ready. */
 public final class AdminService implements Service {
   private static final Logger log = LoggerFactory.getLogger(AdminService.class);
-  private static final int PATIENCE_SECONDS = 10;
+  private static final int TIMEOUT_SECONDS = 10;
 
   /** A task goes on after its client has hung up, so the bound on connections does not cover it. */
   private static final int TASKS_PER_ROUTE_MAX = 64;
@@ -53,11 +53,11 @@ public final class AdminService implements Service {
       Problems.of(503, "unavailable", "The node or the coordinator did not answer in time.");
 
   private final Loop loop;
-  private final Supplier<@Nullable Desk> desk;
+  private final Supplier<@Nullable Handlers> handlers;
   private final List<Route> routes = new ArrayList<>();
 
   /** Where a started node takes questions and orders. */
-  public record Desk(
+  public record Handlers(
       Inspector inspector, Orders orders, Schemas schemas, Exports exports, Imports imports) {}
 
   /** Whether clients should come to the node. */
@@ -91,17 +91,20 @@ public final class AdminService implements Service {
 
   /** Completes with a whole response, with a value to be sent as JSON, or with null for "done". */
   private interface Task {
-    CompletableFuture<?> begin(Desk desk, Asked asked);
+    CompletableFuture<?> begin(Handlers handlers, Asked asked);
   }
 
   /**
    * @param loop the admin port's own thread
-   * @param desk gives null until the node has started
+   * @param handlers gives null until the node has started
    */
   public AdminService(
-      Loop loop, Metrics metrics, Supplier<Readiness> readiness, Supplier<@Nullable Desk> desk) {
+      Loop loop,
+      Metrics metrics,
+      Supplier<Readiness> readiness,
+      Supplier<@Nullable Handlers> handlers) {
     this.loop = loop;
-    this.desk = desk;
+    this.handlers = handlers;
     always("/health/ready", () -> Answer.of(health(readiness.get(), false)));
     always("/metrics", () -> new Answer(200, Metrics.CONTENT_TYPE, metrics.scrape()));
     Console.files().forEach((path, file) -> always(Pattern.quote(path), () -> file));
@@ -189,20 +192,21 @@ public final class AdminService implements Service {
   /**
    * The body is the newest format that the command knows. An earlier one would mislabel the rows.
    */
-  private static CompletableFuture<?> beginBackup(Desk desk, Asked asked) {
-    int format = desk.inspector.format();
+  private static CompletableFuture<?> beginBackup(Handlers handlers, Asked asked) {
+    int format = handlers.inspector.format();
     return asked.text().matches("[0-9]{1,6}")
             && new Versions(format, Manifest.FORMAT).contains(Integer.parseInt(asked.text()))
-        ? desk.exports.hold(asked.name(1))
+        ? handlers.exports.hold(asked.name(1))
         : CompletableFuture.completedFuture(
             Problems.badRequest(
                 "This node gives backups of format %d, and the command is of another build. Run it from the nodes' build."
                     .formatted(format)));
   }
 
-  private static CompletableFuture<Exports.Part> readShard(Desk desk, Asked asked) {
+  private static CompletableFuture<Exports.Part> readShard(Handlers handlers, Asked asked) {
     Optional<String> type = asked.parameter("type");
-    return desk.exports
+    return handlers
+        .exports
         .read(asked.name(1), asked.number(2), asked.body)
         .thenApply(part -> type.map(it -> TypeFilter.keep(it, part)).orElse(part));
   }
@@ -238,7 +242,7 @@ public final class AdminService implements Service {
   }
 
   private void run(Exchange exchange, MatchResult path, Task task, Semaphore room) {
-    Desk started = desk.get();
+    Handlers started = handlers.get();
     if (started == null) {
       exchange.respond(NOT_READY);
       return;
@@ -249,7 +253,7 @@ public final class AdminService implements Service {
     }
     CompletableFuture.completedFuture(new Asked(path, exchange.target(), exchange.body()))
         .thenCompose(asked -> task.begin(started, asked))
-        .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .thenApplyAsync(AdminService::answerOf, loop)
         .exceptionally(failure -> Answer.of(problemOf(exchange, failure)))
         .whenComplete((_, _) -> room.release())

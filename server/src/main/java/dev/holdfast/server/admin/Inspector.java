@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * that need no census, unlike {@link Orders}. Any thread may use it.
  */
 public final class Inspector {
-  private static final int COORDINATOR_PATIENCE_MILLIS = 500;
+  private static final int COORDINATOR_TIMEOUT_MILLIS = 500;
   private static final int NAME_LENGTH_MAX = 4096;
   private static final int PAGE_ENTRIES = 20;
   private static final Response SILENT_OWNER =
@@ -71,7 +71,7 @@ public final class Inspector {
     return coordinator
         .releases()
         .rollout()
-        .orTimeout(COORDINATOR_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(COORDINATOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(_ -> new Rollout(format(), List.of(), List.of()));
   }
 
@@ -189,7 +189,7 @@ public final class Inspector {
     int shard = object.shard(map);
     return coordinator
         .read(shard)
-        .orTimeout(COORDINATOR_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+        .orTimeout(COORDINATOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .<@Nullable ShardMetadata>handle(
             (fresh, failure) -> failure == null ? fresh : map.record(shard));
   }

@@ -82,7 +82,7 @@ public final class Lookout {
         in.tag();
         Remedy remedy = in.choice(Remedy.values());
         ObjectAddress object = ObjectAddress.read(in);
-        node.shards().tenantOf(object).ifPresent(shard -> remedy.apply(shard, object));
+        node.shards().engineOf(object).ifPresent(shard -> remedy.apply(shard, object));
       }
     }
   }

@@ -65,7 +65,7 @@ final class OwnerOrders {
   }
 
   private void carryOut(Order order, ObjectAddress object, String name, Consumer<Outcome> reply) {
-    ShardEngine shard = node.shards().tenantOf(object).orElse(null);
+    ShardEngine shard = node.shards().engineOf(object).orElse(null);
     if (shard == null) {
       reply.accept(Outcome.UNKNOWN);
       return;
@@ -79,7 +79,7 @@ final class OwnerOrders {
   }
 
   private Outcome drop(ObjectAddress object, String event, List<ParkedEvent> parked) {
-    ShardEngine shard = node.shards().tenantOf(object).orElse(null);
+    ShardEngine shard = node.shards().engineOf(object).orElse(null);
     if (shard == null) {
       return Outcome.UNKNOWN;
     }

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 
 /** Carries one kind of an operator's requests to an object's owner, and brings the answers back. */
 final class OwnerRequests {
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private enum Kind {
     REQUEST,
@@ -49,7 +49,7 @@ final class OwnerRequests {
         .execute(() -> {
           long number = ++sent;
           awaited.put(number, answer);
-          reach.loop().after(PATIENCE_NANOS, () -> finish(number, Optional.empty()));
+          reach.loop().after(TIMEOUT_NANOS, () -> finish(number, Optional.empty()));
           send(owner, Kind.REQUEST, reach.self().run(), number, request.toBytes());
         });
     return answer;

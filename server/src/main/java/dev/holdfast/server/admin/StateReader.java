@@ -26,18 +26,18 @@ record StateReader(Loop loop, Shards shards) implements OwnerRequests.Handler {
   @Override
   public void handle(Decoder request, Consumer<byte[]> answer) {
     StateQuery query = StateQuery.decode(request);
-    shards.tenantOf(query.object()).ifPresent(shard -> read(shard.objects(), query, answer));
+    shards.engineOf(query.object()).ifPresent(shard -> read(shard.objects(), query, answer));
   }
 
   private void read(ObjectHost host, StateQuery query, Consumer<byte[]> answer) {
-    Ownership tenure = host.tenure();
-    long confirmed = tenure.durable();
+    Ownership ownership = host.ownership();
+    long confirmed = ownership.committed();
     // G3: an owner that has been deposed would miss its successor's writes.
-    long round = tenure.nextRound();
+    long round = ownership.nextRound();
     Polling.until(
             loop,
             host::isFenced,
-            () -> tenure.folded() >= confirmed && tenure.confirmedRound() >= round)
+            () -> ownership.applied() >= confirmed && ownership.confirmedRound() >= round)
         .thenRun(() ->
             host.read(
                 store -> rowsOf(query, store),

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's side of a backup: the three steps of a {@link Cut}, and then the reading. The store is
- * given only durable entries (G4), so nothing else can get into a backup. Whatever an operator's
+ * given only committed entries (G4), so nothing else can get into a backup. Whatever an operator's
  * command leaves behind runs out by itself. Any thread may use it.
  */
 public final class Exports implements AutoCloseable {

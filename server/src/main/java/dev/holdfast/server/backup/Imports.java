@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's side of a restore. It answers once a step is durable. Any thread may use it.
+ * A node's side of a restore. It answers once a step is committed. Any thread may use it.
  *
  * <p>Each step names the cluster that it is meant for, since another may have taken the address.
  */
@@ -95,12 +95,12 @@ public final class Imports {
           return Polling.until(loop, () -> !sealed.isLoading(), sealed::hasRoom)
               .thenCompose(_ -> {
                 long position = entry.applyAsLong(sealed);
-                return Polling.until(loop, sealed::isFenced, () -> sealed.isDurable(position));
+                return Polling.until(loop, sealed::isFenced, () -> sealed.isCommitted(position));
               });
         });
   }
 
-  /** An entry that no store can fold would stop every replica of the shard. */
+  /** An entry that no store can apply would stop every replica of the shard. */
   private static void requirePuts(byte[] changes) {
     if (changes.length > Ownership.ENTRY_BYTES_MAX) {
       throw new MalformedException("more than an entry may hold");

@@ -8,7 +8,7 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.FoundDisk;
-import dev.holdfast.replication.recovery.Refold;
+import dev.holdfast.replication.recovery.Reapply;
 import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -109,7 +109,7 @@ public final class DataFolder implements AutoCloseable {
       Folders.makePrivate(folder.resolve(name));
     }
     if (checkpoint == null) {
-      found = new FoundDisk(null, catalog.folded(), List.of(), 0, false);
+      found = new FoundDisk(null, catalog.applied(), List.of(), 0, false);
       segments = new SegmentPool(wal, files, List.of(), stopNode);
     } else {
       var reader = new LogReader(files, new LogId(checkpoint.run(), catalog.logSalt()));
@@ -119,7 +119,7 @@ public final class DataFolder implements AutoCloseable {
       }
       found =
           new FoundDisk(
-              checkpoint, catalog.folded(), tail.records(), tail.end(), tail.damaged(), shelf);
+              checkpoint, catalog.applied(), tail.records(), tail.end(), tail.damaged(), shelf);
       segments = new SegmentPool(wal, files, reader.segments(), stopNode);
     }
     store = new RocksStore(catalog, salt, loop, stopNode);
@@ -188,13 +188,15 @@ public final class DataFolder implements AutoCloseable {
     return taken;
   }
 
-  /** D8: folds what {@code found} shows to be durable. It blocks, so the loop must not call it. */
-  public FoundDisk refold(FoundDisk found) {
-    return Refold.into(
-        folds -> {
-          var folded = new CompletableFuture<Void>();
-          store.fold(folds, () -> folded.complete(null));
-          folded.join();
+  /**
+   * D8: applies what {@code found} shows to be durable. It blocks, so the loop must not call it.
+   */
+  public FoundDisk reapply(FoundDisk found) {
+    return Reapply.into(
+        applies -> {
+          var applied = new CompletableFuture<Void>();
+          store.apply(applies, () -> applied.complete(null));
+          applied.join();
         },
         found);
   }

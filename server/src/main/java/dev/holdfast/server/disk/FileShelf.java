@@ -17,7 +17,7 @@ final class FileShelf implements Shelf, AutoCloseable {
     this.path = path;
   }
 
-  /** Twice the share of the heap that a running node gives to entries which it has not folded. */
+  /** Twice the share of the heap that a running node gives to entries which it has not applied. */
   @Override
   public long heldBytesMax() {
     return Runtime.getRuntime().maxMemory() / 8;

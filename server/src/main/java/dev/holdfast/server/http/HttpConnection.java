@@ -257,7 +257,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Only time spent waiting for the client counts against it. */
-  void tick(long elapsedNanos, Duration patience) {
+  void tick(long elapsedNanos, Duration timeout) {
     touchedSinceTick = false;
     if (valve.isShut()) {
       resettleIfAtRest(); // No flush follows when a slow client takes the last of an answer.
@@ -268,7 +268,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     waitedNanos += elapsedNanos;
-    if (owesUs && waitedNanos > patience.toNanos()) {
+    if (owesUs && waitedNanos > timeout.toNanos()) {
       if (finished || heldBytes > 0) {
         evict();
       } else {

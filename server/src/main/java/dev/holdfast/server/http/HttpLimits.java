@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param pipelineDepthMax requests of one connection that are served at once; the rest wait unread
  * @param heldBytesMax of requests and answers. Above it, large ones are refused and pipelining
  *     stops. At half as much again, connections are closed.
- * @param patience how long a request may take to arrive, and an answer to be taken
+ * @param timeout how long a request may take to arrive, and an answer to be taken
  * @param idle how long a connection may go without a request
  */
 public record HttpLimits(
@@ -22,7 +22,7 @@ public record HttpLimits(
     int bodyBytesMax,
     int pipelineDepthMax,
     long heldBytesMax,
-    Duration patience,
+    Duration timeout,
     Duration idle) {
 
   /** For the port that the public reaches, whose requests and answers get {@code shareBytes}. */

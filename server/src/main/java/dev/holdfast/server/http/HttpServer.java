@@ -40,7 +40,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int SOCKETS_PER_BURST_MAX = 64;
 
   private static final Duration DRAIN_POLL = Duration.ofMillis(10);
-  private static final Duration LAST_ANSWERS_PATIENCE = Duration.ofMillis(500);
+  private static final Duration LAST_ANSWERS_TIMEOUT = Duration.ofMillis(500);
 
   private final List<HttpThread> threads = new ArrayList<>();
   private final List<HttpThread> threadsAndShared = new ArrayList<>();
@@ -119,14 +119,14 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /**
-   * Stops accepting, and waits up to {@code patience} for the requests in hand to be answered.
-   * Those that are left get 503, and a moment more for that to reach their clients.
+   * Stops accepting, and waits up to {@code timeout} for the requests in hand to be answered. Those
+   * that are left get 503, and a moment more for that to reach their clients.
    */
-  public void drain(Duration patience) throws InterruptedException {
+  public void drain(Duration timeout) throws InterruptedException {
     listener.close().awaitUninterruptibly();
-    if (!awaitDrained(patience)) {
+    if (!awaitDrained(timeout)) {
       threadsAndShared.forEach(thread -> thread.loop().execute(thread::giveUp));
-      awaitDrained(LAST_ANSWERS_PATIENCE);
+      awaitDrained(LAST_ANSWERS_TIMEOUT);
     }
   }
 
@@ -135,8 +135,8 @@ public final class HttpServer implements AutoCloseable {
     threads.forEach(thread -> thread.loop().close());
   }
 
-  private boolean awaitDrained(Duration patience) throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
+  private boolean awaitDrained(Duration timeout) throws InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
     while (!askAllToDrain()) {
       if (System.nanoTime() - deadline >= 0) {
         return false;

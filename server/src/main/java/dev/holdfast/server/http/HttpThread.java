@@ -18,7 +18,7 @@ final class HttpThread {
   static final long TICK_NANOS = Duration.ofMillis(250).toNanos();
 
   /** How long a stalled client may keep memory for want of which others are being refused. */
-  private static final Duration PATIENCE_UNDER_PRESSURE = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT_UNDER_PRESSURE = Duration.ofSeconds(1);
 
   /**
    * Closing an idle connection destroys a request that is on its way. A pool turns to its idle
@@ -200,7 +200,7 @@ final class HttpThread {
     boolean pressed = budget.takeRefusals();
     for (HttpConnection connection : connections.all()) {
       boolean hoards = pressed && connection.chargedBytes() > 0;
-      connection.tick(TICK_NANOS, hoards ? PATIENCE_UNDER_PRESSURE : limits.patience());
+      connection.tick(TICK_NANOS, hoards ? TIMEOUT_UNDER_PRESSURE : limits.timeout());
     }
     makeRoom();
   }

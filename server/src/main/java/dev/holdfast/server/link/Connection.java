@@ -38,7 +38,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
   private static final int PING_TICKS = 3;
 
   /** So much is worth a packet of its own, and must not use up the link's room by waiting. */
-  private static final int LEISURE_BYTES_MAX = 8 << 10;
+  private static final int LINGERING_BYTES_MAX = 8 << 10;
 
   final PacketDecoder decoder = new PacketDecoder();
 
@@ -119,11 +119,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
     if (awaitingFlush) {
       return;
     }
-    if (isAwaited || backlogBytes() >= LEISURE_BYTES_MAX) {
+    if (isAwaited || backlogBytes() >= LINGERING_BYTES_MAX) {
       awaitingFlush = true;
       departures.afterBurst(this);
     } else {
-      departures.atLeisure(this);
+      departures.lingering(this);
     }
   }
 

@@ -14,10 +14,10 @@ import java.util.function.LongSupplier;
  */
 final class Departures {
   /** A loop that does not linger has CPU to spare, and then no frame waits. */
-  private static final int PATIENCE_IN_LINGERS = 80;
+  private static final int TIMEOUT_IN_LINGERS = 80;
 
   /** A heartbeat that is this late takes little from what its sender's pauses are forgiven. */
-  private static final long PATIENCE_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long TIMEOUT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final LongSupplier clock;
   private final LongSupplier lingerNanos;
@@ -40,7 +40,7 @@ final class Departures {
     awaited.add(sender);
   }
 
-  void atLeisure(Sender sender) {
+  void lingering(Sender sender) {
     waitingSinceNanos.computeIfAbsent(sender, _ -> clock.getAsLong());
   }
 
@@ -57,6 +57,6 @@ final class Departures {
 
   private boolean isDue(long sinceNanos) {
     return clock.getAsLong() - sinceNanos
-        >= Math.min(PATIENCE_IN_LINGERS * lingerNanos.getAsLong(), PATIENCE_NANOS_MAX);
+        >= Math.min(TIMEOUT_IN_LINGERS * lingerNanos.getAsLong(), TIMEOUT_NANOS_MAX);
   }
 }

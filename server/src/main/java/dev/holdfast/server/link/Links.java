@@ -116,7 +116,7 @@ public final class Links implements Network {
   }
 
   @Override
-  public void sendAtLeisure(NodeId to, byte[] frame) {
+  public void sendLingering(NodeId to, byte[] frame) {
     send(to, Lane.LIVE, frame, false);
   }
 

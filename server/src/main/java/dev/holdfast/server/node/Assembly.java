@@ -88,7 +88,7 @@ final class Assembly {
    */
   private static final int LINGER_STRETCH = CORES <= 2 ? 2 * CORES : 1;
 
-  private static final Duration TURN_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration TURN_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeConfig config;
   private final Blueprint blueprint;
@@ -144,7 +144,7 @@ final class Assembly {
     var mark =
         MappedMarkFile.open(
             config.runFolder(), cluster, new ReplicaId(config.name(), folder.disk()));
-    FoundDisk read = folder.refold(folder.takeFound());
+    FoundDisk read = folder.reapply(folder.takeFound());
     boolean isOldCopy = isOldCopy(folder, read, membership);
     FoundDisk found = isOldCopy ? read.rolledBack() : read;
     // D9. An old copy keeps its old note, so that it is known again if this run saves no verdict.
@@ -248,7 +248,7 @@ final class Assembly {
       part.close();
     }
     // A turn that found the store closed would halt the process, so a stuck one keeps it open.
-    if (data != null && workers.awaitEnd(TURN_PATIENCE)) {
+    if (data != null && workers.awaitEnd(TURN_TIMEOUT)) {
       data.close();
     }
   }

@@ -46,7 +46,7 @@ final class ScratchCluster {
   private static final long CHECKPOINT_BYTES = 1 << 20;
 
   private static final long CACHE_BYTES = 2 << 20;
-  private static final long UNFOLDED_BYTES_MAX = 4 << 20;
+  private static final long UNAPPLIED_BYTES_MAX = 4 << 20;
 
   /** With bounds so many times as large, an object can grow as it does in a real rush. */
   private static final int ROOMY_SCALE = 16;
@@ -156,12 +156,12 @@ final class ScratchCluster {
         real.silenceNanos(),
         real.retryNanos(),
         real.deferenceNanos(),
-        real.foldNanos(),
+        real.applyNanos(),
         GRACE_NANOS,
         real.repairBytesPerSecond(),
         real.batchBytes(),
         real.windowBytes(),
-        Math.min(real.unfoldedBytesMax(), scale * UNFOLDED_BYTES_MAX),
+        Math.min(real.unappliedBytesMax(), scale * UNAPPLIED_BYTES_MAX),
         real.retainedBytesMax(),
         scale * CHECKPOINT_BYTES);
   }

@@ -45,7 +45,7 @@ final class WarmUpRunner {
   private static final Duration OVERTIME_MAX = Duration.ofSeconds(10);
 
   /** For the last act to be cleared away. */
-  private static final Duration END_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration END_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeConfig config;
   private final Path folder;
@@ -64,7 +64,7 @@ final class WarmUpRunner {
     Thread stage = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(application));
     curtain.await();
     // A throw-away node that has failed may never finish starting, or stopping.
-    if (!stage.join(END_PATIENCE)) {
+    if (!stage.join(END_TIMEOUT)) {
       stage.interrupt();
     }
   }

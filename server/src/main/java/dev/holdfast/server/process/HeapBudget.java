@@ -25,12 +25,12 @@ public record HeapBudget(long heapBytes) {
 
   /** What the heap is for, in parts of it. */
   public enum Share {
-    /** Folded entries on their way to the archive and back, and parts of snapshots. */
+    /** Applied entries on their way to the archive and back, and parts of snapshots. */
     REPAIR(2),
 
     /** Entries that the store does not have yet. */
-    UNFOLDED_ENTRIES(2),
-    /** Folded changes that the store has yet to write out: a generation filling, one draining. */
+    UNAPPLIED_ENTRIES(2),
+    /** Applied changes that the store has yet to write out: a generation filling, one draining. */
     STORE_GENERATIONS(2),
     /** Objects, and their caches. */
     OBJECTS(3),
@@ -83,7 +83,7 @@ public record HeapBudget(long heapBytes) {
   }
 
   public Settings fit(Settings settings) {
-    return settings.withMemory(bytes(Share.UNFOLDED_ENTRIES));
+    return settings.withMemory(bytes(Share.UNAPPLIED_ENTRIES));
   }
 
   public Limits fit(Limits limits) {

@@ -39,7 +39,7 @@ import java.util.function.Consumer;
  * closes any connection whose call lacks the rehearsal's {@link Password}.
  */
 public final class StubService implements AutoCloseable {
-  /** Some calls outlast a fold, and so reach the store. */
+  /** Some calls outlast an apply, and so reach the store. */
   private static final long DELAY_NANOS_MAX = Duration.ofMillis(120).toNanos();
 
   /** One attempt in so many gets a 500, so that calls are retried as well. */

@@ -17,7 +17,7 @@ import org.rocksdb.Snapshot;
 
 /**
  * What the store says about itself, as read at the start: whose disk it is, its checkpoint, and for
- * each shard, which {@link Space} holds it and how far it is folded. Pointing a shard at another
+ * each shard, which {@link Space} holds it and how far it is applied. Pointing a shard at another
  * space is all it takes to install a snapshot.
  */
 public final class Catalog {
@@ -27,7 +27,7 @@ public final class Catalog {
 
   private final Database database;
   private final Map<Integer, Space> spaces = new TreeMap<>();
-  private final SortedMap<Integer, LogPoint> folded = new TreeMap<>();
+  private final SortedMap<Integer, LogPoint> applied = new TreeMap<>();
   private long disk;
   private @Nullable Checkpoint checkpoint;
   private long logSalt;
@@ -92,8 +92,8 @@ public final class Catalog {
     return logSalt;
   }
 
-  public SortedMap<Integer, LogPoint> folded() {
-    return folded;
+  public SortedMap<Integer, LogPoint> applied() {
+    return applied;
   }
 
   Database database() {
@@ -116,7 +116,7 @@ public final class Catalog {
       case SHARD -> {
         int shard = key.count();
         spaces.put(shard, new Space(value.count()));
-        folded.put(shard, LogPoint.read(value));
+        applied.put(shard, LogPoint.read(value));
       }
       default -> throw new MalformedException("unknown key in the catalog");
     }

@@ -21,9 +21,9 @@ final class CatalogEdit {
     return put(key(Catalog.CHECKPOINT), value);
   }
 
-  CatalogEdit putShard(int shard, Space space, LogPoint folded) {
+  CatalogEdit putShard(int shard, Space space, LogPoint applied) {
     var value = new Encoder().number(space.number());
-    folded.write(value);
+    applied.write(value);
     return put(key(Catalog.SHARD).number(shard), value);
   }
 

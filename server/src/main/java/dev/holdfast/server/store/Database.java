@@ -34,7 +34,7 @@ final class Database implements AutoCloseable {
 
   static final String NEW_TABLE = "table" + NEW_TABLE_SUFFIX;
 
-  private static final long CLOSE_PATIENCE_SECONDS = 10;
+  private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
   private final Path folder;
   private final Tuning tuning;
@@ -328,7 +328,7 @@ final class Database implements AutoCloseable {
   @Override
   public void close() {
     try {
-      if (life.writeLock().tryLock(CLOSE_PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+      if (life.writeLock().tryLock(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         try (tuning;
             unlogged;
             rocks) {

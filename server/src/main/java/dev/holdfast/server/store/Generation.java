@@ -102,7 +102,7 @@ final class Generation {
     return System.nanoTime() - bornAtNanos;
   }
 
-  /** Whether folds must wait for the generation before this one to drain. */
+  /** Whether applies must wait for the generation before this one to drain. */
   boolean isOverfull() {
     return bytes() >= BYTES_MAX + BYTES_MAX / 2;
   }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
 
 /**
- * The whole store as it was at one moment, whatever is folded, installed or dropped afterwards. It
+ * The whole store as it was at one moment, whatever is applied, installed or dropped afterwards. It
  * blocks, and is for one thread at a time.
  */
 public final class PinnedStore implements AutoCloseable {
@@ -43,9 +43,9 @@ public final class PinnedStore implements AutoCloseable {
     return chunk.build();
   }
 
-  /** Returns the last entry that had been folded into a shard. */
-  LogPoint folded(int shard) {
-    return catalog.folded().getOrDefault(shard, LogPoint.ORIGIN);
+  /** Returns the last entry that had been applied into a shard. */
+  LogPoint applied(int shard) {
+    return catalog.applied().getOrDefault(shard, LogPoint.ORIGIN);
   }
 
   SpaceReader reader(int shard) {

@@ -3,8 +3,8 @@ package dev.holdfast.server.store;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
+import dev.holdfast.replication.port.Store.Apply;
 import dev.holdfast.replication.port.Store.Checkpoint;
-import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.process.Precedence;
 import java.util.ArrayList;
@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store on RocksDB. One thread does the operations in order. So that folds go on meanwhile, a
+ * The store on RocksDB. One thread does the operations in order. So that applies go on meanwhile, a
  * second drains their {@link WriteBack} into the database, and a third waits for flushes, and lets
  * all who are waiting share one. A fourth reads and stages snapshots. A fifth scans for {@link
  * StoredPrefixes}, and is then idle unless the disk is short of room.
@@ -35,7 +35,7 @@ public final class RocksStore implements Store, AutoCloseable {
   private static final int QUEUED_MAX = 1 << 20;
 
   private static final long CHECK_SECONDS = 1;
-  private static final long PIN_PATIENCE_SECONDS = 60;
+  private static final long PIN_TIMEOUT_SECONDS = 60;
 
   private final Database database;
   private final WriteBack writeBack;
@@ -84,8 +84,8 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void fold(List<Fold> folds, Runnable done) {
-    submit(() -> spaces.fold(folds), done);
+  public void apply(List<Apply> applies, Runnable done) {
+    submit(() -> spaces.apply(applies), done);
   }
 
   @Override
@@ -148,11 +148,11 @@ public final class RocksStore implements Store, AutoCloseable {
     });
   }
 
-  /** Any thread but the loop may call it. It shows every fold that has called back. */
+  /** Any thread but the loop may call it. It shows every apply that has called back. */
   public PinnedStore pin() {
     var drained = new CompletableFuture<Void>();
     submit(() -> writeBack.filling().whenDrained(() -> drained.complete(null)));
-    drained.orTimeout(PIN_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+    drained.orTimeout(PIN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     return new PinnedStore(database);
   }
 
@@ -276,7 +276,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
     PinnedShard(PinnedStore pinned, int shard) {
       this.pinned = pinned;
-      through = pinned.folded(shard);
+      through = pinned.applied(shard);
       reader = pinned.reader(shard);
     }
 

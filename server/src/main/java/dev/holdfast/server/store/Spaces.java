@@ -1,7 +1,7 @@
 package dev.holdfast.server.store;
 
 import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.replication.port.Store.Fold;
+import dev.holdfast.replication.port.Store.Apply;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.store.buffer.ChangeSorter;
@@ -27,9 +27,9 @@ final class Spaces implements StoreReader {
   private final ChangeSorter sorter = new ChangeSorter();
   private final Map<Integer, Space> live;
   private final Map<Integer, Staging> staged = new HashMap<>();
-  private final LongAdder folds = new LongAdder();
+  private final LongAdder applies = new LongAdder();
   private final LongAdder changes = new LongAdder();
-  private final LongAdder foldNanos = new LongAdder();
+  private final LongAdder applyNanos = new LongAdder();
   private Space newest;
 
   Spaces(Catalog catalog, WriteBack writeBack) {
@@ -62,17 +62,17 @@ final class Spaces implements StoreReader {
     }
   }
 
-  void fold(List<Fold> shardFolds) {
+  void apply(List<Apply> shardApplies) {
     long began = System.nanoTime();
-    for (Fold fold : shardFolds) {
-      Space space = live.computeIfAbsent(fold.shard(), _ -> newSpace());
+    for (Apply apply : shardApplies) {
+      Space space = live.computeIfAbsent(apply.shard(), _ -> newSpace());
       long before = sorter.changes();
-      writeBack.filling().write(space, fold.changes(), sorter);
+      writeBack.filling().write(space, apply.changes(), sorter);
       changes.add(sorter.changes() - before);
-      writeBack.filling().catalog().putShard(fold.shard(), space, fold.through());
+      writeBack.filling().catalog().putShard(apply.shard(), space, apply.through());
     }
-    folds.increment();
-    foldNanos.add(System.nanoTime() - began);
+    applies.increment();
+    applyNanos.add(System.nanoTime() - began);
   }
 
   /** Returns the shard's staging area, which is begun if there is none. */
@@ -111,10 +111,10 @@ final class Spaces implements StoreReader {
 
   StoreCounters counters() {
     return new StoreCounters(
-        folds.sum(),
+        applies.sum(),
         changes.sum(),
         writeBack.keysWritten(),
-        foldNanos.sum(),
+        applyNanos.sum(),
         database.diskBytes(),
         database.memoryBytes() + writeBack.memoryBytes());
   }

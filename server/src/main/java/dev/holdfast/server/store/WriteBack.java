@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * The database, with the latest folds in front of it. The store's thread fills one {@link
+ * The database, with the latest applies in front of it. The store's thread fills one {@link
  * Generation} while another thread drains the one before. Any thread may read.
  */
 final class WriteBack {

@@ -37,7 +37,7 @@ class DataFolderTest {
     try (var run = new Run(data, 1)) {
       assertThat(run.found).isEqualTo(FoundDisk.empty());
       disk = run.folder.disk();
-      run.fold(3, new Changes().put(KEY, VALUE), 10);
+      run.apply(3, new Changes().put(KEY, VALUE), 10);
       run.checkpoint();
     }
   }
@@ -122,7 +122,7 @@ class DataFolderTest {
   @Test
   void corruptionMetByAReadStopsTheNodeAndTheNextStartIsANewDisk() throws Exception {
     try (var run = new Run(data, 2)) {
-      run.fold(4, new Changes().put(KEY, VALUE), 1);
+      run.apply(4, new Changes().put(KEY, VALUE), 1);
       run.checkpoint();
       Path table = newestTable();
       Damage.flip(table, 2_000, 0);
@@ -142,11 +142,11 @@ class DataFolderTest {
     try (var run = new Run(data, 2)) {
       Damage.flip(newestTable(), 2_000, 0);
       for (int table = 1; table <= 3; table++) {
-        run.fold(3, new Changes().put(KEY, VALUE), 10 + table);
+        run.apply(3, new Changes().put(KEY, VALUE), 10 + table);
         run.checkpoint();
       }
       // The fourth new table starts a compaction into the old one, and nothing is asked after it.
-      run.fold(3, new Changes().put(KEY, VALUE), 14);
+      run.apply(3, new Changes().put(KEY, VALUE), 14);
       run.folder.store().checkpoint(new Checkpoint(2, 0), () -> {});
 
       assertThat(run.stopped.get(30, SECONDS)).hasMessageContaining("checksum");
@@ -180,7 +180,7 @@ class DataFolderTest {
   private void assertSameDisk() throws IOException {
     try (var run = new Run(data, 9)) {
       assertThat(run.folder.disk()).isEqualTo(disk);
-      assertThat(run.found.folded()).isEqualTo(Map.of(3, new LogPoint(1, 10)));
+      assertThat(run.found.applied()).isEqualTo(Map.of(3, new LogPoint(1, 10)));
       assertThat(run.folder.store().get(3, KEY)).isEqualTo(VALUE);
     }
   }

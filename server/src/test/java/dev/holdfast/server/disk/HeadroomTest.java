@@ -42,7 +42,7 @@ class HeadroomTest {
           new Headroom(() -> Headroom.WRITING_BYTES + KEPT_BYTES / 2, run.folder.store());
       assertThat(headroom.isShort()).isTrue();
 
-      run.fold(3, new Changes().deleteRange(new byte[] {1}, new byte[] {2}), 11);
+      run.apply(3, new Changes().deleteRange(new byte[] {1}, new byte[] {2}), 11);
 
       while (headroom.isShort()) {
         Thread.sleep(1);
@@ -54,7 +54,7 @@ class HeadroomTest {
   void soDoesOneThatHasNoRoomForACopyOfThem() throws Exception {
     try (var run = new Run(data, 1)) {
       keepRows(run);
-      run.fold(3, new Changes().deleteRange(new byte[] {1}, new byte[] {2}), 11);
+      run.apply(3, new Changes().deleteRange(new byte[] {1}, new byte[] {2}), 11);
       var headroom =
           new Headroom(() -> Headroom.UNTOUCHED_BYTES + KEPT_BYTES / 2, run.folder.store());
 
@@ -68,7 +68,7 @@ class HeadroomTest {
   @Test
   void rowsThatAreStillInMemoryWillNeedRoomForACompactionToo() throws IOException {
     try (var run = new Run(data, 1)) {
-      foldRows(run);
+      applyRows(run);
       run.folder.store().pin().close(); // Waits until the database has them.
 
       assertThat(isShortWith(Headroom.WRITING_BYTES + KEPT_BYTES / 2, run)).isTrue();
@@ -77,9 +77,9 @@ class HeadroomTest {
 
   /** Whether they are in the write-back or in RocksDB's memory, as they may be by now. */
   @Test
-  void rowsThatHaveJustBeenFoldedNeedRoomForTheirTableAndForItsCopy() throws IOException {
+  void rowsThatHaveJustBeenAppliedNeedRoomForTheirTableAndForItsCopy() throws IOException {
     try (var run = new Run(data, 1)) {
-      foldRows(run);
+      applyRows(run);
 
       assertThat(isShortWith(Headroom.WRITING_BYTES + 2 * KEPT_BYTES - 1, run)).isTrue();
     }
@@ -126,11 +126,11 @@ class HeadroomTest {
   }
 
   private static void keepRows(Run run) {
-    foldRows(run);
+    applyRows(run);
     run.checkpoint();
   }
 
-  private static void foldRows(Run run) {
+  private static void applyRows(Run run) {
     var rows = new Changes();
     var random = new Random(1);
     for (int i = 0; i < 64; i++) {
@@ -138,6 +138,6 @@ class HeadroomTest {
       random.nextBytes(value);
       rows.put(new byte[] {1, (byte) i}, value);
     }
-    run.fold(3, rows, 10);
+    run.apply(3, rows, 10);
   }
 }

@@ -31,11 +31,11 @@ class LongLogTest {
   @TempDir Path data;
 
   @Test
-  void aLogThatIsLongerThanTheHeapIsFoldedAsItIsRead() throws Exception {
+  void aLogThatIsLongerThanTheHeapIsAppliedAsItIsRead() throws Exception {
     try (var run = new Run(data, 1).checkpoint()) {
       for (int after = 0; after < ENTRIES; after++) {
         run.write(
-            new LogRecord.Durable(0, new LogPoint(1, after)).encode(),
+            new LogRecord.Committed(0, new LogPoint(1, after)).encode(),
             new LogRecord.Appended(0, after, List.of(ENTRY)).encode());
       }
     }
@@ -57,7 +57,7 @@ class LongLogTest {
   /** Recovers shard 0 of DATA_FOLDER. */
   public static void main(String[] arguments) throws IOException {
     try (var run = new Run(Path.of(arguments[0]), 2)) {
-      FoundDisk found = run.folder.refold(run.found);
+      FoundDisk found = run.folder.reapply(run.found);
       var self = new Peer(Run.NODE, run.folder.disk(), 2);
       var registration = new Registration(self, 1, 1, false, 1, Roster.of(List.of()), List.of());
       var record = ShardMetadata.initial(0, List.of(self.replica())).claimedBy(self);

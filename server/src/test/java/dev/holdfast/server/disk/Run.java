@@ -6,8 +6,8 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store.Apply;
 import dev.holdfast.replication.port.Store.Checkpoint;
-import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.recovery.FoundDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,9 +55,9 @@ final class Run implements AutoCloseable {
     return this;
   }
 
-  void fold(int shard, Changes changes, long position) {
-    var fold = new Fold(shard, List.of(changes.toBytes()), new LogPoint(1, position));
-    await(done -> folder.store().fold(List.of(fold), done));
+  void apply(int shard, Changes changes, long position) {
+    var apply = new Apply(shard, List.of(changes.toBytes()), new LogPoint(1, position));
+    await(done -> folder.store().apply(List.of(apply), done));
   }
 
   void await(Consumer<Runnable> operation) {

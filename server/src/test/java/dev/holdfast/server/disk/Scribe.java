@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.TreeMap;
 
 /**
- * Logs and folds numbered entries as replication would. Each follows from its number alone, so
+ * Logs and applies numbered entries as replication would. Each follows from its number alone, so
  * whatever a folder holds afterwards can be checked.
  */
 final class Scribe {
@@ -27,7 +27,7 @@ final class Scribe {
     this.run = run;
     last = verify(run);
     for (byte[] entry : run.found.records()) {
-      fold(ByteBuffer.wrap(entry).getLong());
+      apply(ByteBuffer.wrap(entry).getLong());
     }
     run.checkpoint();
   }
@@ -52,16 +52,16 @@ final class Scribe {
   long write(int entries) {
     for (int i = 0; i < entries; i++) {
       run.write(entry(last + 1));
-      fold(last + 1);
+      apply(last + 1);
     }
     return last;
   }
 
   /** Checks that the store and the log hold only what was written, and returns the last entry. */
   static long verify(Run run) {
-    long folded = run.found.folded().getOrDefault(SHARD, LogPoint.ORIGIN).position();
+    long applied = run.found.applied().getOrDefault(SHARD, LogPoint.ORIGIN).position();
     var expected = new TreeMap<Byte, ByteBuffer>();
-    for (long number = Math.max(1, folded - KEYS + 1); number <= folded; number++) {
+    for (long number = Math.max(1, applied - KEYS + 1); number <= applied; number++) {
       expected.put(key(number)[0], ByteBuffer.wrap(entry(number)));
     }
     var stored = new TreeMap<Byte, ByteBuffer>();
@@ -74,15 +74,15 @@ final class Scribe {
             (key, value) -> stored.put(key[0], ByteBuffer.wrap(value)) == null);
     assertThat(stored).isEqualTo(expected);
 
-    long number = folded;
+    long number = applied;
     for (byte[] record : run.found.records()) {
       assertThat(record).isEqualTo(entry(++number));
     }
     return number;
   }
 
-  private void fold(long number) {
-    run.fold(SHARD, new Changes().put(key(number), entry(number)), number);
+  private void apply(long number) {
+    run.apply(SHARD, new Changes().put(key(number), entry(number)), number);
     last = number;
   }
 

@@ -470,12 +470,12 @@ class HttpServerTest {
       client.connect(server.address());
       client.getOutputStream().write("GET /large HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
       assertThat(client.getInputStream().read()).isEqualTo('H');
-      Duration patience = Duration.ofSeconds(2);
+      Duration timeout = Duration.ofSeconds(2);
       long start = System.nanoTime();
 
-      server.drain(patience);
+      server.drain(timeout);
 
-      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(patience);
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(timeout);
     }
   }
 
@@ -511,9 +511,9 @@ class HttpServerTest {
     assertThat(client.isAtEnd()).isTrue();
   }
 
-  private static HttpLimits limits(int connections, long held, Duration patience, Duration idle) {
+  private static HttpLimits limits(int connections, long held, Duration timeout, Duration idle) {
     return new HttpLimits(
-        new SocketBudget(connections), 1000, BODY_MAX, DEPTH_MAX, held, patience, idle);
+        new SocketBudget(connections), 1000, BODY_MAX, DEPTH_MAX, held, timeout, idle);
   }
 
   private RawClient start() throws IOException {

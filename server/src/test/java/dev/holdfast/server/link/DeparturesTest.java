@@ -17,9 +17,9 @@ class DeparturesTest {
   private final Departures.Sender b = () -> packets.add("b at " + nowMillis);
 
   @Test
-  void framesAtLeisureShareTheNextAwaitedPacketOfTheirOwnLink() {
-    departures.atLeisure(a);
-    departures.atLeisure(b);
+  void lingeringFramesShareTheNextAwaitedPacketOfTheirOwnLink() {
+    departures.lingering(a);
+    departures.lingering(b);
     passMillis(10);
     departures.afterBurst(a);
     passMillis(100);
@@ -28,10 +28,10 @@ class DeparturesTest {
   }
 
   @Test
-  void laterFramesAtLeisureDoNotProlongTheWait() {
-    departures.atLeisure(a);
+  void laterLingeringFramesDoNotProlongTheWait() {
+    departures.lingering(a);
     passMillis(30);
-    departures.atLeisure(a);
+    departures.lingering(a);
     passMillis(100);
 
     assertThat(packets).containsExactly("a at 40");
@@ -40,7 +40,7 @@ class DeparturesTest {
   @Test
   void nothingWaitsOnALoopThatDoesNotLinger() {
     lingerNanos = 0;
-    departures.atLeisure(a);
+    departures.lingering(a);
     departures.flush();
 
     assertThat(packets).containsExactly("a at 0");

@@ -65,15 +65,15 @@ class LinksTest {
   }
 
   @Test
-  void framesAtLeisureKeepTheirOrderAndLeaveWithoutCompanyToo() throws Exception {
+  void lingeringFramesKeepTheirOrderAndLeaveWithoutCompanyToo() throws Exception {
     TestNode a = node("a", PATIENT);
     TestNode b = node("b", PATIENT);
     a.knows(b);
     a.loop.linger(new Linger(Duration.ofMillis(1).toNanos(), () -> 100));
     for (int round = 0; round < 20; round++) {
-      a.loop.execute(() -> a.links.sendAtLeisure(B, "rider".getBytes(UTF_8)));
+      a.loop.execute(() -> a.links.sendLingering(B, "rider".getBytes(UTF_8)));
       a.send("b", "awaited");
-      a.loop.execute(() -> a.links.sendAtLeisure(B, "alone".getBytes(UTF_8)));
+      a.loop.execute(() -> a.links.sendLingering(B, "alone".getBytes(UTF_8)));
 
       assertThat(List.of(b.nextText(), b.nextText(), b.nextText()))
           .containsExactly("rider", "awaited", "alone");

@@ -18,7 +18,7 @@ class HeapBudgetTest {
 
     long bounds =
         heap.bytes(HeapBudget.Share.REPAIR)
-            + Settings.FULL_SHARDS_MAX * settings.unfoldedBytesMax()
+            + Settings.FULL_SHARDS_MAX * settings.unappliedBytesMax()
             + limits.nodeCacheBytes()
             + 2 * limits.nodeWaitingBytes()
             + limits.nodeWindowBytes()

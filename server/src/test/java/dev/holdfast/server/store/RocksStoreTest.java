@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.Store.Apply;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.port.Store.Export;
-import dev.holdfast.replication.port.Store.Fold;
 import dev.holdfast.replication.port.Store.Part;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -62,7 +62,7 @@ class RocksStoreTest {
 
   @ParameterizedTest
   @CsvSource({"1, 1", "2, 1", "3, 1", "1, 20", "2, 20", "3, 20"})
-  void randomChangesLeaveWhatTheyWouldInASortedMap(long seed, int foldsPerExport)
+  void randomChangesLeaveWhatTheyWouldInASortedMap(long seed, int appliesPerExport)
       throws IOException {
     var random = new Random(seed);
     var models = List.of(new Model(), new Model(), new Model());
@@ -70,8 +70,8 @@ class RocksStoreTest {
       int shard = random.nextInt(models.size());
       var entries = List.of(randomChanges(random), randomChanges(random), randomChanges(random));
       entries.forEach(entry -> Changes.read(entry, models.get(shard)));
-      var fold = new Fold(shard, entries, new LogPoint(1, position));
-      await(done -> store.fold(List.of(fold), done));
+      var apply = new Apply(shard, entries, new LogPoint(1, position));
+      await(done -> store.apply(List.of(apply), done));
       if (position % 100 == 0) {
         checkpoint();
         restart();
@@ -85,7 +85,7 @@ class RocksStoreTest {
             .isEqualTo(expected.get(HEX.formatHex(key)));
         assertThat(scan(other)).isEqualTo(expected);
         // An export drains the write-back, and the reads above must also meet one that is full.
-        if (position % foldsPerExport == 0) {
+        if (position % appliesPerExport == 0) {
           assertThat(readInParts(export(other), random.nextInt(100))).isEqualTo(expected);
         }
       }
@@ -96,7 +96,7 @@ class RocksStoreTest {
   void aTrickleOfWritesDoesNotKeepTheWriteBackFromDraining() throws InterruptedException {
     for (int position = 1; store.counters().keysWritten() == 0; position++) {
       assertThat(position).as("writes, ten a second, with nothing drained").isLessThan(300);
-      fold(0, put(position), position);
+      apply(0, put(position), position);
       Thread.sleep(100);
     }
   }
@@ -118,10 +118,10 @@ class RocksStoreTest {
         default -> {}
       }
       Changes.read(changes.toBytes(), model);
-      fold(0, changes.toBytes(), position);
+      apply(0, changes.toBytes(), position);
       switch (random.nextInt(30)) {
         case 0, 1 -> drainWithoutFlush();
-        case 2 -> fold(1, enoughForATable(), position);
+        case 2 -> apply(1, enoughForATable(), position);
         case 3 -> {
           checkpoint();
           restart();
@@ -153,7 +153,7 @@ class RocksStoreTest {
         changes.delete(value(row));
       }
     }
-    fold(0, changes.toBytes(), 1);
+    apply(0, changes.toBytes(), 1);
     checkpoint();
 
     assertThat(scan(0)).hasSize(100);
@@ -176,9 +176,9 @@ class RocksStoreTest {
         changes.deleteRange(value(300 * position), value(300 * position + 100));
       }
       Changes.read(changes.toBytes(), model);
-      fold(0, changes.toBytes(), position);
+      apply(0, changes.toBytes(), position);
       if (position % 3 != 0) {
-        fold(1, enoughForATable(), position);
+        apply(1, enoughForATable(), position);
       }
       drainWithoutFlush();
       assertThat(scan(0)).isEqualTo(model.contents);
@@ -187,17 +187,17 @@ class RocksStoreTest {
     restart();
 
     assertThat(scan(0)).isEqualTo(model.contents);
-    assertThat(catalog.folded()).isEqualTo(Map.of(0, new LogPoint(1, 6), 1, new LogPoint(1, 5)));
+    assertThat(catalog.applied()).isEqualTo(Map.of(0, new LogPoint(1, 6), 1, new LogPoint(1, 5)));
   }
 
   @Test
   void aCrashThatKeepsATableKeepsTheSmallWritesBeforeIt() throws IOException {
-    fold(1, put(1), 1);
+    apply(1, put(1), 1);
     checkpoint();
     // Staged rows come with no row of the catalog, so they lie outside the keys of the next table.
     stage(0, put(9));
     drainWithoutFlush();
-    fold(1, enoughForATable(), 2);
+    apply(1, enoughForATable(), 2);
     drainWithoutFlush();
     store.close();
 
@@ -209,13 +209,13 @@ class RocksStoreTest {
 
   @Test
   void aNewTableDoesNotOverwriteOneThatACrashLeftLinkedToItsName() throws IOException {
-    fold(0, put(1), 1);
+    apply(0, put(1), 1);
     checkpoint();
     try (var tables = Files.newDirectoryStream(folder, "*.sst")) {
       Files.createLink(folder.resolve(Database.NEW_TABLE), tables.iterator().next());
     }
 
-    fold(1, enoughForATable(), 1);
+    apply(1, enoughForATable(), 1);
     checkpoint();
     restart();
 
@@ -244,7 +244,7 @@ class RocksStoreTest {
         changes.put(value(row), value(stride)).delete(value(5 * row));
       }
       Changes.read(changes.toBytes(), model);
-      fold(0, changes.toBytes(), stride);
+      apply(0, changes.toBytes(), stride);
     }
     List<Map.Entry<String, String>> expected = List.copyOf(model.contents.entrySet());
 
@@ -265,25 +265,25 @@ class RocksStoreTest {
   }
 
   @Test
-  void aCrashLosesDataAndFoldedPointTogether() throws IOException {
-    fold(4, put(1), 1);
+  void aCrashLosesDataAndAppliedPointTogether() throws IOException {
+    apply(4, put(1), 1);
     checkpoint();
-    fold(4, put(2), 2);
-    fold(5, put(2), 1);
+    apply(4, put(2), 2);
+    apply(5, put(2), 1);
 
     restart();
 
     assertThat(catalog.checkpoint()).isEqualTo(new Checkpoint(3, 1000));
     assertThat(catalog.logSalt()).isEqualTo(77);
-    assertThat(catalog.folded()).isEqualTo(Map.of(4, new LogPoint(1, 1)));
+    assertThat(catalog.applied()).isEqualTo(Map.of(4, new LogPoint(1, 1)));
     assertThat(store.get(4, KEY)).isEqualTo(value(1));
     assertThat(store.get(5, KEY)).isNull();
   }
 
   @Test
   void repeatedWritesToAKeyReachTheDatabaseOnce() {
-    var fold = new Fold(0, List.of(put(1), put(2), put(3)), new LogPoint(1, 3));
-    await(done -> store.fold(List.of(fold), done));
+    var apply = new Apply(0, List.of(put(1), put(2), put(3)), new LogPoint(1, 3));
+    await(done -> store.apply(List.of(apply), done));
     checkpoint();
 
     assertThat(store.get(0, KEY)).isEqualTo(value(3));
@@ -293,7 +293,7 @@ class RocksStoreTest {
 
   @Test
   void rowsThatComeAndGoNeverReachTheDatabase() {
-    fold(0, comingAndGoing(0, 1000), 1);
+    apply(0, comingAndGoing(0, 1000), 1);
     checkpoint();
 
     assertThat(scan(0)).isEmpty();
@@ -303,9 +303,9 @@ class RocksStoreTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 500, 999})
   void aStoredRowIsDeletedEvenAmongRowsThatComeAndGo(int stored) throws IOException {
-    fold(0, new Changes().put(value(stored), value(0)).toBytes(), 1);
+    apply(0, new Changes().put(value(stored), value(0)).toBytes(), 1);
     checkpoint();
-    fold(0, comingAndGoing(0, 1000), 2);
+    apply(0, comingAndGoing(0, 1000), 2);
     checkpoint();
     restart();
 
@@ -318,9 +318,9 @@ class RocksStoreTest {
     for (int i = 0; i < 1000; i++) {
       tombstones.delete(ByteBuffer.allocate(8).putInt(0).putInt(i).array());
     }
-    fold(0, tombstones.put(value(99), value(0)).toBytes(), 1);
+    apply(0, tombstones.put(value(99), value(0)).toBytes(), 1);
     checkpoint();
-    fold(0, comingAndGoing(0, 100), 2);
+    apply(0, comingAndGoing(0, 100), 2);
     checkpoint();
 
     assertThat(scan(0)).isEmpty();
@@ -340,7 +340,7 @@ class RocksStoreTest {
     }
     var model = new Model();
     Changes.read(changes.toBytes(), model);
-    fold(0, changes.toBytes(), 1);
+    apply(0, changes.toBytes(), 1);
 
     var seen = new ArrayList<String>();
     store.scan(0, new byte[0], PAST_ALL_KEYS, (key, _) -> seen.add(HEX.formatHex(key)));
@@ -355,12 +355,12 @@ class RocksStoreTest {
   }
 
   @Test
-  void aReaderSeesEachFoldWholeAndNoneUndoneWhileTheyDrain() {
-    var folding = new AtomicBoolean(true);
-    fold(0, new Changes().put(KEY, value(0)).put(value(0), value(0)).toBytes(), 1);
+  void aReaderSeesEachApplyWholeAndNoneUndoneWhileTheyDrain() {
+    var applying = new AtomicBoolean(true);
+    apply(0, new Changes().put(KEY, value(0)).put(value(0), value(0)).toBytes(), 1);
     var reader =
         CompletableFuture.runAsync(() -> {
-          while (folding.get()) {
+          while (applying.get()) {
             String before = HEX.formatHex(store.get(0, KEY));
             Map<String, String> seen = scan(0);
             assertThat(seen).containsOnlyKeys("01", seen.get("01"));
@@ -373,21 +373,21 @@ class RocksStoreTest {
       if (round % 50 == 0) {
         changes.deleteRange(value(0), value(round));
       }
-      var fold = new Fold(0, List.of(changes.delete(value(round - 1)).toBytes()), POINT);
-      store.fold(List.of(fold), () -> {});
+      var apply = new Apply(0, List.of(changes.delete(value(round - 1)).toBytes()), POINT);
+      store.apply(List.of(apply), () -> {});
       if (round % 7 == 0) {
         store.checkpoint(new Checkpoint(3, 1000), () -> {});
       }
     }
     checkpoint();
 
-    folding.set(false);
+    applying.set(false);
     reader.join();
   }
 
   @Test
   void aStagedCopyIsUnseenUntilItReplacesTheShardForGood() throws IOException {
-    fold(0, new Changes().put(KEY, value(1)).put(new byte[] {2}, value(1)).toBytes(), 1);
+    apply(0, new Changes().put(KEY, value(1)).put(new byte[] {2}, value(1)).toBytes(), 1);
     stage(0, new Changes().put(new byte[] {3}, value(0)).toBytes());
     store.clearStaging(0);
     stage(0, put(9));
@@ -398,14 +398,14 @@ class RocksStoreTest {
 
     assertThat(scan(0)).containsOnlyKeys("01");
     assertThat(store.get(0, KEY)).isEqualTo(value(9));
-    assertThat(catalog.folded()).isEqualTo(Map.of(0, new LogPoint(2, 50)));
+    assertThat(catalog.applied()).isEqualTo(Map.of(0, new LogPoint(2, 50)));
   }
 
   @Test
-  void anExportShowsOneFoldWhateverFollows() {
-    fold(0, put(1), 1);
+  void anExportShowsOneApplyWhateverFollows() {
+    apply(0, put(1), 1);
     Export export = export(0);
-    fold(0, new Changes().put(KEY, value(2)).put(value(2), value(2)).toBytes(), 2);
+    apply(0, new Changes().put(KEY, value(2)).put(value(2), value(2)).toBytes(), 2);
     await(done -> store.drop(0, done));
     checkpoint();
 
@@ -423,7 +423,7 @@ class RocksStoreTest {
       random.nextBytes(value);
       changes.put(Arrays.copyOf(value(row), row % 999 == 0 ? 5_000 : 4 + row % 3), value);
     }
-    fold(0, changes.toBytes(), 1);
+    apply(0, changes.toBytes(), 1);
     Export export = export(0);
     long keysWritten = store.counters().keysWritten();
 
@@ -489,7 +489,7 @@ class RocksStoreTest {
     restart();
 
     await(done -> store.install(0, new LogPoint(1, 1), done));
-    fold(2, new byte[0], 1);
+    apply(2, new byte[0], 1);
 
     assertThat(scan(0)).isEmpty();
     assertThat(scan(2)).isEmpty();
@@ -497,20 +497,20 @@ class RocksStoreTest {
 
   @Test
   void aDroppedShardIsForgottenWithItsStagingArea() throws IOException {
-    fold(0, put(1), 1);
-    fold(1, put(1), 1);
+    apply(0, put(1), 1);
+    apply(1, put(1), 1);
     stage(0, put(2));
     await(done -> store.drop(0, done));
     assertThat(scan(0)).isEmpty();
 
     restart();
-    assertThat(catalog.folded()).containsOnlyKeys(1);
+    assertThat(catalog.applied()).containsOnlyKeys(1);
     assertThat(store.get(1, KEY)).isEqualTo(value(1));
   }
 
   @Test
   void aReaderNeverSeesAShardEmptyWhileSnapshotsReplaceIt() {
-    fold(0, put(0), 1);
+    apply(0, put(0), 1);
     var installing = new AtomicBoolean(true);
     var reader =
         CompletableFuture.runAsync(() -> {
@@ -536,7 +536,7 @@ class RocksStoreTest {
     byte[] megabyte = new byte[1 << 20];
     for (int position = 1; position <= 60; position++) {
       random.nextBytes(megabyte);
-      fold(0, new Changes().put(KEY, megabyte).toBytes(), position);
+      apply(0, new Changes().put(KEY, megabyte).toBytes(), position);
       checkpoint();
     }
 
@@ -549,9 +549,9 @@ class RocksStoreTest {
     store = new RocksStore(catalog, 78, Runnable::run, stops::add);
   }
 
-  private void fold(int shard, byte[] changes, long position) {
-    var fold = new Fold(shard, List.of(changes), new LogPoint(1, position));
-    await(done -> store.fold(List.of(fold), done));
+  private void apply(int shard, byte[] changes, long position) {
+    var apply = new Apply(shard, List.of(changes), new LogPoint(1, position));
+    await(done -> store.apply(List.of(apply), done));
   }
 
   private void stage(int shard, byte[] changes) {

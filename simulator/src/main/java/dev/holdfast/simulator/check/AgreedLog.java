@@ -17,7 +17,7 @@ import java.util.Map;
 
 /**
  * One shard's true log. All entries that were ever shipped form a tree, since owners part ways;
- * those that anyone has called durable must form a single path through it.
+ * those that anyone has called committed must form a single path through it.
  */
 final class AgreedLog {
   private record Shipped(LogPoint previous, byte[] changes) {}
@@ -60,7 +60,7 @@ final class AgreedLog {
     return shipped.containsKey(point);
   }
 
-  /** Someone has called the log durable up to {@code point}. */
+  /** Someone has called the log committed up to {@code point}. */
   void agree(LogPoint point) {
     var news = new ArrayDeque<LogPoint>();
     LogPoint joint = point;

@@ -10,7 +10,7 @@ public interface Insight extends Witness {
   Insight NONE =
       new Insight() {
         @Override
-        public boolean followsDurability() {
+        public boolean followsCommits() {
           return false;
         }
       };

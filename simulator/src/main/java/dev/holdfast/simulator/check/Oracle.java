@@ -88,30 +88,30 @@ public final class Oracle implements Insight {
   }
 
   @Override
-  public void opened(Peer owner, int shard, LogPoint durable) {
-    long epoch = durable.epoch();
+  public void opened(Peer owner, int shard, LogPoint committed) {
+    long epoch = committed.epoch();
     requireClaim(owner, shard, epoch);
     ONE_OWNER_FOR_EACH_EPOCH.check(
         reigns.get(shard).stream().noneMatch(reign -> reign.epoch == epoch),
         () -> "epoch " + epoch + " of shard " + shard + " is served a second time");
     RELEASED_MEANS_SYNCED.check(
-        logs.get(shard).wasShipped(durable),
+        logs.get(shard).wasShipped(committed),
         () ->
             "shard " + shard + " is served before an entry of epoch " + epoch + " is durable (T4)");
-    durable(shard, durable, recordsOf(shard, e -> e == epoch));
+    committed(shard, committed, recordsOf(shard, e -> e == epoch));
     var reign = new Reign(owner.node(), epoch, cluster.scheduler().now());
     feeds.forEach((object, feed) -> {
       if (cluster.shardOf(object) == shard) {
-        reign.inherited.put(object, durableValue(object, Layout.FEED_VERSIONS, feed));
+        reign.inherited.put(object, committedValue(object, Layout.FEED_VERSIONS, feed));
       }
     });
     reigns.get(shard).add(reign);
   }
 
   @Override
-  public void advanced(int shard, LogPoint durable) {
+  public void advanced(int shard, LogPoint committed) {
     // An owner goes by each change to the record from before it is made (C2).
-    durable(shard, durable, List.of(recordsOf(shard, e -> e == durable.epoch()).getLast()));
+    committed(shard, committed, List.of(recordsOf(shard, e -> e == committed.epoch()).getLast()));
   }
 
   @Override
@@ -127,7 +127,7 @@ public final class Oracle implements Insight {
   public void stored(NodeId node, int shard, ShardState state) {
     LogPoint through = state.through();
     if (through.position() > logs.get(shard).end().position()) {
-      durable(shard, through, recordsOf(shard, epoch -> epoch >= through.epoch()));
+      committed(shard, through, recordsOf(shard, epoch -> epoch >= through.epoch()));
     }
     logs.get(shard).agree(through);
     REPLICAS_AGREE.check(
@@ -139,13 +139,13 @@ public final class Oracle implements Insight {
 
   @Override
   public void released(ObjectAddress object, String counter, long value) {
-    requireDurable(object, Layout.CELLS, counter, value);
+    requireCommitted(object, Layout.CELLS, counter, value);
   }
 
   @Override
   public void releasedVersion(ObjectAddress object, String feed, long version) {
     feeds.put(object, feed);
-    requireDurable(object, Layout.FEED_VERSIONS, feed, version);
+    requireCommitted(object, Layout.FEED_VERSIONS, feed, version);
   }
 
   @Override
@@ -168,7 +168,7 @@ public final class Oracle implements Insight {
     return false;
   }
 
-  private long durableValue(ObjectAddress object, Key prefix, String counter) {
+  private long committedValue(ObjectAddress object, Key prefix, String counter) {
     byte[] stored =
         logs.get(cluster.shardOf(object))
             .state()
@@ -176,13 +176,13 @@ public final class Oracle implements Insight {
     return stored == null ? 0 : StoredCounter.valueOf(stored);
   }
 
-  private void requireDurable(ObjectAddress object, Key prefix, String counter, long value) {
-    long durable = durableValue(object, prefix, counter);
+  private void requireCommitted(ObjectAddress object, Key prefix, String counter, long value) {
+    long committed = committedValue(object, prefix, counter);
     RELEASED_MEANS_SYNCED.check(
-        value <= durable,
+        value <= committed,
         () ->
             "%s has let out %s %d, but only %d is durable"
-                .formatted(object, counter, value, durable));
+                .formatted(object, counter, value, committed));
   }
 
   @Override
@@ -204,7 +204,7 @@ public final class Oracle implements Insight {
             .formatted(shard, Time.describe(sentAt)));
   }
 
-  private void durable(int shard, LogPoint point, List<ShardMetadata> records) {
+  private void committed(int shard, LogPoint point, List<ShardMetadata> records) {
     // A disk that is lost after it has acknowledged is a minority that the promise allows for.
     Predicate<NodeId> hasSynced =
         node ->

@@ -16,9 +16,9 @@ public enum Promise {
 
   /** Only the run that claimed an epoch serves it, and only once. */
   ONE_OWNER_FOR_EACH_EPOCH,
-  /** Whatever is called durable, or is released, is synced on a majority of the disks. */
+  /** Whatever is called committed, or is released, is synced on a majority of the disks. */
   RELEASED_MEANS_SYNCED,
-  /** A position's durable entry, and the state that it leads to, are the same everywhere. */
+  /** A position's committed entry, and the state that it leads to, are the same everywhere. */
   REPLICAS_AGREE,
 
   /** A request takes effect at most once, and its repeats get the first answer. */

@@ -50,9 +50,9 @@ public final class Scheduler {
     runUntil(() -> false, duration);
   }
 
-  /** Returns whether {@code done} came true within {@code patience}. A step may call this too. */
-  public boolean runUntil(BooleanSupplier done, long patience) {
-    long deadline = now + patience;
+  /** Returns whether {@code done} came true within {@code timeout}. A step may call this too. */
+  public boolean runUntil(BooleanSupplier done, long timeout) {
+    long deadline = now + timeout;
     while (!done.getAsBoolean()) {
       Step next = steps.peek();
       if (next == null || next.time > deadline) {

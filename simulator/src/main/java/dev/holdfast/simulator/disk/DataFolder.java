@@ -3,7 +3,7 @@ package dev.holdfast.simulator.disk;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.recovery.FoundDisk;
-import dev.holdfast.replication.recovery.Refold;
+import dev.holdfast.replication.recovery.Reapply;
 import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.simulator.core.Dice;
 import java.util.ArrayList;
@@ -66,25 +66,26 @@ public final class DataFolder {
     logsByRun.values().forEach(log -> log.markSynced(log.end()));
     Store.Checkpoint from = flushed.checkpoint();
     if (from == null) {
-      return new FoundDisk(null, flushed.folded(), List.of(), 0, false);
+      return new FoundDisk(null, flushed.applied(), List.of(), 0, false);
     }
     LogFile log = logsByRun.get(from.run());
     if (log == null || log.end() < from.offset()) {
-      return new FoundDisk(from, flushed.folded(), List.of(), from.offset(), true);
+      return new FoundDisk(from, flushed.applied(), List.of(), from.offset(), true);
     }
     List<byte[]> records = log.between(from.offset(), log.end());
     return new FoundDisk(
         from,
-        flushed.folded(),
+        flushed.applied(),
         records,
         log.end(),
         log.isDamagedFrom(from.offset()),
         new FakeShelf());
   }
 
-  /** What a node starts from, once it has folded all that its log shows to be durable (D8). */
-  public FoundDisk refold() {
-    FoundDisk found = Refold.into(folds -> writeStore(contents -> contents.fold(folds)), open());
+  /** What a node starts from, once it has applied all that its log shows to be committed (D8). */
+  public FoundDisk reapply() {
+    FoundDisk found =
+        Reapply.into(applies -> writeStore(contents -> contents.apply(applies)), open());
     flushStore(storeWrites());
     return found;
   }
@@ -98,7 +99,7 @@ public final class DataFolder {
   public Survivors survivors() {
     Store.Checkpoint from = flushed.checkpoint();
     if (survivors == null) {
-      survivors = new Survivors(flushed.folded(), from == null ? 0 : from.offset());
+      survivors = new Survivors(flushed.applied(), from == null ? 0 : from.offset());
     }
     LogFile log = from == null ? null : logsByRun.get(from.run());
     if (log != null) {

@@ -81,12 +81,12 @@ public final class FakeStore implements Store {
   }
 
   @Override
-  public void fold(List<Fold> folds, Runnable done) {
+  public void apply(List<Apply> applies, Runnable done) {
     worker.submit(
         1,
         () -> {
-          write(contents -> contents.fold(folds));
-          folds.forEach(fold -> inspect(fold.shard()));
+          write(contents -> contents.apply(applies));
+          applies.forEach(apply -> inspect(apply.shard()));
           callbacks.post(done);
         });
   }

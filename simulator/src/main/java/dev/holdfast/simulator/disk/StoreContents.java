@@ -20,17 +20,17 @@ final class StoreContents {
     return checkpoint;
   }
 
-  SortedMap<Integer, LogPoint> folded() {
-    var folded = new TreeMap<Integer, LogPoint>();
-    shards.forEach((shard, state) -> folded.put(shard, state.through()));
-    return folded;
+  SortedMap<Integer, LogPoint> applied() {
+    var applied = new TreeMap<Integer, LogPoint>();
+    shards.forEach((shard, state) -> applied.put(shard, state.through()));
+    return applied;
   }
 
-  void fold(List<Store.Fold> folds) {
-    for (Store.Fold fold : folds) {
-      ShardState state = shards.computeIfAbsent(fold.shard(), _ -> new ShardState());
-      fold.changes().forEach(state::apply);
-      state.reach(fold.through());
+  void apply(List<Store.Apply> applies) {
+    for (Store.Apply apply : applies) {
+      ShardState state = shards.computeIfAbsent(apply.shard(), _ -> new ShardState());
+      apply.changes().forEach(state::apply);
+      state.reach(apply.through());
     }
   }
 

@@ -17,39 +17,39 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Survivors {
   private static final class Shard {
-    final long folded;
+    final long applied;
     final List<Long> epochs = new ArrayList<>();
     Trust trust = Trust.LOST;
     @Nullable ShardMetadata record;
 
-    Shard(long folded) {
-      this.folded = folded;
+    Shard(long applied) {
+      this.applied = applied;
     }
 
     long end() {
-      return folded + epochs.size();
+      return applied + epochs.size();
     }
 
     void cutAfter(long position) {
-      epochs.subList(Math.clamp(position - folded, 0, epochs.size()), epochs.size()).clear();
+      epochs.subList(Math.clamp(position - applied, 0, epochs.size()), epochs.size()).clear();
     }
   }
 
   private final Map<Integer, Shard> shards = new HashMap<>();
   private long offset;
 
-  Survivors(Map<Integer, LogPoint> folded, long offset) {
+  Survivors(Map<Integer, LogPoint> applied, long offset) {
     this.offset = offset;
-    folded.forEach((shard, through) -> shards.put(shard, new Shard(through.position())));
+    applied.forEach((shard, through) -> shards.put(shard, new Shard(through.position())));
   }
 
   /** Whether the disk has the log up to {@code point}. What a store has is checked elsewhere. */
   public boolean include(int shard, LogPoint point) {
     Shard held = shard(shard);
     long position = point.position();
-    return position <= held.folded
+    return position <= held.applied
         || (position <= held.end()
-            && held.epochs.get((int) (position - held.folded - 1)) == point.epoch());
+            && held.epochs.get((int) (position - held.applied - 1)) == point.epoch());
   }
 
   public long end(int shard) {
@@ -90,7 +90,7 @@ public final class Survivors {
       }
       case LogRecord.Truncated truncated -> shard.cutAfter(truncated.after());
       case LogRecord.TrustChanged changed -> shard.trust = changed.trust();
-      case LogRecord.Installed _, LogRecord.Durable _ -> {}
+      case LogRecord.Installed _, LogRecord.Committed _ -> {}
       case LogRecord.Dropped _ -> {
         shard.cutAfter(0);
         shard.trust = Trust.LOST;

@@ -26,8 +26,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 
 /**
- * The production runtime of one node that owns one shard, for one tenure. Its threads take turns on
- * the caller's, and time passes in steps.
+ * The production runtime of one node that owns one shard, for one ownership. Its threads take turns
+ * on the caller's, and time passes in steps.
  */
 final class Engine implements Clock, Network {
   static final long STEP_NANOS = 500_000;
@@ -44,7 +44,7 @@ final class Engine implements Clock, Network {
   private final ArrayDeque<Runnable> loopTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> workerTasks = new ArrayDeque<>();
   private final Shards shards;
-  private final OwnershipListener tenant;
+  private final OwnershipListener engine;
   private final Ingress desk;
   private long nanos;
 
@@ -87,10 +87,10 @@ final class Engine implements Clock, Network {
     }
     map.learn(record);
     log = new MemoryLog(self, epoch);
-    tenant = shards.open(log);
+    engine = shards.open(log);
   }
 
-  /** Submits requests, and runs all that one step brings. Its entries are durable by the next. */
+  /** Submits requests, and runs all that one step brings. Its entries are committed by the next. */
   void step(List<ObjectRequest> requests, Consumer<Response> done) {
     nanos += STEP_NANOS;
     boolean ticks = nanos % Settings.TICK_NANOS == 0;
@@ -99,7 +99,7 @@ final class Engine implements Clock, Network {
     }
     log.acknowledge();
     loop.measure(() -> {
-      tenant.advanced();
+      engine.advanced();
       requests.forEach(request -> desk.submit(request, done));
       if (ticks) {
         shards.tick();

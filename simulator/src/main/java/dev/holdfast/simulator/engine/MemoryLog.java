@@ -6,14 +6,14 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.log.Changes;
 import java.util.ArrayDeque;
 
-/** A tenure with no replicas, whose entries are durable and applied when it is told so. */
+/** An ownership with no replicas, whose entries are committed and applied when it is told so. */
 final class MemoryLog implements Ownership {
   private final Peer owner;
   private final long epoch;
   private final ArrayDeque<byte[]> unapplied = new ArrayDeque<>();
   private long loggedBytes;
   private long appended;
-  private long durable;
+  private long committed;
   private long applied;
   private long askedRound;
   private long confirmedRound;
@@ -23,14 +23,14 @@ final class MemoryLog implements Ownership {
     this.epoch = epoch;
   }
 
-  /** Makes every entry durable, and confirms every round. */
+  /** Commits every entry, and confirms every round. */
   void acknowledge() {
-    durable = appended;
+    committed = appended;
     confirmedRound = askedRound;
   }
 
   void applyTo(MemoryStore store) {
-    for (; applied < durable; applied++) {
+    for (; applied < committed; applied++) {
       Changes.read(unapplied.remove(), store);
     }
   }
@@ -71,7 +71,7 @@ final class MemoryLog implements Ownership {
   }
 
   @Override
-  public long appendAtLeisure(byte[] changes) {
+  public long appendLingering(byte[] changes) {
     return append(changes);
   }
 
@@ -96,12 +96,12 @@ final class MemoryLog implements Ownership {
   }
 
   @Override
-  public long durable() {
-    return durable;
+  public long committed() {
+    return committed;
   }
 
   @Override
-  public long folded() {
+  public long applied() {
     return applied;
   }
 

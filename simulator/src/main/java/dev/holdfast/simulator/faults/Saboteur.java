@@ -263,7 +263,7 @@ final class Saboteur {
   private Runnable askOwner(BiConsumer<NodeProcess, ShardMetadata> request) {
     ShardMetadata record = dice.pick(cluster.coordinator().records());
     cluster
-        .claimantOf(record.shard())
+        .candidateOf(record.shard())
         .flatMap(Machine::node)
         .ifPresent(owner -> request.accept(owner, record));
     return () -> {};

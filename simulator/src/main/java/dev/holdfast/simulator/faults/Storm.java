@@ -138,7 +138,7 @@ public final class Storm {
   private Machine drawVictim() {
     Machine any = dice.pick(cluster.machines());
     int shard = dice.below(cluster.layout().shards());
-    return dice.chance(0.4) ? cluster.claimantOf(shard).orElse(any) : any;
+    return dice.chance(0.4) ? cluster.candidateOf(shard).orElse(any) : any;
   }
 
   private void backUp() {

@@ -43,8 +43,8 @@ public final class Errand {
   public Errand persist() {
     if (definite == null) {
       sendTo(internet.anyMachine());
-      long patience = internet.dice().scaled(millis(attempts == 1 ? 2 : 100), seconds(3));
-      internet.scheduler().after(patience, this::persist);
+      long timeout = internet.dice().scaled(millis(attempts == 1 ? 2 : 100), seconds(3));
+      internet.scheduler().after(timeout, this::persist);
     }
     return this;
   }

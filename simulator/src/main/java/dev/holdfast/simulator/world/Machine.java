@@ -99,7 +99,7 @@ public final class Machine {
     var started = new Loop(cluster.scheduler, dice.fork(), () -> costs.eventNanos());
     loop = started;
     cluster.network().setPowered(id, true);
-    FoundDisk found = folder().refold();
+    FoundDisk found = folder().reapply();
     cluster.coordinator().awaitCluster(id, started, () -> join(started, found));
   }
 

@@ -94,7 +94,7 @@ public final class NodeProcess {
             runtimePorts(),
             cluster.layout.limits());
     reporter = new Reporter(cluster, node.replicator());
-    loop.afterEachBurst(node::flush, reporter::checkDurable);
+    loop.afterEachBurst(node::flush, reporter::checkCommitted);
     if (registration.previousRun() > 0) {
       cluster.story.reach(Moment.RESTART, machine.id(), () -> "run " + registration.self().run());
     }

@@ -19,7 +19,7 @@ final class Reporter {
   private final Cluster cluster;
   private final Replicator replicator;
 
-  /** How far each shard that the node serves was last seen to be durable. */
+  /** How far each shard that the node serves was last seen to be committed. */
   private final Map<Integer, LogPoint> serving = new TreeMap<>();
 
   private int objectsInMemory;
@@ -45,18 +45,18 @@ final class Reporter {
     };
   }
 
-  /** Must run in the same step as any change of a durable position, before any disk moves on. */
-  void checkDurable() {
-    if (serving.isEmpty() || !cluster.witness.followsDurability()) {
+  /** Must run in the same step as any change of a committed position, before any disk moves on. */
+  void checkCommitted() {
+    if (serving.isEmpty() || !cluster.witness.followsCommits()) {
       return;
     }
     for (ShardStatus status : replicator.status()) {
       int shard = status.record().shard();
       LogPoint known = serving.get(shard);
-      if (known != null && known.position() != status.durable()) {
-        var durable = new LogPoint(known.epoch(), status.durable());
-        serving.put(shard, durable);
-        cluster.witness.advanced(shard, durable);
+      if (known != null && known.position() != status.committed()) {
+        var committed = new LogPoint(known.epoch(), status.committed());
+        serving.put(shard, committed);
+        cluster.witness.advanced(shard, committed);
       }
     }
   }
@@ -70,8 +70,8 @@ final class Reporter {
   }
 
   void died() {
-    checkDurable();
-    serving.forEach((shard, durable) -> cluster.witness.fenced(shard, durable.epoch()));
+    checkCommitted();
+    serving.forEach((shard, committed) -> cluster.witness.fenced(shard, committed.epoch()));
     serving.clear();
   }
 
@@ -87,10 +87,10 @@ final class Reporter {
       opened(event);
     } else if (event.kind() == Event.Kind.FENCED) {
       objectsInMemory = 0;
-      checkDurable();
-      LogPoint durable = serving.remove(event.shard());
-      if (durable != null) {
-        cluster.witness.fenced(event.shard(), durable.epoch());
+      checkCommitted();
+      LogPoint committed = serving.remove(event.shard());
+      if (committed != null) {
+        cluster.witness.fenced(event.shard(), committed.epoch());
       }
     }
   }
@@ -106,9 +106,9 @@ final class Reporter {
   private void opened(Event event) {
     for (ShardStatus status : replicator.status()) {
       if (status.record().shard() == event.shard()) {
-        var durable = new LogPoint(event.epoch(), status.durable());
-        serving.put(event.shard(), durable);
-        cluster.witness.opened(replicator.self(), event.shard(), durable);
+        var committed = new LogPoint(event.epoch(), status.committed());
+        serving.put(event.shard(), committed);
+        cluster.witness.opened(replicator.self(), event.shard(), committed);
       }
     }
   }

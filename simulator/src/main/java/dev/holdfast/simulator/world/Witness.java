@@ -10,7 +10,7 @@ import dev.holdfast.simulator.world.FakeNetwork.Frame;
 /** Sees what no real observer could. It only looks. */
 public interface Witness extends FakeStore.Inspector {
   /** Saying no spares each node a look at all its shards after every step. */
-  default boolean followsDurability() {
+  default boolean followsCommits() {
     return true;
   }
 
@@ -19,10 +19,10 @@ public interface Witness extends FakeStore.Inspector {
   /** A node's loop is about to handle the frame. */
   default void received(Frame frame) {}
 
-  /** An owner has begun to serve, and holds its log to be durable up to {@code durable}. */
-  default void opened(Peer owner, int shard, LogPoint durable) {}
+  /** An owner has begun to serve, and holds its log to be committed up to {@code committed}. */
+  default void opened(Peer owner, int shard, LogPoint committed) {}
 
-  default void advanced(int shard, LogPoint durable) {}
+  default void advanced(int shard, LogPoint committed) {}
 
   default void fenced(int shard, long epoch) {}
 

@@ -40,7 +40,7 @@ public final class Words {
             status.record().version(),
             status.trust(),
             of(status.end()),
-            status.durable(),
+            status.committed(),
             status.serving() ? ", serving with " + status.inSync() : "");
   }
 
@@ -56,7 +56,7 @@ public final class Words {
                   m.epoch(),
                   m.entries().size(),
                   of(m.previous()),
-                  m.durable(),
+                  m.committed(),
                   m.round());
       case Message.Tail m ->
           "Tail[shard %d, epoch %d, %d after %s]"

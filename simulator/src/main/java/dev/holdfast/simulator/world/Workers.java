@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 
 /**
  * A node's worker threads, played on the one real thread. A task that blocks lets the rest of the
- * world run on top of it, so folds, fences and other turns do happen in the middle of a turn.
+ * world run on top of it, so applies, fences and other turns do happen in the middle of a turn.
  *
  * <p>With {@link WorkCosts}, tasks take turns on one core instead. Each runs at once, on a clock of
  * its own that its work moves ahead, and what it tells the loop waits until the world has caught

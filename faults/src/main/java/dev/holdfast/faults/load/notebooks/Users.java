@@ -27,7 +27,7 @@ final class Users {
     if (dice < 1) {
       clients.send(driver, Request.read(Operation.LIST, ""));
     } else if (dice < 35) {
-      clients.send(driver, withSomePatience(Request.read(Operation.READ, notebook.name())));
+      clients.send(driver, withShortTimeout(Request.read(Operation.READ, notebook.name())));
     } else if (dice < 43) {
       sendAgain();
     } else if (dice < 47) {
@@ -44,9 +44,9 @@ final class Users {
 
   private void change(Driver driver, Request request) {
     var random = ThreadLocalRandom.current();
-    Driver.Result result = clients.send(driver, withSomePatience(request));
+    Driver.Result result = clients.send(driver, withShortTimeout(request));
     if (result.outcome() == Outcome.UNKNOWN && random.nextInt(4) > 0) {
-      clients.send(driver, withSomePatience(request.withKey(result.body().asString())));
+      clients.send(driver, withShortTimeout(request.withKey(result.body().asString())));
     }
     if (!request.key().isEmpty()) {
       past.set(random.nextInt(past.length()), new Sent(driver, request));
@@ -64,7 +64,7 @@ final class Users {
   private void sendAgain() {
     Sent old = past.get(ThreadLocalRandom.current().nextInt(past.length()));
     if (old != null) {
-      clients.send(old.driver(), withSomePatience(old.request()));
+      clients.send(old.driver(), withShortTimeout(old.request()));
     }
   }
 
@@ -72,7 +72,7 @@ final class Users {
     return notebook.someChange().withKey(notebook.newToken());
   }
 
-  private static Request withSomePatience(Request request) {
+  private static Request withShortTimeout(Request request) {
     return ThreadLocalRandom.current().nextBoolean()
         ? request.withPatience(Request.IMPATIENT)
         : request;

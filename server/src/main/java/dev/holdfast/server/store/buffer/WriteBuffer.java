@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's latest changes, as sorted runs. It is never changed: a fold makes a new buffer, which
- * shares most of its runs with the old one. So any thread may read it, and sees each fold whole.
+ * One shard's latest changes, as sorted runs. It is never changed: an apply makes a new buffer,
+ * which shares most of its runs with the old one. So any thread may read it, and sees each apply
+ * whole.
  */
 public final class WriteBuffer {
   public static final WriteBuffer EMPTY = new WriteBuffer(List.of());
@@ -21,7 +22,7 @@ public final class WriteBuffer {
   /** This many runs of one tier are merged into one of the next. */
   private static final int RUNS_PER_TIER = 8;
 
-  /** A merge holds up the next fold, so larger ones are left to the drain. */
+  /** A merge holds up the next apply, so larger ones are left to the drain. */
   private static final long MERGE_BYTES_MAX = 16 << 20;
 
   /** Newest first. */

@@ -24,18 +24,18 @@ class WriteBufferTest {
   private final ChangeSorter sorter = new ChangeSorter();
   private final PrefixFilter changed = new PrefixFilter(100);
 
-  /** Many small folds reach the higher tiers, and a large one is cut into several runs. */
+  /** Many small applies reach the higher tiers, and a large one is cut into several runs. */
   @ParameterizedTest
   @CsvSource({"1, 700, 6, 30", "2, 150, 200, 300", "3, 80, 1500, 100000", "4, 3, 90000, 100000"})
-  void randomFoldsOverOlderRowsReadAsASortedMapDoes(
-      long seed, int folds, int changesMax, int changesPerRange) {
+  void randomAppliesOverOlderRowsReadAsASortedMapDoes(
+      long seed, int applies, int changesMax, int changesPerRange) {
     var random = new Random(seed);
     var older = new Model();
     IntStream.range(0, 300).forEach(_ -> older.put(randomKey(random), randomValue(random)));
     var model = older.copy();
     WriteBuffer buffer = WriteBuffer.EMPTY;
 
-    for (int fold = 0; fold < folds; fold++) {
+    for (int apply = 0; apply < applies; apply++) {
       var entries = new ArrayList<byte[]>();
       for (int i = 0; i < 2; i++) {
         entries.add(randomChanges(random, random.nextInt(changesMax), changesPerRange));
@@ -64,7 +64,7 @@ class WriteBufferTest {
     WriteBuffer buffer = WriteBuffer.EMPTY;
     byte[] entry = new Changes().put(new byte[] {1}, new byte[1000]).toBytes();
 
-    for (int fold = 0; fold < 10_000; fold++) {
+    for (int apply = 0; apply < 10_000; apply++) {
       buffer = sorter.apply(buffer, List.of(entry), changed);
     }
 

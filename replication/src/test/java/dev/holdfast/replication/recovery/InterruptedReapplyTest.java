@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Whatever a follower has logged, and wherever its starts are cut short, it ends with that log. */
-class InterruptedRefoldTest {
+class InterruptedReapplyTest {
   private static final int LOGS = 2000;
 
   @Test
@@ -25,31 +25,31 @@ class InterruptedRefoldTest {
     for (int seed = 0; seed < LOGS; seed++) {
       var random = new Random(seed);
       var history = new History(random);
-      var store = new ArrayList<>(history.log.subList(0, random.nextInt(history.durable + 1)));
+      var store = new ArrayList<>(history.log.subList(0, random.nextInt(history.committed + 1)));
       for (int crashes = random.nextInt(4); crashes >= 0; crashes--) {
-        var folds = new ArrayList<Store.Fold>();
-        FoundDisk refolded = Refold.into(folds::addAll, history.diskWith(store));
+        var applies = new ArrayList<Store.Apply>();
+        FoundDisk reapplied = Reapply.into(applies::addAll, history.diskWith(store));
         var flushed = new ArrayList<>(store);
-        int kept = random.nextInt(folds.size() + 1);
-        folds.subList(0, kept).forEach(fold -> apply(fold, flushed));
-        folds.forEach(fold -> apply(fold, store));
+        int kept = random.nextInt(applies.size() + 1);
+        applies.subList(0, kept).forEach(apply -> apply(apply, flushed));
+        applies.forEach(apply -> apply(apply, store));
 
-        Replay replay = Objects.requireNonNull(Replay.of(refolded, (_, _, _) -> {}).get(0));
+        Replay replay = Objects.requireNonNull(Replay.of(reapplied, (_, _, _) -> {}).get(0));
         ShardLog tail = replay.log;
         List<Entry> held = tail.slice(tail.base().position(), tail.end(), Long.MAX_VALUE);
         assertThat(replay.hasGap).as("a gap with seed %d", seed).isFalse();
         assertThat(names(Stream.concat(store.stream(), held.stream()).toList()))
             .as("the log of seed %d", seed)
             .isEqualTo(names(history.log));
-        assertThat(store.size()).isGreaterThanOrEqualTo(history.durable);
+        assertThat(store.size()).isGreaterThanOrEqualTo(history.committed);
         store.subList(flushed.size(), store.size()).clear();
       }
     }
   }
 
-  private static void apply(Store.Fold fold, List<Entry> store) {
-    fold.changes().forEach(changes -> store.add(new Entry(changes[0], changes)));
-    assertThat(endOf(store)).isEqualTo(fold.through());
+  private static void apply(Store.Apply apply, List<Entry> store) {
+    apply.changes().forEach(changes -> store.add(new Entry(changes[0], changes)));
+    assertThat(endOf(store)).isEqualTo(apply.through());
   }
 
   private static LogPoint endOf(List<Entry> log) {
@@ -63,7 +63,7 @@ class InterruptedRefoldTest {
   /** A follower whose owners' logs branch off each other, also below their barriers (D4). */
   private static final class History {
     final List<Entry> log = new ArrayList<>();
-    int durable;
+    int committed;
     private final Random random;
     private final List<List<Entry>> ownersLogs = new ArrayList<>();
     private final List<byte[]> records = new ArrayList<>();
@@ -76,20 +76,20 @@ class InterruptedRefoldTest {
         switch (random.nextInt(4)) {
           case 0 -> follow(newOwner(owner.subList(0, random.nextInt(owner.size() + 1))));
           case 1 -> follow(owner);
-          case 2 -> writeAfter(durable); // As a checkpoint does.
+          case 2 -> writeAfter(committed); // As a checkpoint does.
           default -> {
-            durable = random.nextInt(durable, Math.min(durable + 3, log.size()) + 1);
-            records.add(new LogRecord.Durable(0, endOf(log.subList(0, durable))).encode());
+            committed = random.nextInt(committed, Math.min(committed + 3, log.size()) + 1);
+            records.add(new LogRecord.Committed(0, endOf(log.subList(0, committed))).encode());
           }
         }
       }
     }
 
     FoundDisk diskWith(List<Entry> store) {
-      var folded = new TreeMap<Integer, LogPoint>();
-      folded.put(0, endOf(store));
+      var applied = new TreeMap<Integer, LogPoint>();
+      applied.put(0, endOf(store));
       var shelf = new ListShelf(random.nextInt(1000));
-      return new FoundDisk(new Store.Checkpoint(1, 0), folded, records, 0, false, shelf);
+      return new FoundDisk(new Store.Checkpoint(1, 0), applied, records, 0, false, shelf);
     }
 
     private List<Entry> newOwner(List<Entry> inherited) {
@@ -108,7 +108,7 @@ class InterruptedRefoldTest {
           && log.get(agreed).epoch() == owner.get(agreed).epoch()) {
         agreed++;
       }
-      if (agreed < durable || agreed == owner.size()) {
+      if (agreed < committed || agreed == owner.size()) {
         return;
       }
       if (agreed < log.size()) {
