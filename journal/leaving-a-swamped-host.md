@@ -7,3 +7,5 @@ On one machine a hot show left its small owner in 0.8 s, and among 33 machines i
 The first run left the small hosts as the limit, which one machine cannot show either. **Under the sale, do waves, a longer linger or nicer compilers lower their p99? Should the large hosts keep their other shards, and does a successor without any recover sooner?** And what are the waits on hosts of four cores?
 
 The second set of machines was lost to a starved host before any power was cut. **With the final code, what do the sale, the power cuts, a sale with no large host and hosts of four cores give?**
+
+Those two-core hosts were too slow to show anything else. **On hosts of four cores, what are the waits, and why is a successor slow?**

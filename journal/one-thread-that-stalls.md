@@ -21,6 +21,8 @@ An owner with 8 cores has two threads for calls. We stopped the second for 350 m
 So a stall of one thread gives the same picture, and the fleet's worst moment falls where such a stall would have had to be. That is a match and no proof: the fleet's cause was never recorded.
 By the contract those charges were in doubt, since the owner stood still for 300 ms during their attempts. Only nobody outside could see it.
 
+**The fleet's cause was probably another.** A later sale among 33 hosts had 802 such holds, the first again from the 30th second, and the new log line named broken streams: [the provider had taken our resets for an attack](too-many-resets.md).
+
 ## Options
 
 | | why, or why not |
