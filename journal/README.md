@@ -131,7 +131,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.
 - [When a node is cut off](cut-off-nodes.md): failing its probes without making every node fail them.
 - [A sale that nobody announced](an-unannounced-sale.md): counting demand where it enters, and a move in a second.
-- [A write in the fleet](a-write-in-the-fleet.md): what it costs, and each lever's own gain.
+- [A write in the fleet](a-write-in-the-fleet.md): what it costs, and each lever's own gain. [Rides and waves](rides-and-waves.md): fewer packets, and why no schedule halves the CPU.
+- [Leaving a swamped host](leaving-a-swamped-host.md): a pause, starved machines, and 1,000 hosts on paper. [Too many resets](too-many-resets.md) made a provider hang up.
 - [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
 - [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
 
