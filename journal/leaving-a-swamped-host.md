@@ -41,7 +41,7 @@ The sets of machines differ more than the changes do, so **only the move's gain 
 | third | starved hosts are avoided | 0.9 | 104 | 5 | never | about 2,300 | 127; 250 to 2,300 |
 | third | but are a last resort | 1.0 | 2.0 | 5 | never | about 2,300 | 186; 300 to 1,500 |
 | third | others go to owners, and a host is destroyed | 1.2 | 2.9 | 5 | never | 2,130 | 90; 432 |
-FOURROW
+| fourth | small hosts of four cores | 0.7 | 2.4 | 4 | 4 s | 50 to 160 by the second | 37; 47 to 95 |
 
 The second set's first run had [802 late holds](too-many-resets.md). We failed to keep the verdict of its other run. No other run had a wrong answer.
 
@@ -79,7 +79,9 @@ The large hosts were refused direct I/O, so that a missing sync could show. **No
 | the owner, after 71 s, back in 5 s | it was replaced within a second | 11,000 to 19,000 answers a second for 20 s, and a backlog still after 45 s |
 | all three, after 116 s, back in 2 s | 15 s | 37,000 a second when the load ended, 18 s later |
 
-FOURCUT
+**The successor is the bottleneck, and that is not cured.** Among hosts of four cores, a cut after 31 s stalled the show for 0.6 s. It then mostly answered 6,000 to 20,000 a second for 36 s. Nothing was lost or given up, but one buyer waited 56 s.
+Early in that time the successor's turns took 1.0 cores, its collector 1.1, its loop 0.5 and its compiler 0.2, and its host withheld 0.9. Other shards had a quarter of the turns' time, and the show's turns were ordinary ones.
+That machine was also called starved, before the sale and again 33 s after the cut, and yet it kept the show. We did not find out why. So a slow machine may explain this run, and we have not tried a cut with emptied followers.
 
 ## With no large host
 

@@ -51,7 +51,7 @@ Other machines, one run each after 80 s of warm-up, eight minutes apart, and wit
 | with rides | 382 | 419 | 119 | 2.81 | 0.54 | 15; 158 |
 | 2a26d29 | 422 | 517 | 193 | 4.73 | 0.90 | 22; 328 |
 
-FOURCORE
+**Four cores do not meet their goals either.** Thirty such hosts, beside three of eight cores, had a p50 of 9 ms and a p99 of 37 just before a sale, and the gate's p99 was 20 at most. We wanted 20 and 10. That was one run, within a minute of the load's start, and two hosts were starved for a part of it.
 
 ## What is left
 

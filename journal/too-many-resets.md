@@ -16,7 +16,7 @@ A test with 300 time-outs against a Netty server broke calls in the same way. Th
 |---|---|
 | Turn the defence off in the benchmark's provider | No. Real services have it too. |
 | Give an attempt up without a reset | No. The service would go on to answer a call that nobody listens for, and believe that it had been heard. |
-| **Retire the connection early** | It costs a new connection for each 32 time-outs. Two later sales of 150 s had no such holds. |
+| **Retire the connection early** | It costs a new connection for each 32 time-outs. No later sale had such holds, though in the two longest a takeover excused some late ones. |
 
 The calls under way on a retired connection may still time out. If over 168 of them do, as when a service falls silent, it can still hang up on the rest.
 
