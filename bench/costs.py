@@ -18,7 +18,7 @@ from threads import threads_of
 # Totals since some start, or else what they grew by in a second.
 Counts = dict[str, float]
 
-SOCKET = re.compile(r"pid=(\d+),.*\n.* segs_out:(\d+) segs_in:\d+(?: data_segs_out:(\d+))?")
+SOCKET = re.compile(r":(\d+) +\S+ +users:.*?pid=(\d+),.*\n.* segs_out:(\d+) segs_in:\d+(?: data_segs_out:(\d+))?")
 COMPILERS = re.compile(r"cpu C[12] ")
 
 
@@ -29,8 +29,9 @@ def sample(pids: list[int]) -> Counts:
             counts[f"cpu {thread.kind}"] += thread.ran
             counts[f"switches {thread.kind}"] += thread.wakeups
     sockets = subprocess.run(["ss", "-tinpH"], capture_output=True, text=True, check=True).stdout
-    for owner, segments, with_data in SOCKET.findall(sockets):
+    for port, owner, segments, with_data in SOCKET.findall(sockets):
         if int(owner) in pids:
+            counts["http bare"] += (int(segments) - int(with_data or 0)) * (port == "7000")
             counts["packets"] += int(segments)
             counts["bare acknowledgments"] += int(segments) - int(with_data or 0)
     cores = {f"cpu{core}" for pid in pids for core in os.sched_getaffinity(pid)}

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class Copysets {
   /** How many others a typical node shares shards with, where the cluster has that many. */
-  private static final int NEIGHBOURS = 16;
+  private static final int NEIGHBOURS = Integer.getInteger("neighbours", 16);
 
   private final List<Host> hosts = new ArrayList<>();
   private final int replicas;

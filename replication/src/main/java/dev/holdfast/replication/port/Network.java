@@ -23,6 +23,11 @@ public interface Network {
    */
   void send(NodeId to, Lane lane, byte[] frame);
 
+  /** As {@link #send} in the live lane, but the frame may wait a little for a packet to share. */
+  default void sendAtLeisure(NodeId to, byte[] frame) {
+    send(to, Lane.LIVE, frame);
+  }
+
   /** Whether the live link could take more without growing a long queue. */
   boolean hasRoom(NodeId to);
 

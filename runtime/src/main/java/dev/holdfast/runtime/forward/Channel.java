@@ -26,6 +26,7 @@ final class Channel {
   private NodeId lastVia;
   private long lastAtNanos;
   private long sent;
+  private boolean isAwaited;
 
   private long peerRun;
   private long received;
@@ -73,6 +74,7 @@ final class Channel {
       unsent = new Encoder(512).tag(Forwarder.PROTOCOL);
       new Header(++sent, peerRun, gapsSeen).write(unsent);
     }
+    isAwaited |= !((note instanceof Note.Run run && run.errand() instanceof Invocation.Delivery it && it.canWait()) || (note instanceof Note.Done done && done.outcome() == Outcome.Receipt.ACCEPTED));
     note.write(unsent);
     if (unsent.size() >= FRAME_BYTES) {
       flush();
@@ -87,7 +89,12 @@ final class Channel {
     if (unsent != null) {
       byte[] frame = unsent.toBytes();
       unsent = null;
-      network.send(peer, Network.Lane.LIVE, frame);
+      if (isAwaited) {
+        network.send(peer, Network.Lane.LIVE, frame);
+      } else {
+        network.sendAtLeisure(peer, frame);
+      }
+      isAwaited = false;
     }
   }
 

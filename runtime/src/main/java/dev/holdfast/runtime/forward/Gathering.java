@@ -80,6 +80,15 @@ final class Gathering implements Network {
   }
 
   @Override
+  public void sendAtLeisure(NodeId to, byte[] frame) {
+    if (ways.containsKey(to) || bundles.has(to)) {
+      send(to, Lane.LIVE, frame);
+    } else {
+      network.sendAtLeisure(to, frame);
+    }
+  }
+
+  @Override
   public boolean hasRoom(NodeId to) {
     Way way = ways.isEmpty() ? null : ways.get(to);
     return network.hasRoom(way == null ? to : way.gatherer);

@@ -1,5 +1,6 @@
 package dev.holdfast.server.disk;
 
+import dev.holdfast.replication.wire.Knobs;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.WriteAheadLog;
@@ -33,6 +34,7 @@ public final class SegmentedLog implements WriteAheadLog {
   // The loop's.
   private List<byte[]> appended = new ArrayList<>();
   private long end;
+  private int underWay;
 
   // Written by the log's thread alone.
   private volatile Totals totals = new Totals(0, 0, 0, 0);
@@ -65,7 +67,17 @@ public final class SegmentedLog implements WriteAheadLog {
 
   @Override
   public void sync(Runnable synced) {
-    requests.add(new Request(appended, synced));
+    if (Knobs.syncsInline == 1 && underWay == 0) {
+      try {
+        write(List.of(new Request(appended, synced)));
+      } catch (IOException e) {
+        throw new IllegalStateException(e);
+      }
+      loop.execute(synced);
+    } else {
+      underWay++;
+      requests.add(new Request(appended, () -> { underWay--; synced.run(); }));
+    }
     appended = new ArrayList<>();
   }
 

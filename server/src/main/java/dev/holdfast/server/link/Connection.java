@@ -1,5 +1,6 @@
 package dev.holdfast.server.link;
 
+import dev.holdfast.server.loop.Cadence;
 import dev.holdfast.host.log.Halt;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network.Lane;
@@ -60,6 +61,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long unsentBytes;
   private boolean awaitingFlush;
   private boolean leaving;
+  private boolean isRiding;
+  private boolean owesTime;
+  long flushes;
   private int quietTicks;
   private int silentTicks;
   private int unusedTicks;
@@ -106,7 +110,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (stagedBytes >= Packet.FULL_BYTES) {
       writeStaged();
     }
-    if (!awaitingFlush) {
+    if (links.isAtLeisure) {
+      if (!isRiding) {
+        isRiding = true;
+        links.flushAtLeisure(this);
+      }
+    } else if (!awaitingFlush) {
       awaitingFlush = true;
       links.flushLater(this);
     }
@@ -114,11 +123,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   void flush() {
     awaitingFlush = false;
+    isRiding = false;
+    flushes++;
+    if (owesTime && !staged.isEmpty()) {
+      owesTime = false;
+      staged.add(Cadence.frame());
+    }
     writeStaged();
     channel.flush();
   }
 
   void tick(LinkTimings timings) {
+    owesTime = true;
     if (++silentTicks > timings.silentTicks()) {
       drop();
     } else if (peer != null && !leaving) {

@@ -1,5 +1,6 @@
 package dev.holdfast.server.link;
 
+import dev.holdfast.replication.wire.Knobs;
 import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.NodeId;
@@ -112,6 +113,21 @@ public final class Links implements Network {
     }
   }
 
+  boolean isAtLeisure;
+  private record Ride(Connection connection, long packet, long dueAtNanos) {}
+  private final Queue<Ride> rides = new ArrayDeque<>();
+
+  @Override
+  public void sendAtLeisure(NodeId to, byte[] frame) {
+    isAtLeisure = Knobs.rideMillis > 0;
+    send(to, Lane.LIVE, frame);
+    isAtLeisure = false;
+  }
+
+  void flushAtLeisure(Connection connection) {
+    rides.add(new Ride(connection, connection.flushes, System.nanoTime() + Knobs.rideMillis * 1_000_000));
+  }
+
   @Override
   public boolean hasRoom(NodeId to) {
     Link link = live.get(to);
@@ -134,6 +150,12 @@ public final class Links implements Network {
   public void flush() {
     for (Connection next = unflushed.poll(); next != null; next = unflushed.poll()) {
       next.flush();
+    }
+    while (!rides.isEmpty() && System.nanoTime() - rides.element().dueAtNanos >= 0) {
+      Ride ride = rides.remove();
+      if (ride.connection.flushes == ride.packet) {
+        ride.connection.flush();
+      }
     }
   }
 
