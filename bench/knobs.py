@@ -25,8 +25,18 @@ def schedule(pids, variant):
             except OSError:
                 pass
 
+def sample(pids):
+    """Without ss, which takes a busy host so long that it falls behind the schedule. DEVICE is the network's."""
+    counts = Counter()
+    for thread in costs.threads_of(Path(f"/proc/{pids[0]}")).values():
+        counts[f"cpu {thread.kind}"] += thread.ran
+        counts[f"switches {thread.kind}"] += thread.wakeups
+    counts["packets"] = int(Path("/sys/class/net", os.environ["DEVICE"], "statistics/tx_packets").read_text())
+    seconds = [int(ticks) / 100 for ticks in open("/proc/stat").readline().split()[1:]]
+    counts.update(machine=sum(seconds[:3]) + sum(seconds[5:7]), steal=seconds[7], time=time.monotonic())
+    return counts
+
 if sys.argv[1] == "run":
-    os.nice(10)
     file, start, length, rounds, variants, *pids = sys.argv[2:]
     at, length, pids, draw, out = float(start), float(length), [int(p) for p in pids], random.Random(1), []
     for _ in range(int(rounds)):
@@ -35,9 +45,9 @@ if sys.argv[1] == "run":
             Path(file).write_text(variant)
             schedule(pids, variant)
             time.sleep(0.3)
-            first = costs.sample(pids)
+            first = sample(pids)
             time.sleep(max(0, at + length - 0.1 - time.time()))
-            out.append([variant, at, at + length, costs.per_second(first, costs.sample(pids))])
+            out.append([variant, at, time.time(), costs.per_second(first, sample(pids))])
             at += length
     print(json.dumps(out))
 else:
@@ -52,10 +62,10 @@ else:
         for host in hosts:
             sums[variant].update(host[i][3])
         waits[variant] += [l for l in lines if begin + 1.7 < l[0] < end + 0.3]
-    print("variant                                node loop turn  log call store   gc  else steal  pkts bare http  sw syncsw p50  p99 gate")
+    print("variant                                node loop turn  log call store   gc  else steal  pkts  sw syncsw p50  p99 gate")
     for variant, s in sorted(sums.items()):
         e = {k: v / turns[variant] / float(writes) for k, v in s.items()}
         us = lambda p: 1e6 * sum(v for k, v in e.items() if re.match(p, k))
         w = [statistics.median(l[i] for l in waits[variant]) if waits[variant] else 0 for i in (1, 2, 3)]
         print(f"{variant:38} {us('cpu (?!C[12] )'):4.0f} {us('cpu loop'):4.0f} {us('cpu turn'):4.0f} {us('cpu log'):4.0f} {us('cpu calls'):4.0f} {us('cpu store$'):5.0f} {us('cpu Z'):4.0f}"
-              f" {us('machine') - us('cpu '):5.0f} {us('steal'):5.0f} {e['packets']:5.2f} {e['bare acknowledgments']:4.2f} {e['http bare']:4.2f} {us('switches') / 1e6:4.1f} {us('switches log') / 1e6:4.1f} {w[0]:5.1f} {w[1]:4.1f} {w[2]:4.1f}")
+              f" {us('machine') - us('cpu '):5.0f} {us('steal'):5.0f} {e['packets']:5.2f} {us('switches') / 1e6:4.1f} {us('switches log') / 1e6:4.1f} {w[0]:5.1f} {w[1]:4.1f} {w[2]:4.1f}")
