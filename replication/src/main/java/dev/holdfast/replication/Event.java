@@ -9,6 +9,7 @@ public record Event(Kind kind, int shard, long epoch) {
     CLAIM_ABANDONED,
     SERVING,
     FENCED,
+    EVACUATING,
     HANDING_OVER,
     TAIL_CUT,
     STARTED_UNPROVEN,

@@ -49,7 +49,7 @@ public interface Ownership {
   boolean isAtStandstill();
 
   /**
-   * True while the shard is being handed over. New requests should wait elsewhere, and all that was
+   * True while the shard is leaving this node. New requests should wait elsewhere, and all that was
    * taken on goes on as usual. The pause ends in a fence, or in {@link OwnershipListener#resumed}.
    */
   boolean isPaused();

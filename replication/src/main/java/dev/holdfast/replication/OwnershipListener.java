@@ -5,10 +5,10 @@ public interface OwnershipListener {
   /** The durable position, the folded position or the confirmed round has moved. */
   void advanced();
 
-  /** Whether some request that was taken on is unanswered, and would be repeated after a fence. */
-  boolean hasWorkInHand();
+  /** How many requests that were taken on are unanswered, and would be repeated after a fence. */
+  int requestsInHand();
 
-  /** Nothing came of a handover, and the tenure goes on. */
+  /** Nothing came of a pause, and the tenure goes on. */
   void resumed();
 
   /** G4: the tenure is over for good. What was not yet durable may or may not survive. */

@@ -1,5 +1,6 @@
 package dev.holdfast.replication.upkeep;
 
+import java.util.HashMap;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -24,6 +25,7 @@ final class Draft {
   private final Map<Integer, Integer> heats;
   private final Set<NodeId> onProbation;
   private final Set<Integer> moving = new HashSet<>();
+  private final Map<Integer, List<ReplicaId>> proposedVoters = new HashMap<>();
 
   /**
    * R6: while a rebuild has left a shard shut, a node may be running without its volume. Whatever
@@ -133,12 +135,12 @@ final class Draft {
 
   /** The other voters that are available. */
   Stream<Station> staying(ShardMetadata record, Station leaving) {
-    return record.voters().stream()
+    return votersOf(record).stream()
         .map(voter -> stations.get(voter.node()))
         .filter(s -> s != null && !s.equals(leaving));
   }
 
-  /** Notes a move, and returns its proposal. */
+  /** Notes a move, and returns a proposal that includes the shard's earlier ones of this round. */
   Message.Move swap(ShardMetadata record, Station from, Station to) {
     markMoving(record);
     staying(record, from).forEach(other -> to.neighbours.add(other.member.node()));
@@ -147,7 +149,12 @@ final class Draft {
     to.arriving++;
     from.heat -= heat(record);
     to.heat += heat(record);
-    return new Message.Move(record, record.votersWith(to.member.replica(), from.member.replica()));
+    List<ReplicaId> voters =
+        votersOf(record).stream()
+            .map(voter -> voter.node().equals(from.member.node()) ? to.member.replica() : voter)
+            .toList();
+    proposedVoters.put(record.shard(), voters);
+    return new Message.Move(record, voters);
   }
 
   /** Notes a handover, and returns its proposal. */
@@ -164,6 +171,10 @@ final class Draft {
   long inZoneOf(Station station, ShardMetadata record, Station leaving) {
     String zone = station.member.zone();
     return staying(record, leaving).filter(other -> other.member.zone().equals(zone)).count();
+  }
+
+  private List<ReplicaId> votersOf(ShardMetadata record) {
+    return proposedVoters.getOrDefault(record.shard(), record.voters());
   }
 
   private void markMoving(ShardMetadata record) {

@@ -38,7 +38,7 @@ final class HotMoves {
     busy.sort(Comparator.comparingInt(shard -> -draft.heat(shard.record())));
     var moves = new ArrayList<Message.WithRecord>();
     for (Owned shard : busy) {
-      handOverToLarger(shard).or(() -> replaceFollower(shard)).ifPresent(moves::add);
+      handOverToLarger(shard).or(() -> replaceFollowers(shard)).ifPresent(moves::add);
     }
     return moves;
   }
@@ -56,14 +56,21 @@ final class HotMoves {
         .map(follower -> draft.handOver(shard.record(), owner, follower));
   }
 
-  private Optional<Message.WithRecord> replaceFollower(Owned shard) {
+  /** A larger owner replaces them all at once, since each second adds to what it must copy. */
+  private Optional<Message.WithRecord> replaceFollowers(Owned shard) {
     ShardMetadata record = shard.record();
-    return draft
-        .staying(record, shard.owner())
-        .filter(from -> draft.isMovable(record) && isHotFor(from, shard))
-        .flatMap(from -> roomier(record, from).map(to -> List.of(from, to)).stream())
-        .findFirst()
-        .map(pair -> draft.swap(record, pair.getFirst(), pair.getLast()));
+    if (!draft.isMovable(record)) {
+      return Optional.empty();
+    }
+    Optional<Message.WithRecord> move = Optional.empty();
+    for (Station from : draft.staying(record, shard.owner()).toList()) {
+      boolean isDue = isHotFor(from, shard) && (move.isEmpty() || from.size < shard.owner().size);
+      Optional<Station> to = isDue ? roomier(record, from) : Optional.empty();
+      if (to.isPresent()) {
+        move = Optional.of(draft.swap(record, from, to.get()));
+      }
+    }
+    return move;
   }
 
   private Optional<Station> roomier(ShardMetadata record, Station from) {

@@ -186,8 +186,8 @@ public final class ShardEngine {
     queues.fence();
   }
 
-  boolean hasErrands() {
-    return errands > 0;
+  int errands() {
+    return errands;
   }
 
   void tick(long nowNanos) {

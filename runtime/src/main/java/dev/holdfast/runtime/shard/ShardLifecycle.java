@@ -83,8 +83,8 @@ final class ShardLifecycle implements OwnershipListener {
   }
 
   @Override
-  public boolean hasWorkInHand() {
-    return tenant != null && tenant.hasErrands();
+  public int requestsInHand() {
+    return tenant == null ? 0 : tenant.errands();
   }
 
   @Override

@@ -99,6 +99,7 @@ public final class ShardMonitor {
       case CLAIM_ABANDONED -> "Gave up a claim";
       case SERVING -> "Now the owner, and serving";
       case FENCED -> "Fenced, and no longer serving";
+      case EVACUATING -> "Swamped, and pausing to move to a larger node";
       case HANDING_OVER -> "Handing over";
       case TAIL_CUT -> "Cut off entries that no majority had";
       case STARTED_UNPROVEN -> "Untrusted until caught up, as nothing proves the disk current";

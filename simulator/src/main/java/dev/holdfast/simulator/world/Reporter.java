@@ -120,7 +120,7 @@ final class Reporter {
       case CLAIM_ABANDONED -> Moment.CLAIM_ABANDONED;
       case SERVING -> Moment.TAKEOVER;
       case FENCED -> Moment.OWNER_FENCED;
-      case HANDING_OVER -> Moment.HANDOVER;
+      case EVACUATING, HANDING_OVER -> Moment.HANDOVER;
       case TAIL_CUT -> Moment.TAIL_TRUNCATED;
       case STARTED_UNPROVEN -> Moment.UNPROVEN_RESTART;
       case STARTED_LOST -> Moment.LOST_RESTART;

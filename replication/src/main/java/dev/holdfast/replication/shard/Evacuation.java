@@ -1,0 +1,97 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.Event;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+
+/**
+ * Pauses a shard that has swamped its owner, while it is copied to a larger node. An owner that
+ * went on would answer a small part of the crowd, and leave the copy so little CPU that the rest
+ * waited several times as long. See journal/leaving-a-swamped-host.md.
+ *
+ * <p>The pause begins before the balancer has proposed anything, since by then the owner would have
+ * taken on seconds of work. It is short unless a move follows, and bounded even then.
+ */
+final class Evacuation {
+  /** A tenth of a second's work or more, so a pause in vain adds to waits that are long anyway. */
+  private static final int SWAMPING_REQUESTS_PER_CORE = 256;
+
+  /** An owner whose queue takes longer to grow is answering much of its crowd, and goes on. */
+  private static final long SWAMPING_NANOS_MAX = 200_000_000;
+
+  /** A shard that takes longer to copy must serve meanwhile. */
+  private static final int PAUSE_SILENCES_MAX = 3;
+
+  private enum Step {
+    READY,
+    PAUSING,
+    /** Serving for a grace period, so that a shard which cannot move is seldom paused. */
+    BACKING_OFF
+  }
+
+  private final Replica replica;
+  private final Host host;
+  private final Owner owner;
+  private Step step = Step.READY;
+  private long calmAt;
+  private long pausedAt;
+
+  Evacuation(Replica replica, Owner owner) {
+    this.replica = replica;
+    this.host = replica.host;
+    this.owner = owner;
+    calmAt = host.now();
+  }
+
+  boolean isPausing() {
+    return step == Step.PAUSING;
+  }
+
+  void tick() {
+    switch (step) {
+      case READY -> {
+        if (isSwamped()
+            && host.roster().available().stream().map(Member::node).anyMatch(this::isLarger)) {
+          step = Step.PAUSING;
+          pausedAt = host.now();
+          replica.report(Event.Kind.EVACUATING);
+        }
+      }
+      case PAUSING -> {
+        if (host.hasPassed(pauseNanosMax(), pausedAt)) {
+          step = Step.BACKING_OFF;
+          owner.resume();
+        }
+      }
+      case BACKING_OFF -> {
+        if (host.hasPassed(host.settings.repairGraceNanos(), pausedAt)) {
+          step = Step.READY;
+        }
+      }
+    }
+  }
+
+  private long pauseNanosMax() {
+    boolean hasWayOut = replica.record().members().stream().anyMatch(this::isLarger);
+    return (hasWayOut ? PAUSE_SILENCES_MAX : 1) * host.settings.silenceNanos();
+  }
+
+  private boolean isSwamped() {
+    int inHand = owner.requestsInHand();
+    if (inHand < SWAMPING_REQUESTS_PER_CORE / 2) {
+      calmAt = host.now();
+      return false;
+    }
+    return !host.hasPassed(SWAMPING_NANOS_MAX, calmAt)
+        && inHand / SWAMPING_REQUESTS_PER_CORE >= capacityOf(host.self.node());
+  }
+
+  private boolean isLarger(NodeId node) {
+    return capacityOf(node) > capacityOf(host.self.node());
+  }
+
+  private int capacityOf(NodeId node) {
+    Member member = host.roster().members().get(node);
+    return member == null ? 0 : member.capacity();
+  }
+}
