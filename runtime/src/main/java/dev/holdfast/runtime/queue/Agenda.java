@@ -28,6 +28,10 @@ final class Agenda {
 
   private long added;
 
+  // No alarm lies outside these. Each tick asks every agenda, and would miss its cache in the sets.
+  private long earliestMillis = Lane.NEVER;
+  private long latestMillis = Long.MIN_VALUE;
+
   private record Alarm(long millis, long order, ObjectAddress object) implements Comparable<Alarm> {
     @Override
     public int compareTo(Alarm other) {
@@ -47,6 +51,8 @@ final class Agenda {
     Alarm alarm = old != null && old.millis <= millis ? old : new Alarm(millis, added++, object);
     if (alarm.millis != Lane.NEVER) {
       alarms.put(object, alarm);
+      earliestMillis = Math.min(earliestMillis, alarm.millis);
+      latestMillis = Math.max(latestMillis, alarm.millis);
       (isInMemory ? awake : asleep).add(alarm);
       trim();
     }
@@ -63,7 +69,7 @@ final class Agenda {
    * Returns the first object whose alarm is due, or is after {@code implausibleMillis}, or null.
    */
   @Nullable ObjectAddress firstDue(long nowMillis, long implausibleMillis) {
-    if (alarms.isEmpty()) {
+    if (earliestMillis > nowMillis && latestMillis <= implausibleMillis) {
       return null;
     }
     Alarm first = null;
@@ -74,6 +80,8 @@ final class Agenda {
         first = set.first();
       }
     }
+    earliestMillis = first == null ? Lane.NEVER : first.millis;
+    latestMillis = Math.min(latestMillis, implausibleMillis);
     return first != null && first.millis <= nowMillis ? first.object : null;
   }
 
