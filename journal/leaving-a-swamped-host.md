@@ -1,0 +1,5 @@
+# Leaving a swamped host
+
+## The question for separate machines
+
+On one machine a hot show left its small owner in 0.8 s, and among 33 machines in 4, because there the owner's network shares its two cores. **Does a pause bring that under 1.5 s, and the backlog under ten?**
