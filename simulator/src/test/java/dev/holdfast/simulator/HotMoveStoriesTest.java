@@ -1,5 +1,9 @@
 package dev.holdfast.simulator;
 
+import java.util.function.Predicate;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.core.Moment;
 import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
@@ -16,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class HotMoveStoriesTest extends Stories {
   private static final long CROWD_GAP = micros(600);
   private static final int SEATS_WANTED = 200;
+  private static final int LAST_SEAT = 999;
 
   private List<Machine> large;
   private int asked;
@@ -52,13 +57,90 @@ class HotMoveStoriesTest extends Stories {
 
   @Test
   void theMoveGoesOnWhenItsOwnerDiesHalfWay() {
-    Withheld copy = withhold(from(a).and(any(Message.Append.class)).and(to(b).or(to(c)).negate()));
+    Withheld copy = withhold(copyToLargeNode());
     assertThat(sellUntil(() -> !copy.frames.isEmpty(), millis(700), CROWD_GAP)).isTrue();
 
     a.kill();
 
     assertThat(sellUntil(() -> large.contains(owner()), seconds(2), CROWD_GAP)).isTrue();
     itEndsWell();
+  }
+
+  @Test
+  void theLargeOwnerReplacesBothFollowersInOneChange() {
+    assertThat(sellUntil(() -> large.contains(owner()), millis(700), CROWD_GAP)).isTrue();
+    long changes = world.story.countOf(Moment.CHANGE_SETTLED);
+
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(1), CROWD_GAP)).isTrue();
+    assertThat(world.story.countOf(Moment.CHANGE_SETTLED)).isEqualTo(changes + 1);
+  }
+
+  @Test
+  void aSwampedOwnerLeavesFurtherBuyersToTheLargeNode() {
+    Withheld copy = withhold(copyToLargeNode());
+    swamp();
+    Errand later = ask(b, LAST_SEAT);
+    pass(seconds(1));
+    assertThat(later.outcome()).isEmpty();
+
+    copy.release();
+    assertThat(answer(later).status()).isEqualTo(201);
+    assertThat(large).contains(owner());
+    itEndsWell();
+  }
+
+  @Test
+  void anOwnerWhoseCopyTakesLongServesAgainAndDoesNotPauseTwice() {
+    withhold(copyToLargeNode());
+    swamp();
+    Errand later = ask(b, LAST_SEAT);
+    pass(millis(1900));
+    assertThat(later.outcome()).isPresent();
+
+    swamp();
+    assertIsAnsweredAtOnce(ask(b, LAST_SEAT));
+    assertThat(owner()).isSameAs(a);
+    itEndsWell();
+  }
+
+  @Test
+  void aSwampedOwnerThatIsNotMovedServesAgainSooner() {
+    loseCoordinator(a);
+    swamp();
+    Errand later = ask(b, LAST_SEAT);
+    pass(millis(700));
+    assertThat(later.outcome()).isPresent();
+  }
+
+  @Test
+  void withNoLargerNodeASwampedOwnerGoesOn() {
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(2), CROWD_GAP)).isTrue();
+    swamp();
+    assertIsAnsweredAtOnce(ask(b, LAST_SEAT));
+  }
+
+  @Test
+  void aQueueThatGrowsSlowlyPausesNothing() {
+    Withheld acks = withhold(any(Message.Ack.class));
+    sellUntil(() -> false, seconds(1), 4 * CROWD_GAP);
+    acks.release();
+    assertIsAnsweredAtOnce(ask(b, LAST_SEAT));
+  }
+
+  private Predicate<Frame> copyToLargeNode() {
+    return from(a).and(any(Message.Append.class)).and(to(b).or(to(c)).negate());
+  }
+
+  /** The owner has a crowd in hand for a few ticks. */
+  private void swamp() {
+    Withheld acks = withhold(any(Message.Ack.class));
+    sellUntil(() -> false, millis(60), micros(40));
+    acks.release();
+  }
+
+  private void assertIsAnsweredAtOnce(Errand errand) {
+    pass(millis(100));
+    assertThat(errand.outcome()).isPresent();
   }
 
   private boolean isOnLargeNodes() {
