@@ -23,6 +23,14 @@ public interface Network {
    */
   void send(NodeId to, Lane lane, byte[] frame);
 
+  /**
+   * Sends a frame in the live lane, and in order, but lets it wait some 40 ms for a packet that
+   * leaves anyway.
+   */
+  default void sendAtLeisure(NodeId to, byte[] frame) {
+    send(to, Lane.LIVE, frame);
+  }
+
   /** Whether the live link could take more without growing a long queue. */
   boolean hasRoom(NodeId to);
 

@@ -149,8 +149,7 @@ final class AppendStream {
     if (ackWanted || !awaitsAck()) {
       activeAt = host.now();
     }
-    host.send(
-        node,
+    var append =
         new Message.Append(
             replica.shard(),
             replica.epoch(),
@@ -161,7 +160,12 @@ final class AppendStream {
             replica.copy.retained().retainAfter(),
             round,
             contact.trustAt,
-            isAwaited));
+            isAwaited);
+    if (isAwaited) {
+      host.send(node, append);
+    } else {
+      host.sendAtLeisure(node, append);
+    }
     isUnhurried = !isAwaited;
     sent += entries.size();
     sentRound = round;

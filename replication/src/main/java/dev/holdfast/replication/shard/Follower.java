@@ -1,5 +1,6 @@
 package dev.holdfast.replication.shard;
 
+import java.util.function.BiConsumer;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.NodeId;
@@ -207,12 +208,16 @@ final class Follower implements Role {
   private void sendLingeringAck() {
     isAckLingering = false;
     if (replica.hasRole(this)) {
-      flush();
+      acknowledge(host::sendAtLeisure);
     }
   }
 
   @Override
   public void flush() {
+    acknowledge(host::send);
+  }
+
+  private void acknowledge(BiConsumer<NodeId, Message> sender) {
     if (owner == null) {
       return;
     }
@@ -229,7 +234,7 @@ final class Follower implements Role {
             copy.trust());
     if (!ack.equals(lastAck)) {
       lastAck = ack;
-      host.send(owner, ack);
+      sender.accept(owner, ack);
     }
   }
 

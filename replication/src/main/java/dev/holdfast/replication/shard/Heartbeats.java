@@ -49,7 +49,7 @@ public final class Heartbeats {
     lines.remove(host.self.node());
     lines.forEach((node, serving) -> {
       host.tellOfProbation(node); // First, or the heartbeat would make this node look fit.
-      host.send(node, new Message.Heartbeat(serving, host.liveness.ownOutOfMemoryRun()));
+      host.sendAtLeisure(node, new Message.Heartbeat(serving, host.liveness.ownOutOfMemoryRun()));
     });
   }
 

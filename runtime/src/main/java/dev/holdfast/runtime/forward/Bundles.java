@@ -56,6 +56,10 @@ final class Bundles {
     }
   }
 
+  boolean isBundlingFor(NodeId to) {
+    return byNode.containsKey(to);
+  }
+
   boolean isEmpty() {
     return byNode.isEmpty();
   }

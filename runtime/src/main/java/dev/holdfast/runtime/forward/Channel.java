@@ -23,6 +23,7 @@ final class Channel {
   private final long ownRun;
   private final Network network;
   private @Nullable Encoder unsent;
+  private boolean isAwaited;
   private NodeId lastVia;
   private long lastAtNanos;
   private long sent;
@@ -67,12 +68,14 @@ final class Channel {
     this.network = network;
   }
 
-  /** Adds a note to the next frame. */
-  void add(Note note) {
+  /** Adds a note to the next frame, which is sent at leisure if all of its notes can wait. */
+  void add(Note note, boolean canWait) {
     if (unsent == null) {
       unsent = new Encoder(512).tag(Forwarder.PROTOCOL);
       new Header(++sent, peerRun, gapsSeen).write(unsent);
+      isAwaited = false;
     }
+    isAwaited |= !canWait;
     note.write(unsent);
     if (unsent.size() >= FRAME_BYTES) {
       flush();
@@ -87,7 +90,11 @@ final class Channel {
     if (unsent != null) {
       byte[] frame = unsent.toBytes();
       unsent = null;
-      network.send(peer, Network.Lane.LIVE, frame);
+      if (isAwaited) {
+        network.send(peer, Network.Lane.LIVE, frame);
+      } else {
+        network.sendAtLeisure(peer, frame);
+      }
     }
   }
 

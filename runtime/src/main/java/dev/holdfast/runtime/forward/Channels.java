@@ -24,12 +24,12 @@ final class Channels {
   }
 
   /** Adds a note to the next frame for a node. */
-  void add(NodeId node, Note note) {
+  void add(NodeId node, Note note, boolean canWait) {
     Channel channel = to(node);
     if (!channel.hasUnsent()) {
       unflushed.add(channel);
     }
-    channel.add(note);
+    channel.add(note, canWait);
   }
 
   void flush() {

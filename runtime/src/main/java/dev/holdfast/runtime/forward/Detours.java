@@ -92,6 +92,15 @@ public final class Detours implements Network {
   }
 
   @Override
+  public void sendAtLeisure(NodeId to, byte[] frame) {
+    if (isDirect(to)) {
+      network.sendAtLeisure(to, frame);
+    } else {
+      send(to, Lane.LIVE, frame);
+    }
+  }
+
+  @Override
   public boolean hasRoom(NodeId to) {
     Way way = ways.get(to);
     return network.hasRoom(way == null || way.via == null ? to : way.via);

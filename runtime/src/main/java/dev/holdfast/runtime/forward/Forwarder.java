@@ -206,6 +206,10 @@ public final class Forwarder {
   }
 
   void send(NodeId to, Note note) {
+    send(to, note, note instanceof Note.Run run && run.errand().canWait());
+  }
+
+  void send(NodeId to, Note note, boolean canWait) {
     if (to.equals(self.node())) {
       handle(self, note);
       return;
@@ -213,7 +217,7 @@ public final class Forwarder {
     if (note instanceof Note.Run) {
       count(Count.FORWARDED_REQUESTS);
     }
-    channels.add(to, note);
+    channels.add(to, note, canWait);
   }
 
   boolean hasRoom(NodeId node) {

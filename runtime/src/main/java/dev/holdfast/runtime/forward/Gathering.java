@@ -79,6 +79,16 @@ final class Gathering implements Network {
     }
   }
 
+  /** Frames that are bundled share their packets already, and none may pass them. */
+  @Override
+  public void sendAtLeisure(NodeId to, byte[] frame) {
+    if (ways.containsKey(to) || bundles.isBundlingFor(to)) {
+      send(to, Lane.LIVE, frame);
+    } else {
+      network.sendAtLeisure(to, frame);
+    }
+  }
+
   @Override
   public boolean hasRoom(NodeId to) {
     Way way = ways.isEmpty() ? null : ways.get(to);

@@ -25,6 +25,11 @@ public sealed interface Invocation {
         && (request.isProbe() || request.method().equals(Await.METHOD));
   }
 
+  /** Returns whether it and its outcome may each wait for a packet to share. */
+  default boolean canWait() {
+    return false;
+  }
+
   /** Returns what to send when an earlier attempt may have run, or may yet. */
   Invocation repeated();
 

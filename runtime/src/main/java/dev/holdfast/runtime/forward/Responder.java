@@ -34,7 +34,7 @@ final class Responder {
 
   void onRun(Peer from, Note.Run run) {
     unanswered += from.equals(self) ? 0 : 1;
-    var answer = new Attempt(from, run.shard(), run.attempt());
+    var answer = new Attempt(from, run.shard(), run.attempt(), run.errand().canWait());
     // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
     if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
       answer.accept(Miss.NOT_OWNER);
@@ -86,11 +86,13 @@ final class Responder {
     private final Peer from;
     private final int shard;
     private final long number;
+    private final boolean canWait;
 
-    Attempt(Peer from, int shard, long number) {
+    Attempt(Peer from, int shard, long number, boolean canWait) {
       this.from = from;
       this.shard = shard;
       this.number = number;
+      this.canWait = canWait;
     }
 
     @Override
@@ -103,7 +105,7 @@ final class Responder {
       boolean own = from.equals(self);
       unanswered -= own ? 0 : 1;
       if (own || channels.to(from.node()).peerRun() == from.run()) {
-        forwarder.send(from.node(), new Note.Done(shard, number, outcome));
+        forwarder.send(from.node(), new Note.Done(shard, number, outcome), canWait);
       }
     }
   }

@@ -37,10 +37,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private static final int PING_TICKS = 3;
 
+  /** So much is worth a packet of its own, and must not use up the link's room by waiting. */
+  private static final int LEISURE_BYTES_MAX = 8 << 10;
+
   final PacketDecoder decoder = new PacketDecoder();
 
   private final Links links;
   private final Histories histories;
+  private final Departures departures;
   private final Channel channel;
   private final boolean dialled;
   private final List<byte[]> staged = new ArrayList<>();
@@ -64,8 +68,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private int silentTicks;
   private int unusedTicks;
 
-  Connection(Links links, Histories histories, Channel channel, @Nullable Link dialledFor) {
+  Connection(Links links, Histories histories, Departures departures, Channel channel, @Nullable Link dialledFor) {
     this.histories = histories;
+    this.departures = departures;
     this.links = links;
     this.channel = channel;
     this.link = dialledFor;
@@ -94,7 +99,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   @SuppressWarnings("ReferenceEquality") // It is asked for every frame.
-  void send(byte[] frame) {
+  void send(byte[] frame, boolean isAwaited) {
     Jars.History history = histories.saved();
     if (history != told) {
       told = history;
@@ -106,9 +111,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (stagedBytes >= Packet.FULL_BYTES) {
       writeStaged();
     }
-    if (!awaitingFlush) {
+    if (awaitingFlush) {
+      return;
+    }
+    if (isAwaited || backlogBytes() >= LEISURE_BYTES_MAX) {
       awaitingFlush = true;
-      links.flushLater(this);
+      departures.afterBurst(this);
+    } else {
+      departures.atLeisure(this);
     }
   }
 

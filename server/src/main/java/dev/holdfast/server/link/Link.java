@@ -66,14 +66,14 @@ final class Link {
   }
 
   /** Returns false if the link is too full for the frame. */
-  boolean send(byte[] frame) {
+  boolean send(byte[] frame, boolean isAwaited) {
     // Forwarded traffic must not crowd out the appends and heartbeats that would drain it.
     int allowance = frame[0] == REPLICATION ? 2 : 1;
     if (best != null) {
       if (best.backlogBytes() >= allowance * BACKLOG_BYTES_MAX) {
         return false;
       }
-      best.send(frame);
+      best.send(frame, isAwaited);
       return true;
     }
     if (waitingBytes >= allowance * WAITING_BYTES_MAX) {
@@ -96,7 +96,9 @@ final class Link {
     open.add(connection);
     chooseBest();
     if (best != null) {
-      waiting.forEach(best::send);
+      for (byte[] frame : waiting) {
+        best.send(frame, true);
+      }
       forgetWaiting();
     }
   }

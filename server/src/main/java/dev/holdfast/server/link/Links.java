@@ -18,12 +18,10 @@ import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -65,7 +63,7 @@ public final class Links implements Network {
   private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
 
   private final int strangersMax;
-  private final Queue<Connection> unflushed = new ArrayDeque<>();
+  private final Departures departures;
   private final LongAdder framesDropped = new LongAdder();
   private final LongAdder connectionsRejected = new LongAdder();
   private boolean warnedThisTick;
@@ -92,6 +90,7 @@ public final class Links implements Network {
     this.self = self;
     this.jars = jars;
     histories = new Histories(loop, jars);
+    departures = new Departures(loop::lingerNanos);
     this.directory = directory;
     this.receiver = receiver;
     loop.every(timings.tick().toNanos(), () -> tick(timings));
@@ -104,12 +103,21 @@ public final class Links implements Network {
 
   @Override
   public void send(NodeId to, Lane lane, byte[] frame) {
+    send(to, lane, frame, true);
+  }
+
+  private void send(NodeId to, Lane lane, byte[] frame, boolean isAwaited) {
     Invariant.check(frame.length > 0 && frame.length <= FRAME_BYTES_MAX, "frame size out of range");
     if (to.equals(self.node())) {
       loop.execute(() -> receiver.onFrame(self, frame));
-    } else if (!link(to, lane).send(frame)) {
+    } else if (!link(to, lane).send(frame, isAwaited)) {
       framesDropped.increment();
     }
+  }
+
+  @Override
+  public void sendAtLeisure(NodeId to, byte[] frame) {
+    send(to, Lane.LIVE, frame, false);
   }
 
   @Override
@@ -130,11 +138,9 @@ public final class Links implements Network {
     return node.equals(self.node()) || (link != null && link.speaks(linkVersion));
   }
 
-  /** Writes all that was sent since the last flush, with one system call for each connection. */
+  /** Writes all that has been sent and is due, with one system call for each connection. */
   public void flush() {
-    for (Connection next = unflushed.poll(); next != null; next = unflushed.poll()) {
-      next.flush();
-    }
+    departures.flush();
   }
 
   /** How many frames met a full link. Any thread may ask. */
@@ -145,10 +151,6 @@ public final class Links implements Network {
   /** How many connections were closed for what they sent. Any thread may ask. */
   public long connectionsRejected() {
     return connectionsRejected.sum();
-  }
-
-  void flushLater(Connection connection) {
-    unflushed.add(connection);
   }
 
   void deliver(Peer from, byte[] frame) {
@@ -259,7 +261,7 @@ public final class Links implements Network {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        var connection = new Connection(Links.this, histories, channel, dialledFor);
+        var connection = new Connection(Links.this, histories, departures, channel, dialledFor);
         connections.add(connection);
         if (dialledFor == null) {
           strangers.add(connection);
