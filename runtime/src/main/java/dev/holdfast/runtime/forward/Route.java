@@ -28,7 +28,13 @@ final class Route {
   /** An owner that has said nothing for this long may be paused, and its voters will know. */
   private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** Inquiries start at one a tick, and slow to this part of the time that errands have waited. */
+  /**
+   * In doubt, the time between inquiries doubles up to this. With one a tick, a fleet's nodes would
+   * swamp the small hosts that are trying to move a hot shard.
+   */
+  private static final long INQUIRY_BACKOFF_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Inquiries are at least this part of the time apart that errands have waited. */
   private static final int INQUIRIES_PER_WAIT = 20;
 
   /** An owner may be swamped if it has so many of one object's errands, and the first is late. */
@@ -53,6 +59,7 @@ final class Route {
   private long epoch;
   private long reviewedAtNanos;
   private boolean drainsSoon;
+  private long doubtedAtNanos;
   private long inquiredAtNanos;
   private long heardAtNanos;
   private boolean heard; // from the owner, since the last tick
@@ -74,6 +81,7 @@ final class Route {
     reviewedAtNanos = nowNanos;
     this.shard = shard;
     this.forwarder = forwarder;
+    doubtedAtNanos = nowNanos;
     inquiredAtNanos = nowNanos;
     heardAtNanos = nowNanos;
     if (hint != null) {
@@ -120,7 +128,7 @@ final class Route {
       epoch = claimedEpoch;
       throttle.lift();
       mayHaveLostSome = true;
-      doubt();
+      doubtAfresh();
     }
   }
 
@@ -210,8 +218,11 @@ final class Route {
   private boolean shouldInquire(long nowNanos, long waitedNanos) {
     long sinceLastNanos = nowNanos - inquiredAtNanos;
     boolean silent = Math.min(waitedNanos, nowNanos - heardAtNanos) >= SILENCE_NANOS;
+    long backoffNanos = Math.min(inquiredAtNanos - doubtedAtNanos, INQUIRY_BACKOFF_NANOS_MAX);
     return sinceLastNanos >= waitedNanos / INQUIRIES_PER_WAIT
-        && (owner == null || (silent && sinceLastNanos >= SILENCE_NANOS / 2));
+        && (owner == null
+            ? sinceLastNanos >= backoffNanos
+            : silent && sinceLastNanos >= SILENCE_NANOS / 2);
   }
 
   private @Nullable PendingInvocation oldest() {
@@ -231,9 +242,14 @@ final class Route {
 
   private void doubt() {
     if (owner != null) {
-      owner = null;
-      forwarder.inquireSoon(this);
+      doubtAfresh();
     }
+  }
+
+  private void doubtAfresh() {
+    owner = null;
+    doubtedAtNanos = forwarder.nanos();
+    forwarder.inquireSoon(this);
   }
 
   /** One that the throttle kept may be overdue, though those that were sent before it are not. */

@@ -78,6 +78,21 @@ class ForwarderTest {
   }
 
   @Test
+  void anOwnerThatPausesIsAskedFewTimesAndFoundAgainUnprompted() {
+    rig.log.paused = true;
+    Answer answer = rig.outsider.send(increment);
+    var frames = new ArrayList<Rig.Frame>();
+    rig.intercept = frame -> frame.to().equals(rig.a.self.node()) && !frames.add(frame);
+
+    rig.passMillis(1000);
+    assertThat(frames).filteredOn(it -> it.bytes()[0] == Forwarder.PROTOCOL).hasSizeBetween(5, 10);
+
+    rig.log.paused = false;
+    rig.passMillis(200);
+    assertThat(answer.body).isEqualTo("1");
+  }
+
+  @Test
   void theSuccessorOfASilentOwnerIsFoundThroughItsVoters() {
     rig.intercept = frame -> frame.from() == rig.a;
     Answer answer = rig.outsider.send(increment);
