@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import java.util.stream.IntStream;
 import java.util.function.Predicate;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.users.Errand;
@@ -110,6 +111,20 @@ class HotMoveStoriesTest extends Stories {
     Errand later = ask(b, LAST_SEAT);
     pass(millis(700));
     assertThat(later.outcome()).isPresent();
+  }
+
+  @Test
+  void readersWhoSwampAnOwnerSendTheShardToALargerVoterWithoutTheBalancer() {
+    move(a, b, d);
+    assertThat(owner()).isSameAs(a);
+    Withheld acks = withhold(any(Message.Ack.class));
+    IntStream.range(0, 500).forEach(seat -> read(b, seat));
+    pass(millis(50));
+    acks.release();
+
+    pass(millis(100));
+    assertThat(owner()).isSameAs(d);
+    itEndsWell();
   }
 
   @Test

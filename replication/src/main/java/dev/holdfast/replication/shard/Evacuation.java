@@ -1,5 +1,7 @@
 package dev.holdfast.replication.shard;
 
+import dev.holdfast.replication.cluster.ReplicaId;
+import java.util.Comparator;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -61,6 +63,8 @@ final class Evacuation {
         if (host.hasPassed(pauseNanosMax(), pausedAt)) {
           step = Step.BACKING_OFF;
           owner.resume();
+        } else {
+          handOverToLargerVoter();
         }
       }
       case BACKING_OFF -> {
@@ -69,6 +73,15 @@ final class Evacuation {
         }
       }
     }
+  }
+
+  /** The balancer would propose it too, but hears of the new voter late in a large fleet. */
+  private void handOverToLargerVoter() {
+    replica.record().voters().stream()
+        .map(ReplicaId::node)
+        .filter(node -> isLarger(node) && !host.probation.includes(node))
+        .max(Comparator.comparingInt(this::capacityOf))
+        .ifPresent(owner::handOver);
   }
 
   private long pauseNanosMax() {
