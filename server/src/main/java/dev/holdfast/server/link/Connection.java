@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One TCP connection to a peer. Both ends send on it, whichever of them dialled. */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements Departures.Sender {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
 
   /** The rest of a packet is still expected after this many ticks without a byte. */
@@ -122,7 +122,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void flush() {
+  @Override
+  public void flush() {
     awaitingFlush = false;
     writeStaged();
     channel.flush();

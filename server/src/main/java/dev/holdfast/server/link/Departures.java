@@ -19,27 +19,34 @@ final class Departures {
   /** A heartbeat that is this late takes little from what its sender's pauses are forgiven. */
   private static final long PATIENCE_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(40);
 
+  private final LongSupplier clock;
   private final LongSupplier lingerNanos;
-  private final Queue<Connection> awaited = new ArrayDeque<>();
+  private final Queue<Sender> awaited = new ArrayDeque<>();
 
   /** The longest waiting first. */
-  private final SequencedMap<Connection, Long> waitingSinceNanos = new LinkedHashMap<>();
+  private final SequencedMap<Sender, Long> waitingSinceNanos = new LinkedHashMap<>();
 
-  Departures(LongSupplier lingerNanos) {
+  /** Has frames staged. */
+  interface Sender {
+    void flush();
+  }
+
+  Departures(LongSupplier clock, LongSupplier lingerNanos) {
+    this.clock = clock;
     this.lingerNanos = lingerNanos;
   }
 
-  void afterBurst(Connection connection) {
-    awaited.add(connection);
+  void afterBurst(Sender sender) {
+    awaited.add(sender);
   }
 
-  void atLeisure(Connection connection) {
-    waitingSinceNanos.computeIfAbsent(connection, _ -> System.nanoTime());
+  void atLeisure(Sender sender) {
+    waitingSinceNanos.computeIfAbsent(sender, _ -> clock.getAsLong());
   }
 
   /** It sets no timer, since a busy node's ticks bring a burst soon enough. */
   void flush() {
-    for (Connection next = awaited.poll(); next != null; next = awaited.poll()) {
+    for (Sender next = awaited.poll(); next != null; next = awaited.poll()) {
       waitingSinceNanos.remove(next);
       next.flush();
     }
@@ -49,7 +56,7 @@ final class Departures {
   }
 
   private boolean isDue(long sinceNanos) {
-    return System.nanoTime() - sinceNanos
+    return clock.getAsLong() - sinceNanos
         >= Math.min(PATIENCE_IN_LINGERS * lingerNanos.getAsLong(), PATIENCE_NANOS_MAX);
   }
 }

@@ -90,7 +90,7 @@ public final class Links implements Network {
     this.self = self;
     this.jars = jars;
     histories = new Histories(loop, jars);
-    departures = new Departures(loop::lingerNanos);
+    departures = new Departures(System::nanoTime, loop::lingerNanos);
     this.directory = directory;
     this.receiver = receiver;
     loop.every(timings.tick().toNanos(), () -> tick(timings));

@@ -1,5 +1,6 @@
 package dev.holdfast.server.link;
 
+import dev.holdfast.server.loop.Linger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -60,6 +61,22 @@ class LinksTest {
       TestNode.Heard heard = b.next();
       assertThat(heard.from()).isEqualTo(a.self);
       assertThat(heard.frame()).isEqualTo(frame);
+    }
+  }
+
+  @Test
+  void framesAtLeisureKeepTheirOrderAndLeaveWithoutCompanyToo() throws Exception {
+    TestNode a = node("a", PATIENT);
+    TestNode b = node("b", PATIENT);
+    a.knows(b);
+    a.loop.linger(new Linger(Duration.ofMillis(1).toNanos(), () -> 100));
+    for (int round = 0; round < 20; round++) {
+      a.loop.execute(() -> a.links.sendAtLeisure(B, "rider".getBytes(UTF_8)));
+      a.send("b", "awaited");
+      a.loop.execute(() -> a.links.sendAtLeisure(B, "alone".getBytes(UTF_8)));
+
+      assertThat(List.of(b.nextText(), b.nextText(), b.nextText()))
+          .containsExactly("rider", "awaited", "alone");
     }
   }
 
