@@ -1,5 +1,6 @@
 package dev.holdfast.replication.shard;
 
+import dev.holdfast.replication.wire.Knobs;
 import dev.holdfast.replication.cluster.ReplicaId;
 import java.util.Comparator;
 import dev.holdfast.replication.Event;
@@ -52,7 +53,7 @@ final class Evacuation {
   void tick() {
     switch (step) {
       case READY -> {
-        if (isSwamped()
+        if (Knobs.evacuates == 1 && isSwamped()
             && host.roster().available().stream().map(Member::node).anyMatch(this::isLarger)) {
           step = Step.PAUSING;
           pausedAt = host.now();

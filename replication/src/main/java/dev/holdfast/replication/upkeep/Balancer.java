@@ -1,5 +1,6 @@
 package dev.holdfast.replication.upkeep;
 
+import dev.holdfast.replication.wire.Knobs;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
@@ -122,7 +123,7 @@ public final class Balancer {
       Map<Integer, Integer> heats = heat.weights(host.now());
       Map<Integer, Integer> before = weights.steady();
       weights.onRound(heats);
-      hasNews |= !weights.steady().equals(before) || !onProbation().equals(lastOnProbation);
+      hasNews |= Knobs.hotMode == 1 || !weights.steady().equals(before) || !onProbation().equals(lastOnProbation);
       if (hasNews || hasHotNews || hasFlared(heats)) {
         balance(heats, isCalm());
       }
@@ -199,6 +200,7 @@ public final class Balancer {
     Set<NodeId> onProbation = onProbation();
     var draft = new Draft(host.map(), available, weights.steady(), heats, onProbation);
     var proposals = new ArrayList<>(new HotMoves(draft).propose());
+    isCalm &= !(Knobs.hotMode == 2 && heats.values().stream().anyMatch(it -> it > 30));
     if (isCalm) {
       proposals.addAll(new ReplicaMoves(draft).propose());
       proposals.addAll(new OwnerMoves(draft).propose());

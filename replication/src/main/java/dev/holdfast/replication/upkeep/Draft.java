@@ -1,5 +1,6 @@
 package dev.holdfast.replication.upkeep;
 
+import dev.holdfast.replication.wire.Knobs;
 import java.util.HashMap;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -192,6 +193,9 @@ final class Draft {
       if (station != null) {
         station.held.add(record);
         station.seats++;
+        if (Knobs.hotMode == 1 && weight(record) > 30 && record.owner() != null && !record.owner().node().equals(seat.node())) {
+          station.load += weight(record);
+        }
         station.heat += heat(record);
         station.arriving += record.voters().contains(seat) ? 0 : 1;
         eventual.forEach(other -> station.neighbours.add(other.node()));

@@ -1,5 +1,6 @@
 package dev.holdfast.server.link;
 
+import dev.holdfast.server.loop.Cadence;
 import dev.holdfast.host.log.Halt;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network.Lane;
@@ -64,6 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
   private long unsentBytes;
   private boolean awaitingFlush;
   private boolean leaving;
+  private boolean owesTime;
   private int quietTicks;
   private int silentTicks;
   private int unusedTicks;
@@ -125,11 +127,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
   @Override
   public void flush() {
     awaitingFlush = false;
+    if (owesTime && !staged.isEmpty()) {
+      owesTime = false;
+      staged.add(Cadence.frame());
+    }
     writeStaged();
     channel.flush();
   }
 
   void tick(LinkTimings timings) {
+    owesTime = true;
     if (++silentTicks > timings.silentTicks()) {
       drop();
     } else if (peer != null && !leaving) {

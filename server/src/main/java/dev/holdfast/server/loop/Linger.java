@@ -1,5 +1,6 @@
 package dev.holdfast.server.loop;
 
+import dev.holdfast.replication.wire.Knobs;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -32,6 +33,7 @@ public final class Linger {
   private final IntSupplier requestsInHand;
   private final int stretch;
   private double meanRequests;
+  private boolean isNodes;
   private volatile long nanos;
 
   /** {@code requestsInHand} is asked on the loop, after each burst. */
@@ -52,7 +54,9 @@ public final class Linger {
 
   /** Returns one that goes on growing with a larger crowd, to so many times as long. */
   public Linger stretched(int times) {
-    return new Linger(longestNanos, requestsInHand, times);
+    var it = new Linger(longestNanos, requestsInHand, times);
+    it.isNodes = true;
+    return it;
   }
 
   /** Returns the present time. Any thread may ask. */
@@ -72,6 +76,9 @@ public final class Linger {
       double share = (meanRequests - REQUESTS_FOR_NONE) / (REQUESTS_FOR_ALL - REQUESTS_FOR_NONE);
       double beyond = (meanRequests - REQUESTS_FOR_ALL) / REQUESTS_PER_STRETCH;
       nanos = (long) (nanosMax * (Math.clamp(share, 0, 1) + Math.clamp(beyond, 0, stretch - 1)));
+      if (isNodes && Knobs.lingerMicros > 0) {
+        nanos = Knobs.lingerMicros * 1000;
+      }
       LockSupport.parkNanos(nanos - burstNanos - TIMER_SLACK_NANOS);
     }
   }

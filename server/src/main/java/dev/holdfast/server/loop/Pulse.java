@@ -1,5 +1,6 @@
 package dev.holdfast.server.loop;
 
+import dev.holdfast.replication.wire.Knobs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -50,6 +51,9 @@ public final class Pulse {
 
   private void tickAfter(long nanos) {
     resting = nanos > quickNanos;
+    if (!resting && Knobs.waveTicks > 0) {
+      nanos = quickNanos + 1_000_000 - (Cadence.nanos() + 1_000_000) % quickNanos;
+    }
     dueAtNanos = System.nanoTime() + nanos;
     long timer = ++timers;
     loop.after(

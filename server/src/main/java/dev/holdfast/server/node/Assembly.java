@@ -195,6 +195,7 @@ final class Assembly {
 
   HttpServer serveClients(Engine engine, Tls tls) throws IOException {
     Node node = engine.node();
+    var waves = new Waves(node, pulse);
     String cluster = engine.membership().clusterId();
     var doorstep = new Doorstep(cluster, new Origins(!tls.equals(Tls.OFF), config.web().origins()));
     var atlas =
@@ -222,7 +223,7 @@ final class Assembly {
                   doorstep,
                   atlas,
                   node::shed,
-                  node::submit,
+                  waves::submit,
                   twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {
