@@ -115,11 +115,11 @@ The outside check passed with fresh seeds, on a crowded machine: 12016 at eb00d1
 
 ## The third review
 
-A reviewer who wrote none of it read every change to an existing test, plant, judge or benchmark from d8d7fdef to fc7abae2. Old forms were not run again.
+A reviewer who wrote none of it read every change to an existing test, plant, judge or benchmark from d8d7fdef to 6e8c05cd. Old forms were not run again.
 
 | what changed | verdict |
 |---|---|
-| `bench/overloads.py` dropped `--connections 8000` from its surges (eeb9e652) | **Kinder,** since the pool of the base rate lets less of a crowd in. Its author was asked to restore it. That a killed owner now returns within the run is harder |
+| `bench/overloads.py` dropped `--connections 8000` from its surges (eeb9e652) | **Kinder,** since the pool of the base rate lets less of a crowd in. Restored, and the smaller pool has names of its own. That a killed owner now returns within the run is harder |
 | `bench/untuned.py` checked only the echo of a chat line, and no longer its number (e24c3432) | **Weaker,** since a lost or doubled line passed. Restored, in a form that allows for threads |
 | the benchmark's provider times an abandoned charge from its first attempt (401893ec) | No kinder. No such charge is answered sooner, so more holds expire. The audit is the same |
 | the benchmark's counts for each node became histograms | The same rule: one bucket ends at the goal, and 1% may be beyond it |
@@ -127,6 +127,8 @@ A reviewer who wrote none of it read every change to an existing test, plant, ju
 | `ThrottleTest`'s clients without keys | Stricter. It was expected to fail, and now asserts its limit, with the same workload |
 | `ForumAudit`, `ForumJudge`, `ForumSimulation`, `MemberTest` | Stricter. Rules were only added |
 | `GatheringStoriesTest` failed | The product was changed (0b4bb3cb), and the test was not |
+| `KeyFilterTest` allows 83 MiB where it had 67, and `TableFilterTest` needs twice the keys to overflow a filter (66b86db3) | **A limit was loosened,** on purpose, and is not restored. The filter must now hold 85.8 million keys, not 30, with the same bound on false alarms. By calculation it reaches its full size at 21 million keys, so it is larger than before from there on |
+| the rename of 81290483 | Compared word by word. No number, operator or assertion changed |
 | all others | New cases, renames, or helpers that were moved |
 
 The reviewer's own four corrections of the outside check were reviewed by others: see [its verdicts](../faults/outside/verdicts.md#at-d8d7fdef-and-just-after).
