@@ -1,13 +1,13 @@
 # Faults at the full rate
 
-[Failing at peak](failing-at-peak.md) had figures mostly at half the sale's rate. This entry has the causes of its misses, and the cures that were tried.
+[Failing at peak](failing-at-peak.md) had figures mostly at half the sale's rate. This entry has the causes that were found, and the cures that were tried. **At the full rate [no row is met](#the-table), and the sale can collapse.**
 Waits are those of buyers at the nodes that were not struck. A second's p99 is rounded up to 10, 15, 20, 30, 50, 70, 100 ms and so on.
 Unless a run is called whole, it had three or four nodes and their load on ten cores of a crowded machine, and **was not audited**: answers were checked only as they came.
 
 ## Seconds of waiting after a paused owner woke
 
-That was our misreading. The line that the benchmark prints each second counts a request when it is *answered*. A buyer whose attempts went to the paused node two or three times has waited 2 s for each,
-and all such buyers are answered as it wakes. Filed by when they were due, the waits of everybody were back at 13 and 7 ms two seconds after the waking, in two runs at 6,000 holds a second. The original runs are lost, so we cannot show that they had no other cause.
+**Wrong guess: that this was only a misreading.** The line that the benchmark prints each second counts a request when it is *answered*, so it shows 2 s for each attempt that a buyer spent at the paused node.
+At 6,000 holds a second that was all: two seconds after the waking the p99 was 13 and 7 ms. But at the full rate [the waits grow from the waking on](#the-table), and that is still not diagnosed.
 
 ## A new owner
 
@@ -78,3 +78,27 @@ Idle connections now get a second's notice. Two whole, audited sales then lost n
 ## The benchmark's own end
 
 It killed a node's memory keeper before the node, and then waited ten seconds for a process that nobody would reap. That was 35 s of a run with three nodes.
+
+## The table
+
+Two whole sales at 94865ee6, on 32 cores. The first had four faults in 128 s, and was audited. Its p99 was 11 to 88 ms before any fault, and the host withheld half a core. The second had six in a drawn order (`--shuffle 1`), and our time limit ended its audit,
+so it has only the p99 of all buyers. No row has the three runs that it should. Each gives the worse run.
+
+| fault | longest stall, ms | p99 | |
+|---|---|---|---|
+| `kill -9` of the owner | 667 | 837 ms, and 50 after 4 s. **From 13 s after the kill, while that node restarted, 32 s until the end** | 2.3 million 429s. In the drawn order: 285 ms, 18 after 3 s, and up to 2.3 s during the restart |
+| the owner paused for 15 s | not known | **From its waking it rose by about a second each second, and stayed at 32 s** | from the drawn order |
+| a follower killed | 199 | 358 ms, and up to 500 while it restarted | no attempt failed at the other nodes. Full strength after 25 s |
+| a follower paused | 138, in the collapse | in the drawn order, 0.5 to 1.4 s for six seconds after it woke | |
+| a follower wiped, 100 s into the sale | 66, in the collapse | not known | full strength after 33 s. The collapse may have left the show short of 2 million holds |
+| a rolling restart | 39 | up to 249 ms | no request failed. One earlier run, with only the notice of a stop, and three of its five stops under load. In the drawn order it fell in the collapse |
+| all in a drawn order | not known | 32 s, from the third fault on | |
+
+**The collapse is not diagnosed.** In the first run 618,177 buyers were never answered, and the p99 from hold to charge was 110 s. Both times it began as the old owner came back. We have no profile of it, and do not know whether it is new.
+A run at d8d7fdef, with a tenth of the watchers, also rose to 3 s as its old owner's restart ended, and stopped there. No run at half the rate or less collapsed.
+We would look first at the backlog of calls together with admitting a crowd no faster than its calls go out, then at the compilers' lower priority, and at the longer rehearsal.
+
+**The audit counted 25 wrong answers.** We kept only the first two. Both were paid holds that were still held 2.2 s after their time, with no cause of doubt that the audit could see. By their versions they were made at about the follower's kill, long before the collapse.
+
+    ./holdfast bench sale --duration 128s --at 8s:kill-follower:3s --at 40s:kill-owner:3s \
+      --at 72s:pause-follower:15s --at 100s:wipe-follower:1s
