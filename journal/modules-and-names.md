@@ -29,5 +29,9 @@
 | `Borrower`, `Lender` | `LogFetcher`, `LogServer` |
 | `Errand`, `Invocation`, `FrontDesk`, `Arrival` | `Invocation`, `PendingInvocation`, `Ingress`, `ExternalEvent` |
 | `Director`, `Understudy`, `Checkpoints` | `WarmUpRunner`, `StubService`, `CancellationPoints` |
+| durable, of an entry; fold, of the log; `Refold` | committed; apply; `Reapply` |
+| patience; at leisure | time-out; lingering |
 
-`Rehearsal` stays, since applications use it. Methods, fields and prose still use the old words in places, and "durable", "fold", "run" and "patience" throughout.
+`Rehearsal` stays, since applications use it, and so do the clients' `patience` and the metrics that count folds. "Run" stays too: a script cannot tell it from the verb, and "incarnation" is taken. The model and some comments keep the old words.
+
+Renaming by script went wrong twice. It [renamed a public type](bugs/a-rename-reached-the-public-api.md), and it missed settings that tests name in strings.
