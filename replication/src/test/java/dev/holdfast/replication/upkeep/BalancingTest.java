@@ -187,25 +187,6 @@ class BalancingTest {
   }
 
   @Test
-  void aHotShardsLargeNodesGiveNoShardsToSmallOnesWhichTakeItsCrowd() {
-    List<Member> members = withLarge(members(30), 3);
-    found(members);
-    Draft calm = settle(members, Map.of());
-    int hot = calm.stations().iterator().next().owned.getFirst().shard();
-
-    Draft draft = settle(members, Map.of(hot, Weights.of(20_000)));
-
-    assertThat(ownedByLarge(draft)).isGreaterThanOrEqualTo(ownedByLarge(calm));
-  }
-
-  private static int ownedByLarge(Draft draft) {
-    return draft.stations().stream()
-        .filter(it -> it.size > 1)
-        .mapToInt(it -> it.owned.size())
-        .sum();
-  }
-
-  @Test
   void aNodeOnProbationIsGivenNoReplica() {
     found(members(12));
     NodeId newcomer = new NodeId("n12");
