@@ -169,11 +169,13 @@ final class Route {
       heardAtNanos = nowNanos;
     }
     PendingInvocation oldest = oldest();
-    if (answered || isEmpty()) {
+    // First, since a node that wakes finds answers from before its pause.
+    if (nowNanos - answeredAtNanos >= OUTAGE_NANOS) {
+      forwarder.onOutage(shard, nowNanos);
+    }
+    if (answered) {
       answered = false;
       answeredAtNanos = nowNanos;
-    } else if (nowNanos - answeredAtNanos >= OUTAGE_NANOS) {
-      forwarder.onOutage(shard, nowNanos);
     }
     // One that is cancelled has no owner to end it meanwhile, and must not keep its room.
     while (oldest != null
