@@ -11,7 +11,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>For the calls' thread, but where a method says otherwise.
  */
 final class BacklogWindow {
-  private static final int SIZE_MIN = 512;
+  /** Enough for a busy object's ordinary retries. More would cost one that is full its requests. */
+  private static final int SIZE_MIN = 128;
+
+  /** Below this it doubles in a round trip, so that a moment's delay does not slow it for long. */
+  private static final int SIZE_USUAL = 512;
 
   /**
    * Answers stand back for requests, so an object whose answers wait this long has no time to
@@ -25,7 +29,7 @@ final class BacklogWindow {
 
   private final AtomicLong handled = new AtomicLong();
   private long answered;
-  private double size = 2 * SIZE_MIN;
+  private double size = 2 * SIZE_USUAL;
   private int underWay;
 
   // How many answers had come at the last check, and whether the object was behind then.
@@ -54,7 +58,7 @@ final class BacklogWindow {
     if (isBehind) {
       size = Math.max(SIZE_MIN, size - SHRINKAGE);
     } else if (underWay >= size / 2) {
-      size += GROWTH;
+      size += size < SIZE_USUAL ? 1 : GROWTH;
     }
   }
 
