@@ -10,13 +10,17 @@ from collections import defaultdict
 from pathlib import Path
 
 OUTAGE = "--duration 58s --at 3s:provider-down:30s"
+SURGE = "--duration 30s --at 4s:surge=5x:20s --refusals count"
+SURGE_RETURNING = "--duration 36s --at 4s:surge=5x:3s"
 KINDS = {
     "outage": OUTAGE,
     "outage-takeover": f"{OUTAGE} --at 18s:kill-owner:36s --overlap",
     "majority": "--duration 28s --at 4s:pause-majority:10s --refusals count",
     "majority-returning": "--duration 36s --at 4s:pause-majority:10s",
-    "surge": "--duration 30s --at 4s:surge=5x:20s --refusals count",
-    "surge-returning": "--duration 36s --at 4s:surge=5x:3s",
+    "surge": f"{SURGE} --connections 8000",
+    "surge-returning": f"{SURGE_RETURNING} --connections 8000",
+    "surge-usual-pool": SURGE,
+    "surge-returning-usual-pool": SURGE_RETURNING,
 }
 
 # Each has its unit, and the places in a second's line whose numbers add up to it.
