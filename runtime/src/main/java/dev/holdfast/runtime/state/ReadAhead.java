@@ -23,6 +23,9 @@ final class ReadAhead {
   /** A window counts as used once this part of its rows have been read. */
   private static final int USED_PART = 4;
 
+  /** A window's keys differ only in their last bytes: a thousand decimal names, with their end. */
+  private static final int VARYING_BYTES_MAX = 4;
+
   private static final int GETS_UNTIL_FORGOTTEN = 4096;
 
   private Key lastRead = Layout.END;
@@ -85,6 +88,7 @@ final class ReadAhead {
    */
   private Window windowFrom(Key from, int wanted) {
     int common = Arrays.mismatch(start.bytes(), from.bytes());
+    common = Math.min(Math.max(common, lastRead.length() - VARYING_BYTES_MAX), from.length());
     start = from;
     rows = wanted;
     return new Window(
