@@ -79,12 +79,14 @@ public final class CoDel {
   private boolean dropping;
   private long droppedAtNanos;
   private volatile long congestedUntilNanos;
+  private volatile long crowdedUntilNanos;
 
   CoDel(Limits limits, long ownedSinceNanos) {
     this.limits = limits;
     this.ownedSinceNanos = ownedSinceNanos;
     spanBeganNanos = ownedSinceNanos;
     congestedUntilNanos = ownedSinceNanos;
+    crowdedUntilNanos = ownedSinceNanos;
   }
 
   /** An arrival has joined the queue. */
@@ -119,6 +121,11 @@ public final class CoDel {
    */
   public void onCongestion(long nowNanos) {
     congestedUntilNanos = nowNanos + CONGESTION_NANOS;
+  }
+
+  /** For any thread: returns whether a crowd has lately been kept waiting, or refused. */
+  public boolean isCrowded(long nowNanos) {
+    return nowNanos - crowdedUntilNanos < 0;
   }
 
   /** Has an inherited queue judged like any other. */
@@ -181,6 +188,9 @@ public final class CoDel {
     if (isLate() && !draining && !catchingUp) {
       dropping = true;
       droppedAtNanos = nowNanos;
+    }
+    if (dropping || mean > Math.max(CROWD, crowdLength)) {
+      crowdedUntilNanos = nowNanos + limits.burstNanos() / 2;
     }
     meanBeforeLast = lastMean;
     lastMean = mean;

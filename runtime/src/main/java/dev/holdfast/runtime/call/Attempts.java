@@ -305,7 +305,7 @@ final class Attempts {
     }
 
     if (attempt.room.tryResize(body.length)) {
-      attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
+      attempt.call.caller().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
       tell(attempt.call.caller(), Answer.to(attempt.call, body, attempt.room, courier));
     } else {
       onDropped(attempt);

@@ -45,17 +45,21 @@ final class BacklogWindow {
     underWay += change;
   }
 
-  void onAnswer(boolean isToBacklog, long nowNanos) {
+  void onAnswer(long nowNanos) {
     if (answered == 0 || nowNanos - checkedAtNanos >= WAIT_NANOS_MAX) {
       isBehind = handled.get() < answeredAtCheck;
       answeredAtCheck = answered;
       checkedAtNanos = nowNanos;
     }
     answered++;
-    if (!isToBacklog) {
-      return;
-    }
-    if (isBehind) {
+  }
+
+  /**
+   * Follows an answer to the backlog. While late timers hold requests back, answers do not wait, so
+   * only {@code isCrowded} shows that the object has no time to spare.
+   */
+  void resize(boolean isCrowded) {
+    if (isBehind || isCrowded) {
       size = Math.max(SIZE_MIN, size - SHRINKAGE);
     } else if (underWay >= size / 2) {
       size += size < SIZE_USUAL ? 1 : GROWTH;

@@ -76,6 +76,13 @@ final class Caller {
     queues.postbox().onCongestion(nowNanos);
   }
 
+  void onAnswer(boolean isToBacklog, long nowNanos) {
+    window.onAnswer(nowNanos);
+    if (isToBacklog) {
+      window.resize(queues.postbox().isCrowded(nowNanos));
+    }
+  }
+
   void post() {
     queues.postbox().postAll(unposted);
     unposted = new ArrayList<>();

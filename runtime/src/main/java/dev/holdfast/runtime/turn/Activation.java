@@ -92,6 +92,11 @@ final class Activation implements Postbox, Supervised {
     admission.queue().onCongestion(nowNanos);
   }
 
+  @Override
+  public boolean isCrowded(long nowNanos) {
+    return admission.queue().isCrowded(nowNanos);
+  }
+
   /** For the worker: has the loop take the batches that are sealed. */
   void handBack() {
     ports.loop().execute(() -> host.collectAtFlush(this));

@@ -28,4 +28,7 @@ public interface Postbox {
    * Reports that the object's calls queue up, though their service takes them as fast as it may.
    */
   void onCongestion(long nowNanos);
+
+  /** Returns whether a crowd of the object's requests has lately been kept waiting, or refused. */
+  boolean isCrowded(long nowNanos);
 }

@@ -174,6 +174,17 @@ class CoDelTest {
   }
 
   @Test
+  void anObjectIsCrowdedWhileItsRequestsAreHeldBackOrShed() {
+    play(LONG_AGO, 0, 4000, _ -> 26);
+    assertThat(queue.isCrowded(now)).isFalse();
+
+    play(LONG_AGO, 0, 4000, millis -> millis < 19_400 ? 26 : 1);
+    assertThat(firstRefusalMillis).isNegative();
+    assertThat(queue.isCrowded(now)).isTrue();
+    assertThat(queue.isCrowded(now + 1000 * MILLI)).isFalse();
+  }
+
+  @Test
   void aCrowdIsAdmittedOnlyAsFastAsItsCallsGoOut() {
     assertThat(admitWithCalls(5000, 100, 30)).isBetween(29_000, 31_000);
   }
