@@ -170,8 +170,14 @@ final class CallLane implements Runner, Guarded {
       throw new IllegalArgumentException("a call may take at most " + BYTES_MAX + " bytes");
     }
     turn.state().beginChange();
-    // After an outage, a new hold would expire long before the backlog had been sent.
-    outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored.encode());
+    var call = new PendingCall(caller, number, stored, null, false);
+    // After an outage, a new hold would expire long before the backlog had been sent. But the
+    // outage's own time-outs go on firing, and their calls would take half of the new holds' slots.
+    if (queues.isFiring()) {
+      outbox.add(call, stored.encode());
+    } else {
+      outbox.addAhead(call, stored.encode());
+    }
     lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
     doubts.onMade();
     turn.state().endChange();

@@ -33,6 +33,7 @@ public final class ObjectQueues implements Companion {
 
   private int eventsInARow;
 
+  private boolean isFiring;
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
 
@@ -154,6 +155,21 @@ public final class ObjectQueues implements Companion {
   /** Returns the number of the activation's latest call, or {@link ItemNumber#NONE}. */
   public ItemNumber lastCallNumber() {
     return lastCallNumber;
+  }
+
+  /** Runs a timer's handler. */
+  public void fire(Runnable handler) {
+    isFiring = true;
+    try {
+      handler.run();
+    } finally {
+      isFiring = false;
+    }
+  }
+
+  /** Returns whether a timer's handler is running. */
+  public boolean isFiring() {
+    return isFiring;
   }
 
   /** Returns the runner of one of the object's lanes. */

@@ -157,7 +157,8 @@ final class TimerLane implements Runner, Guarded.Listener {
     schedule.remove(timer);
     if (!blocked.addIfInDoubt(timer)) {
       var id = TimerId.of(timer.name());
-      turn.instance().handler(TimerFamily.Handler.class, id.family()).body().accept(id.name());
+      var handler = turn.instance().handler(TimerFamily.Handler.class, id.family());
+      queues.fire(() -> handler.body().accept(id.name()));
     }
   }
 
