@@ -45,6 +45,7 @@ final class Activation implements Postbox, Supervised {
   private long objectBytes;
   private long usedAtNanos;
   private long turns;
+  volatile boolean isHot;
   private long arrivals;
   private boolean loaded;
   private boolean pinned;
@@ -174,6 +175,17 @@ final class Activation implements Postbox, Supervised {
       admission.addArrivalBytes(-batch.arrivalBytes);
       admission.addResultBytes(-batch.resultBytes);
       batch.outputs.release();
+      if (arrivals > 60_000) {
+        if (!isHot) {
+          isHot = true;
+        }
+        long waited = 0;
+        for (Letter letter : batch.letters) {
+          waited += letter.queues ? nowNanos - letter.postedAtNanos : 0;
+        }
+        Knobs.REQUESTS.add(batch.queuedArrivals);
+        Knobs.WAITED.add(waited);
+      }
       for (int i = 0; batch.awaited && i < batch.letters.size(); i++) {
         ports.metrics().gateWait(nowNanos - batch.letters.get(i).endedAtNanos);
       }
