@@ -88,7 +88,43 @@ final class Section {
     return stampAfter(sealed);
   }
 
+  boolean pipelined;
+
+  java.util.function.Supplier<byte @Nullable []> sealUnencoded() {
+    Key[] allKeys = Arrays.copyOf(keys, count);
+    byte[][] allValues = Arrays.copyOf(values, count);
+    sealed += count == 0 ? 0 : 1;
+    count = 0;
+    replacedFrom = 0;
+    bytes = 0;
+    Section merger = lastStage == null ? new Section(label) : lastStage;
+    lastStage = merger;
+    return () -> merger.merge(allKeys, allValues);
+  }
+
+  private @Nullable Section lastStage;
+
+  private synchronized byte @Nullable [] merge(Key[] allKeys, byte[][] allValues) {
+    for (int i = 0; i < allKeys.length; i++) {
+      if (allValues[i] == CLEARED) {
+        clear(allKeys[i]);
+      } else {
+        put(allKeys[i], allValues[i]);
+      }
+    }
+    return seal();
+  }
+
   void put(Key key, byte @Nullable [] value) {
+    if (pipelined) {
+      if (count == keys.length) {
+        keys = Arrays.copyOf(keys, Math.max(ROWS_MIN, 2 * count));
+        values = Arrays.copyOf(values, keys.length);
+      }
+      bytes += (int) sizeOf(key, value);
+      add(key, value);
+      return;
+    }
     reserve();
     int slot = slotOf(key);
     int place = slots[slot] - base;

@@ -125,7 +125,8 @@ final class Activation implements Postbox, Supervised {
   }
 
   void add(Event event, long nowNanos) {
-    var letter = new Letter(event, Source.LOOP, nowNanos);
+    var letter =
+        new Letter(isHot && Knobs.design == 4 ? event.prepared() : event, Source.LOOP, nowNanos);
     admission.addArrivalBytes(letter.weightBytes);
     if (letter.queues) {
       admission.queue().onQueued();
@@ -142,6 +143,7 @@ final class Activation implements Postbox, Supervised {
   /** Takes the sealed batches from the worker, and has them logged. */
   void collect(OutputGates gates, long nowNanos) {
     for (Batch batch = batcher.poll(); batch != null; batch = batcher.poll()) {
+      batch.finish();
       gate.add(batch);
       if (batch.section != null) {
         loggedSections++;

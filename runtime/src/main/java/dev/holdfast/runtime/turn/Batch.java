@@ -48,6 +48,16 @@ final class Batch {
     this.openedAtNanos = openedAtNanos;
   }
 
+  java.util.function.@Nullable Supplier<byte @Nullable []> unencoded;
+
+  /** For the last stage, or for the loop if that comes first. */
+  synchronized void finish() {
+    if (unencoded != null) {
+      section = unencoded.get();
+      unencoded = null;
+    }
+  }
+
   void add(Letter letter, Outputs emitted, boolean wrote, boolean failed) {
     if (letter.source != Letter.Source.BOOKKEEPING) {
       letters.add(letter);

@@ -12,7 +12,7 @@ public final class Knobs {
   static final LongAdder NANOS = new LongAdder();
   static final LongAdder REQUESTS = new LongAdder();
   static final LongAdder WAITED = new LongAdder();
-  private static final int DESIGNS = 1;
+  private static final int DESIGNS = 6;
 
   static {
     Thread.ofPlatform().daemon().start(Knobs::turn);
@@ -39,7 +39,7 @@ public final class Knobs {
           WAITED.sumThenReset() / 1e6 / requests,
           (cpu - before) / 250e6
         };
-        if (requests > 0.6 * expected && ++busy > 20) {
+        if (requests > 0.6 * expected && ++busy > 8) {
           cells.add(cell);
           var text = new StringBuilder();
           for (int i = 0; i < DESIGNS; i++) {
@@ -49,7 +49,7 @@ public final class Knobs {
                 "d%d n%d us %.1f wait %.2f cores %.2f%n"
                     .formatted(i, own.size(), median(own, 1), median(own, 2), median(own, 3)));
           }
-          Files.writeString(Path.of(System.getProperty("knobs.out")), text);
+          Files.writeString(Path.of(System.getProperty("java.io.tmpdir"), "knobs.txt"), text);
         }
       }
     } catch (Exception e) {
