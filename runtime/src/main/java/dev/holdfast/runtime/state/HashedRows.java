@@ -99,6 +99,11 @@ final class HashedRows implements RowSet {
   }
 
   @Override
+  public boolean isEmpty() {
+    return log.chunkCount() == 0;
+  }
+
+  @Override
   public long weightBytes() {
     return log.weightBytes() + index.weightBytes();
   }

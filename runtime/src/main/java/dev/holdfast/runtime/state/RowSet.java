@@ -21,6 +21,9 @@ sealed interface RowSet permits SortedRows, HashedRows {
   @SuppressWarnings("MutablePublicArray") // It has no element.
   byte[] UNKNOWN = {};
 
+  /** A smaller set is in the processor's cache after its first few puts. */
+  int CACHED_BYTES_MAX = 128 << 10;
+
   /** Returns a key's value, null if it is absent, or {@link #UNKNOWN}. */
   byte @Nullable [] get(Key key);
 
@@ -49,6 +52,9 @@ sealed interface RowSet permits SortedRows, HashedRows {
 
   /** Puts every row into an empty set. */
   void copyTo(RowSet other);
+
+  /** Returns whether it has no row at all, with or without a value. */
+  boolean isEmpty();
 
   long weightBytes();
 

@@ -31,6 +31,11 @@ final class SortedRows implements RowSet {
   }
 
   @Override
+  public boolean isEmpty() {
+    return pageCount == 1 && pages[0].count() == 0;
+  }
+
+  @Override
   public long weightBytes() {
     return weightBytes;
   }
@@ -38,6 +43,12 @@ final class SortedRows implements RowSet {
   @Override
   public int partCount() {
     return pageCount;
+  }
+
+  /** Returns a key that no row is above. */
+  Key highest() {
+    Page last = pages[pageCount - 1];
+    return last.count() == 0 ? last.low : last.key(last.count() - 1);
   }
 
   /** Returns how many rows have been put elsewhere than at the end, since the last scan. */

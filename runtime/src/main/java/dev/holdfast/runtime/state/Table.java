@@ -1,6 +1,8 @@
 package dev.holdfast.runtime.state;
 
-import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * hashed once the table is written all over and not scanned, and sorted for good if it is after
  * all.
  *
- * <p>A table that is long written and never read is not worth keeping. Its writes are then set
- * aside until the store has them, and a read finds only those that it has not.
+ * <p>A busy table has its {@link RecentWrites} in front of those rows. If it is long written and
+ * never read it is not worth keeping, and a write then stays only until the store has it.
  */
 final class Table {
   private static final int SCATTERED_PUTS_UNTIL_HASHED = 1024;
@@ -20,12 +22,13 @@ final class Table {
   static final int CONVERTED_BYTES_MAX = 2 << 20;
 
   /** A table that has had fewer is in the processor's cache, or too small to pay for the room. */
-  private static final int PUTS_UNTIL_DEFERRED = 256;
+  private static final int PUTS_UNTIL_BUSY = 256;
 
+  private static final int PUTS_PER_PREPARATION = 1024;
   private static final int UNREAD_PUTS_MAX = 1 << 15;
 
-  /** The next read pays for these batches, which takes about a millisecond. */
-  private static final int SET_ASIDE_MAX = 128;
+  /** A ring grows until it holds a write for this long, within which most calls are answered. */
+  private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int EMPTY_BYTES = 176;
   private static final int BOUNDS_BYTES = 144;
@@ -50,15 +53,20 @@ final class Table {
 
   private final KeyHash hash;
   private RowSet rows;
-  private @Nullable DeferredWrites deferred;
+  private @Nullable RecentWrites recent;
 
-  /** Batches of writes that came after all the rows and before the deferred ones, oldest first. */
-  private @Nullable ArrayDeque<DeferredWrites> setAside;
+  /** No stamp among the {@link #rows} is later. */
+  private long lastAmongRows;
+
+  // The position and the time at which the ring was last found to have gone round.
+  private long lapStart;
+  private long lapStartNanos;
 
   /** Since the last read. */
   private long unreadPuts;
 
-  private int puts;
+  private long puts;
+  private boolean isScanned;
   private boolean needsOrder;
   private long weighedBytes;
 
@@ -77,53 +85,109 @@ final class Table {
     rows = new SortedRows(bounds.stem);
   }
 
-  /** Returns the rows, once the deferred writes are among them. */
+  /** Returns the rows, which may lack recent writes. */
   RowSet rows() {
-    if (deferred != null && hasDeferredWrites()) {
-      applySetAside(0);
-      hashIfScattered();
-      deferred.applyTo(rows);
-    }
     return rows;
   }
 
-  /** Returns whether asking for the {@link #rows} now would cut no batch of writes short. */
-  boolean isBetweenBatches() {
-    return deferred == null || deferred.isEmpty() || deferred.isFull();
-  }
-
-  boolean hasDeferredWrites() {
-    return deferred != null && (!deferred.isEmpty() || setAside != null);
-  }
-
-  /** Does what {@link RowSet#get} does. */
-  byte @Nullable [] get(Key key) {
-    noteRead();
-    applySetAside(0);
-    byte[] value = deferred == null ? RowSet.UNKNOWN : deferred.get(key);
-    return value == RowSet.UNKNOWN ? rows.get(key) : value;
+  boolean hasStoredRows(long applied) {
+    return lastAmongRows < applied;
   }
 
   void noteRead() {
     unreadPuts = 0;
   }
 
-  /** Returns whether the store has a batch that was set aside, and so all the rows too. */
-  boolean hasStoredUnread(long applied) {
-    return setAside != null && setAside.element().areStored(applied);
+  /** Does what {@link RowSet#get} does. */
+  byte @Nullable [] get(Key key) {
+    noteRead();
+    byte[] value = recent == null ? RowSet.UNKNOWN : recent.get(key);
+    return value == RowSet.UNKNOWN ? rows.get(key) : value;
   }
 
-  /** Drops that batch, and the rows, which it may have put out of date. */
-  void dropUnread() {
-    rows = new SortedRows(Stem.of(prefix));
-    removeSetAside();
+  /** Does what {@link SortedRows#scan} does. The table must be sorted. */
+  void scan(Key from, Key to, Rows into, long applied) {
+    var sorted = (SortedRows) rows;
+    isScanned = recent != null;
+    noteRead();
+    Key clearTo = recent == null ? to : recent.clearFrom(from).min(to);
+    if (from.isBelow(clearTo)) {
+      sorted.scan(from, clearTo, into);
+    }
+    if (recent != null && !into.isFull() && clearTo.isBelow(to)) {
+      lastAmongRows = lastWrite;
+      recent.applyTo(rows, applied);
+      sorted.scan(clearTo, to, into);
+    }
+  }
+
+  /** Returns whether the next write must wait for {@link #grow}, or for the oldest to go. */
+  boolean isFull() {
+    return recent != null && recent.ring().isFull();
+  }
+
+  /** For a full table: returns whether its ring has just gone round, and did so too soon. */
+  boolean endsShortLap(long nowNanos) {
+    WriteRing ring = recent().ring();
+    if (ring.start() < lapStart) {
+      return false;
+    }
+    long nanos = nowNanos - lapStartNanos;
+    lapStart = ring.end();
+    lapStartNanos = nowNanos;
+    return nanos > 0 && nanos < RECENT_NANOS;
+  }
+
+  /** Doubles a full table's ring if that stays within a limit, and returns whether it did. */
+  boolean grow(long capacityMax) {
+    boolean grows = 2L * recent().ring().capacity() <= capacityMax;
+    if (grows) {
+      recent().grow();
+    }
+    return grows;
+  }
+
+  boolean isUnread() {
+    return unreadPuts > UNREAD_PUTS_MAX;
+  }
+
+  /** For a full table: returns whether the store has the oldest recent writes. */
+  boolean hasStoredOldest(long applied) {
+    return recent().ring().stamp(recent().lastOfOldest()) < applied;
+  }
+
+  /** Moves a full table's oldest recent writes among its rows. */
+  void retireOldest(long applied) {
+    long last = recent().lastOfOldest();
+    lastAmongRows = Math.max(lastAmongRows, recent().ring().stamp(last));
+    hashIfScattered();
+    recent().retireThrough(last, rows, applied);
+  }
+
+  /** Leaves them to the store instead, which must {@linkplain #hasStoredOldest have them}. */
+  void dropOldest(long applied) {
+    recent().dropThrough(recent().lastOfOldest(), rows, applied, filter);
+  }
+
+  /** Drops all the rows if the store has them. The filter is not told. */
+  void dropRowsIfStored(long applied) {
+    if (hasStoredRows(applied) && !(isSorted() && rows.isEmpty())) {
+      rows = new SortedRows(Stem.of(prefix));
+    }
+  }
+
+  /** Moves all recent writes among the rows, and does without a ring until it is busy again. */
+  void settle(long applied) {
+    retireAll(applied);
+    recent = null;
+    puts = 0;
+    lapStart = 0;
   }
 
   long weightBytes() {
     return EMPTY_BYTES
         + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
-        + (deferred == null ? 0 : DeferredWrites.WEIGHT_BYTES)
-        + (setAside == null ? 0 : setAside.size() * DeferredWrites.WEIGHT_BYTES)
+        + (recent == null ? 0 : recent.weightBytes())
         + rows.weightBytes();
   }
 
@@ -140,30 +204,28 @@ final class Table {
 
   /** Does what {@link RowSet#put} does, now or later. Returns what {@link #reweigh} does, or 0. */
   long put(Key key, byte @Nullable [] value, long stamp, long applied) {
-    if (deferred == null && ++puts == PUTS_UNTIL_DEFERRED) {
-      deferred = new DeferredWrites();
+    if (stamp != Section.STORED) {
+      lastWrite = stamp;
+      unreadPuts++;
+      if (recent == null && ++puts >= PUTS_UNTIL_BUSY) {
+        recent = new RecentWrites(prefix, hash);
+      }
+      if (recent != null && WriteRing.takes(key, value)) {
+        recent.add(key, value, stamp);
+        if (++puts % PUTS_PER_PREPARATION == 0 && isScanned && !isUnread()) {
+          lastAmongRows = stamp;
+          recent.prepareForScan(rows, applied);
+          return reweigh();
+        }
+        return puts == PUTS_UNTIL_BUSY + 1 ? reweigh() : 0;
+      }
+      lastAmongRows = stamp;
+      if (recent != null && recent.get(key) != RowSet.UNKNOWN) {
+        retireAll(applied);
+      }
     }
-    unreadPuts++;
-    if (deferred == null || stamp == Section.STORED || !DeferredWrites.takes(value)) {
-      hashIfScattered();
-      rows().put(key, value, stamp, applied);
-      return reweigh();
-    }
-    if (!deferred.isFull()) {
-      deferred.add(key, value, stamp, applied);
-      return 0;
-    }
-    if (unreadPuts <= UNREAD_PUTS_MAX) {
-      var _ = rows();
-    } else {
-      var batches = setAside == null ? new ArrayDeque<DeferredWrites>(SET_ASIDE_MAX + 1) : setAside;
-      var next = new DeferredWrites();
-      batches.add(deferred);
-      setAside = batches;
-      deferred = next;
-      applySetAside(SET_ASIDE_MAX);
-    }
-    deferred.add(key, value, stamp, applied);
+    hashIfScattered();
+    rows.put(key, value, stamp, applied);
     return reweigh();
   }
 
@@ -173,12 +235,12 @@ final class Table {
   }
 
   /** Drops every row from {@code from} up to but not {@code to}. */
-  void clear(Key from, Key to) {
-    RowSet all = rows();
+  void clear(Key from, Key to, long applied) {
+    retireAll(applied);
     if (prefix.isIn(from, to) && !to.isBelow(end)) {
       rows = new SortedRows(Stem.of(prefix));
     } else {
-      all.clear(from, to);
+      rows.clear(from, to);
     }
   }
 
@@ -186,21 +248,17 @@ final class Table {
     return prefix.length() <= 2;
   }
 
-  private void applySetAside(int left) {
-    while (setAside != null && setAside.size() > left) {
-      hashIfScattered();
-      setAside.element().applyTo(rows);
-      removeSetAside();
+  private RecentWrites recent() {
+    return Objects.requireNonNull(recent);
+  }
+
+  private void retireAll(long applied) {
+    lastAmongRows = lastWrite;
+    if (recent != null) {
+      recent.retireAll(rows, applied);
     }
   }
 
-  private void removeSetAside() {
-    if (setAside != null && setAside.size() > 1) {
-      setAside.remove();
-    } else {
-      setAside = null;
-    }
-  }
 
   private void hashIfScattered() {
     if (!needsOrder
@@ -211,7 +269,7 @@ final class Table {
     }
   }
 
-  /** The deferred writes stay deferred. */
+  
   private void convertTo(RowSet other) {
     rows.copyTo(other);
     rows = other;

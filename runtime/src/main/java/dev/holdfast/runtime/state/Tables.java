@@ -37,6 +37,11 @@ final class Tables {
   private static final int FEW_REQUEST_KEYS = 48;
   private static final int FEW_REQUEST_KEYS_BYTES = 8 << 10;
 
+  /** A table's recent writes may take this part of the cache, and no more than a turn can apply. */
+  private static final int RECENT_PART = 16;
+
+  private static final int RECENT_BYTES_MAX = 2 << 20;
+
   private final ObjectStore store;
   private final KeyHash hash;
   private final Executor workers;
@@ -55,6 +60,7 @@ final class Tables {
 
   private long lastWrite;
   private long scansOfEvicted;
+  private long nowNanos;
 
   // A search that finds too few rows to evict has looked at them all, so the next waits for either.
   private long retryAtApplied;
@@ -101,6 +107,10 @@ final class Tables {
     if (filterBytes() > FILTERS_BYTES_MAX) {
       Collections.max(filters, Comparator.comparingLong(TableFilter::weightBytes)).giveUp();
     }
+  }
+
+  void setTime(long nowNanos) {
+    this.nowNanos = nowNanos;
   }
 
   byte @Nullable [] get(Key key) {
@@ -185,19 +195,10 @@ final class Tables {
   void put(Key key, byte @Nullable [] value, long stamp) {
     lastWrite = stamp;
     Table table = tableOf(key);
-    table.lastWrite = Math.max(table.lastWrite, stamp);
-    while (table.hasStoredUnread(applied)) {
-      // The rows go last, as they do in an eviction.
-      known.remove(table.prefix, table.end);
-      filters.remove(table.filter);
-      table.filter = null;
-      table.hasEvicted = true;
-      table.dropUnread();
-      rowBytes += table.reweigh();
-    }
-    // A request key is seldom read again, so it is worth no room once the store has it.
-    if (Layout.isRequestKey(key) && table.isBetweenBatches()) {
-      evictFullParts(table, key);
+    if (table.isFull()) {
+      makeRoom(table);
+    } else if (Layout.isRequestKey(key)) {
+      evictRequestKeys(table, key);
     }
     put(table, key, value, stamp);
   }
@@ -210,7 +211,7 @@ final class Tables {
   void clear(Key prefix, long stamp) {
     Key end = prefix.end();
     for (Table table : tables.between(prefix, end)) {
-      table.clear(prefix, end);
+      table.clear(prefix, end, applied);
       rowBytes += table.reweigh();
     }
     known.add(prefix, end);
@@ -244,32 +245,57 @@ final class Tables {
       if (into.isFull()) {
         break;
       }
-      if (!(rowsOf(table) instanceof SortedRows sorted)) {
+      if (!table.isSorted()) {
         sort(table);
         return from.max(table.prefix); // Less may be known now.
       }
-      sorted.scan(from, to, into);
+      table.scan(from, to, into, applied);
+      rowBytes += table.reweigh();
     }
     return to;
   }
 
   private void sort(Table table) {
-    if (table.weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
-      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
-        evictNext(table);
-      }
+    if (table.rows().weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
+      evictAll(table);
     }
     table.sort();
     rowBytes += table.reweigh();
   }
 
-  private RowSet rowsOf(Table table) {
-    table.noteRead();
-    if (table.hasDeferredWrites()) {
-      var _ = table.rows();
-      rowBytes += table.reweigh();
+  /** A request key is seldom read again, so it is worth no room once the store has it. */
+  private void makeRoom(Table table) {
+    boolean drops = (table.isUnread() || Layout.isRequestKey(table.prefix)) && lastClear < applied;
+    if (drops && table.hasStoredOldest(applied)) {
+      dropOldest(table);
+    } else if (!(drops || table.endsShortLap(nowNanos))
+        || !table.grow(Math.min(rowBytesMax / RECENT_PART, RECENT_BYTES_MAX))) {
+      table.retireOldest(applied);
     }
-    return table.rows();
+    rowBytes += table.reweigh();
+  }
+
+  private void evictRequestKeys(Table table, Key next) {
+    int full = table.rows().fullPartOf(next, applied);
+    if (full >= 0) {
+      evict(table, full);
+    } else if (table.rows().weightBytes() > 2 * FEW_REQUEST_KEYS_BYTES
+        && table.hasStoredRows(applied)) {
+      evictNext(table);
+    }
+  }
+
+  private void dropOldest(Table table) {
+    if (table.isUnread()) {
+      known.remove(table.prefix, table.end);
+      filters.remove(table.filter);
+      table.filter = null;
+    }
+    beforeEvicting(table, table.prefix, table.end);
+    if (table.isUnread()) {
+      table.dropRowsIfStored(applied);
+    }
+    table.dropOldest(applied);
   }
 
   private long filterBytes() {
@@ -358,31 +384,40 @@ final class Tables {
 
   private void evictFromLargest() {
     var bySize = new ArrayList<>(tables.all());
-    bySize.sort(Comparator.comparingLong(Table::weightBytes).reversed());
+    bySize.sort(Comparator.comparingLong((Table it) -> it.rows().weightBytes()).reversed());
     for (Table table : bySize) {
-      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
-        evictNext(table);
-        if (rowBytes <= rowBytesMax) {
-          return;
-        }
+      if (evictUntilWithinBound(table)) {
+        return;
+      }
+    }
+    for (Table table : bySize) {
+      table.settle(applied);
+      rowBytes += table.reweigh();
+      if (evictUntilWithinBound(table)) {
+        return;
       }
     }
     retryAtApplied = applied + Math.max(1, (lastWrite - applied) / 8);
     retryAtBytes = rowBytes + rowBytes / 8;
   }
 
-  /** A batch of deferred writes may have filled two. */
-  private void evictFullParts(Table table, Key key) {
-    for (int left = 2; left > 0; left--) {
-      int full = rowsOf(table).fullPartOf(key, applied);
-      if (full >= 0) {
-        evict(table, full);
-      }
+  private boolean evictUntilWithinBound(Table table) {
+    table.noteRead(); // Eviction bounds it now, and unlike dropping keeps its ends known.
+    for (int left = 2 * table.rows().partCount(); left > 0 && rowBytes > rowBytesMax; left--) {
+      evictNext(table);
+    }
+    return rowBytes <= rowBytesMax;
+  }
+
+  /** It goes round twice, since the first round spares what was read. */
+  private void evictAll(Table table) {
+    for (int left = 2 * table.rows().partCount(); left > 0; left--) {
+      evictNext(table);
     }
   }
 
   private void evictNext(Table table) {
-    int part = rowsOf(table).nextToEvict(applied);
+    int part = table.rows().nextToEvict(applied);
     if (part >= 0) {
       evict(table, part);
     }
@@ -390,21 +425,25 @@ final class Tables {
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
   private void evict(Table table, int part) {
-    RowSet.Span span = rowsOf(table).evictable(part, applied);
+    RowSet.Span span = table.rows().evictable(part, applied);
     if (span != null) {
-      if (table.filter == null
-          && table.misses >= MISSES_UNTIL_FILTER
-          && known.containsAll(table.prefix, table.end)) {
-        addFilter(table, null);
-      }
+      beforeEvicting(table, span.from(), span.to());
       if (table.filter != null) {
-        rowsOf(table).addEvictable(part, applied, table.filter);
+        table.rows().addEvictable(part, applied, table.filter);
       }
-      table.hasEvicted = true;
-      forget(table, span.from(), span.to());
     }
-    rowsOf(table).evict(part, applied);
+    table.rows().evict(part, applied);
     rowBytes += table.reweigh();
+  }
+
+  private void beforeEvicting(Table table, Key from, Key to) {
+    if (table.filter == null
+        && table.misses >= MISSES_UNTIL_FILTER
+        && known.containsAll(table.prefix, table.end)) {
+      addFilter(table, null);
+    }
+    table.hasEvicted = true;
+    forget(table, from, to);
   }
 
   /** Takes a range out of the known ones, without leaving a sliver after the last that was. */

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Changes;
@@ -38,7 +39,7 @@ class TablesTest {
   private long applied;
   private long cacheBytes = 64 << 10;
 
-  @RepeatedTest(30)
+  @RepeatedTest(42)
   void readsMatchATreeMapThroughUndosEvictionsAndReloads(RepetitionInfo repetition) {
     var random = new Random(repetition.getCurrentRepetition());
     cacheBytes = List.of(0, 20_000, 200_000, 1 << 30).get(repetition.getCurrentRepetition() % 4);
@@ -48,6 +49,7 @@ class TablesTest {
     for (int turn = 0; turn < 1_500; turn++) {
       var model = new TreeMap<>(committed);
       state.begin(applied, cacheBytes);
+      state.setTime(repetition.getCurrentRepetition() > 30 ? turn : 0);
       for (int left = random.nextInt(random.nextInt(20) == 0 ? 400 : 12); left >= 0; left--) {
         step(random, keys, turn >= turnsWithoutScans, model);
       }
@@ -196,6 +198,64 @@ class TablesTest {
     }
   }
 
+  /** As timers are: most are cancelled soon, a few late, and the earliest are looked for often. */
+  @RepeatedTest(4)
+  void aScheduleWhoseRowsMostlyDieYoungReadsRight(RepetitionInfo repetition) {
+    var random = new Random(repetition.getCurrentRepetition());
+    cacheBytes = repetition.getCurrentRepetition() % 2 == 0 ? 1 << 30 : 300_000;
+    var model = new TreeMap<Key, byte[]>();
+    for (int n = 0; n < 60_000; n++) {
+      Key added = LANES.number(n);
+      Key removed = LANES.number(n - (n % 50 == 0 ? random.nextInt(12_000) : 300));
+      Key due = LANES.number(n - 10_000L - (random.nextInt(400) == 0 ? 3_000 : 0));
+      state.setTime(n);
+      turn(() -> {
+        if (random.nextInt(20) == 0) {
+          scan(due, LANES.end(), 2, model);
+        }
+        state.write(added, model.compute(added, (_, _) -> new byte[0]));
+        state.write(removed, model.compute(removed, (_, _) -> null));
+      });
+      if (random.nextInt(100) == 0) {
+        applyAll();
+      } else if (random.nextInt(30_000) == 0) {
+        reload();
+      }
+    }
+
+    turn(() -> scan(LANES, LANES.end(), 5_000, model));
+  }
+
+  @Test
+  void everyRequestKeyOfABusyObjectIsFoundAndFewNewOnesAreAskedFor() {
+    cacheBytes = 32 << 20;
+    var random = new Random(1);
+    var values = new ArrayList<byte[]>();
+    for (int n = 0; n < 100_000; n++) {
+      var value = new byte[random.nextInt(random.nextInt(3_000) == 0 ? 5_000 : 100)];
+      random.nextBytes(value);
+      Key key = KEYS.number(n);
+      state.setTime(n);
+      turn(() -> state.write(key, state.get(key) == null ? value : null));
+      values.add(value);
+      if (n % 50 == 0) {
+        int earlier = n - random.nextInt(Math.min(n + 1, 1 << random.nextInt(18)));
+        turn(() -> assertThat(state.get(KEYS.number(earlier))).isEqualTo(values.get(earlier)));
+      }
+      // For a while the store lags by more than the recent writes can hold.
+      if ((n < 30_000 || n > 70_000) && random.nextInt(200) == 0) {
+        applyAll();
+      }
+    }
+
+    assertThat(store.gets).isLessThan(2_000);
+    assertThat(state.weightBytes()).isLessThan(4 << 20);
+    for (int n = 0; n < values.size(); n++) {
+      int each = n;
+      turn(() -> assertThat(state.get(KEYS.number(each))).isEqualTo(values.get(each)));
+    }
+  }
+
   @Test
   void aLongScanOfAHugeMapSeldomPushesOutARangeThatIsReadOften() {
     LongStream.range(0, 50_000).forEach(this::push);
@@ -214,7 +274,7 @@ class TablesTest {
   }
 
   /**
-   * A scan applies the deferred writes, and may change the table's form, on the handler's stack.
+   * A scan applies the recent writes, and may change the table's form, on the handler's stack.
    */
   @Test
   void readsThatOverflowTheStackLoseNoWriteOfABusyTable() {
