@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -8,42 +9,85 @@ import java.util.List;
  * in one word of a segment, so a look costs one memory access for each.
  */
 public final class KeyFilter {
-  private static final int FIRST_WORDS = 1 << 6;
-  private static final int WORDS_MAX = 1 << 20;
-  private static final int GROWTH = 8;
-  private static final int KEYS_PER_WORD = 4;
-  private static final int BITS_PER_KEY = 6;
+  private static final int PAGE_BITS = 14;
+  private static final int PAGE_WORDS = 1 << PAGE_BITS;
+
+  /** The next segment's pages are made this many keys apart, so that no turn pays for all. */
+  private static final int KEYS_BETWEEN_PAGES = 256;
 
   /**
-   * Each full segment adds its false alarms, and each is a read. Small ones can afford far fewer.
+   * Each full segment adds its false alarms, and each of those is a read. Small ones can afford far
+   * fewer. Together they take 83 MiB, and hold 89 million keys: a generation at 22,000 a second.
    */
-  private static final int KEYS_PER_SMALL_WORD = 2;
+  private static final List<Shape> SHAPES =
+      List.of(
+          new Shape(1 << 6, 2, true),
+          new Shape(1 << 9, 2, true),
+          new Shape(1 << 12, 2, true),
+          new Shape(1 << 15, 2, true),
+          new Shape(1 << 18, 2, true),
+          new Shape(1 << 20, 4, true),
+          new Shape(3 << 20, 5, true),
+          new Shape(6 << 20, 11, false));
 
-  /** These take 66 MiB, and have room for 34 million keys. */
-  private static final int SEGMENTS_MAX = 13;
-
-  private final List<long[]> segments = new ArrayList<>();
+  private Segment[] segments = {};
+  private final List<long[]> nextPages = new ArrayList<>(0);
   private long room;
   private long weightBytes;
 
+  /** A key sets six bits in a roomy word, and four in any other. */
+  private record Shape(int words, int keysPerWord, boolean isRoomy) {
+    int pages() {
+      return Math.ceilDiv(words, PAGE_WORDS);
+    }
+  }
+
+  private static final class Segment {
+    private final long[][] pages;
+    private final int words;
+    private final long extraBits;
+
+    Segment(Shape shape, long[][] pages) {
+      this.pages = pages;
+      words = shape.words;
+      extraBits = shape.isRoomy ? -1 : 0;
+    }
+
+    void add(long hash) {
+      int word = wordOf(hash);
+      pages[word >>> PAGE_BITS][word & (PAGE_WORDS - 1)] |= bitsOf(hash);
+    }
+
+    boolean mayHave(long hash) {
+      int word = wordOf(hash);
+      return (~pages[word >>> PAGE_BITS][word & (PAGE_WORDS - 1)] & bitsOf(hash)) == 0;
+    }
+
+    private int wordOf(long hash) {
+      return (int) Math.unsignedMultiplyHigh(hash, words);
+    }
+
+    private long bitsOf(long hash) {
+      long bits = 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+      return bits | ((1L << (hash >>> 24) | 1L << (hash >>> 30)) & extraBits);
+    }
+  }
+
   /** Notes a key, by its hash. */
   public void add(long hash) {
-    if (room == 0 && segments.size() < SEGMENTS_MAX) {
-      grow();
+    if (segments.length < SHAPES.size()) {
+      growTowards(SHAPES.get(segments.length));
     }
-    long[] words = segments.getLast();
-    int word = wordOf(hash, words);
-    long before = words[word];
-    words[word] |= bitsOf(hash);
+    Segment last = segments[segments.length - 1];
     // A few keys that are evicted again and again must not make it grow for ever.
-    room -= words[word] == before ? 0 : 1;
+    room -= last.mayHave(hash) ? 0 : 1;
+    last.add(hash);
   }
 
   /** Returns false only if the key was never added. */
   public boolean mayHave(long hash) {
-    long bits = bitsOf(hash);
-    for (long[] words : segments) {
-      if ((words[wordOf(hash, words)] & bits) == bits) {
+    for (Segment segment : segments) {
+      if (segment.mayHave(hash)) {
         return true;
       }
     }
@@ -60,23 +104,19 @@ public final class KeyFilter {
     return weightBytes;
   }
 
-  private void grow() {
-    int words =
-        segments.isEmpty() ? FIRST_WORDS : Math.min(WORDS_MAX, segments.getLast().length * GROWTH);
-    segments.add(new long[words]);
-    room = (long) words * (words < WORDS_MAX ? KEYS_PER_SMALL_WORD : KEYS_PER_WORD);
-    weightBytes += (long) words * Long.BYTES;
-  }
-
-  private static int wordOf(long hash, long[] words) {
-    return (int) (hash >>> 40) & (words.length - 1);
-  }
-
-  private static long bitsOf(long hash) {
-    long bits = 0;
-    for (int i = 0; i < BITS_PER_KEY; i++) {
-      bits |= 1L << (hash >>> (6 * i));
+  private void growTowards(Shape next) {
+    while (Math.max(0, room) < (long) (next.pages() - nextPages.size()) * KEYS_BETWEEN_PAGES
+        && (room <= 0 || next.pages() > 1)) {
+      var page = new long[Math.min(next.words, PAGE_WORDS)];
+      nextPages.add(page);
+      weightBytes += (long) page.length * Long.BYTES;
     }
-    return bits;
+    if (room <= 0) {
+      Segment[] more = Arrays.copyOf(segments, segments.length + 1);
+      more[segments.length] = new Segment(next, nextPages.toArray(new long[0][]));
+      nextPages.clear();
+      segments = more;
+      room = (long) next.words * next.keysPerWord;
+    }
   }
 }

@@ -42,14 +42,15 @@ final class TableFilter {
     add(hash.of(key));
   }
 
+  /** Once the inherited keys are read, later ones join them, since two filters take more room. */
   void add(long hashed) {
     if (!givenUp) {
-      evicted.add(hashed);
+      (isComplete() ? inherited : evicted).add(hashed);
     }
   }
 
   boolean rulesOut(Key key) {
-    if (givenUp || reading || unread != null) {
+    if (givenUp || !isComplete()) {
       return false;
     }
     long hashed = hash.of(key);
@@ -80,7 +81,13 @@ final class TableFilter {
   }
 
   long weightBytes() {
-    return givenUp ? 0 : evicted.weightBytes() + inheritedBytes;
+    return givenUp
+        ? 0
+        : evicted.weightBytes() + (isComplete() ? inherited.weightBytes() : inheritedBytes);
+  }
+
+  private boolean isComplete() {
+    return !reading && unread == null;
   }
 
   private void readPage(ObjectStore store, Key from, KeyFilter into) {

@@ -31,7 +31,7 @@ final class Tables {
 
   private static final int LOADED_CELLS_BYTES = 64 << 10;
   private static final int MISSES_UNTIL_FILTER = 16;
-  private static final long FILTERS_BYTES_MAX = 136 << 20;
+  private static final long FILTERS_BYTES_MAX = 176 << 20;
   private static final int INNER_RANGES_MAX = 64;
   private static final int SCANS_PER_KEPT = 8;
   private static final int FEW_REQUEST_KEYS = 48;

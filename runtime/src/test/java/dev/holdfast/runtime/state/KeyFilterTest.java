@@ -6,11 +6,13 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class KeyFilterTest {
-  private static final int KEYS = 30_000_000;
+  /** A generation of 65 minutes, at 22,000 a second. */
+  private static final int KEYS = 85_800_000;
+
   private static final int SAMPLES = 100_000;
 
   @Test
-  void afterThirtyMillionKeysItStillRulesOutMostNewOnesAndNoneThatItHas() {
+  void afterAGenerationOfTheSalesKeysItStillRulesOutMostNewOnesAndNoneThatItHas() {
     var filter = new KeyFilter();
     new SplittableRandom(1).longs(KEYS).forEach(filter::add);
 
@@ -26,6 +28,6 @@ class KeyFilterTest {
 
     new SplittableRandom(3).longs(KEYS / 5).forEach(filter::add);
     assertThat(filter.isFull()).isTrue();
-    assertThat(filter.weightBytes()).isLessThan(67L << 20);
+    assertThat(filter.weightBytes()).isLessThan(83L << 20);
   }
 }

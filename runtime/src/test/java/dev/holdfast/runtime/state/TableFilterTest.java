@@ -28,7 +28,7 @@ class TableFilterTest {
 
   @Test
   void aFilterWithTooManyInheritedKeysHoldsNothingAndRulesNothingOut() {
-    missAmong(Long.MAX_VALUE, 1_000_000);
+    missAmong(Long.MAX_VALUE, 2_000_000);
     filter.add(PREFIX.number(-2));
 
     assertThat(filter.weightBytes()).isZero();
