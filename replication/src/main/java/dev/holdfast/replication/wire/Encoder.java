@@ -43,13 +43,24 @@ public final class Encoder {
 
   /** An unsigned LEB128 varint: one byte below 128, ten for a negative number. */
   public Encoder number(long value) {
-    reserve(sizeOf(value));
-    long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      buffer[size++] = (byte) (rest | 0x80);
-      rest >>>= 7;
+    return (value & ~0x7FL) == 0 ? tag((int) value) : longNumber(value);
+  }
+
+  /** A number's decimal digits, in ASCII. It must not be negative. */
+  public Encoder digits(long value) {
+    int count = 1;
+    for (long rest = value; rest >= 10; rest /= 10) {
+      count++;
     }
-    buffer[size++] = (byte) rest;
+    reserve(count);
+    byte[] into = buffer;
+    int at = size + count;
+    size = at;
+    long rest = value;
+    do {
+      into[--at] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    } while (rest != 0);
     return this;
   }
 
@@ -86,15 +97,21 @@ public final class Encoder {
 
   public Encoder text(String value) {
     int start = size;
-    number(value.length()).reserve(value.length());
-    for (int i = 0; i < value.length(); i++) {
+    int length = value.length();
+    number(length).reserve(length);
+    byte[] into = buffer;
+    int at = size;
+    int union = 0;
+    for (int i = 0; i < length; i++) {
       char next = value.charAt(i);
-      if (next >= 0x80) {
-        size = start;
-        return bytes(Wtf8.encode(value));
-      }
-      buffer[size++] = (byte) next;
+      union |= next;
+      into[at + i] = (byte) next;
     }
+    if (union >= 0x80) {
+      size = start;
+      return bytes(Wtf8.encode(value));
+    }
+    size = at + length;
     return this;
   }
 
@@ -123,9 +140,29 @@ public final class Encoder {
     return written;
   }
 
+  private Encoder longNumber(long value) {
+    reserve(sizeOf(value));
+    byte[] into = buffer;
+    int at = size;
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      into[at++] = (byte) (rest | 0x80);
+    }
+    into[at] = (byte) rest;
+    size = at + 1;
+    return this;
+  }
+
   private void reserve(int bytes) {
     if (buffer.length - size < bytes) {
-      buffer = Arrays.copyOf(buffer, Math.max(buffer.length * 2, size + bytes));
+      grow(bytes);
     }
+  }
+
+  /** It is apart so that the compiler does not copy it into each of a writer's many steps. */
+  private void grow(int bytes) {
+    var larger = new byte[Math.max(buffer.length * 2, size + bytes)];
+    System.arraycopy(buffer, 0, larger, 0, buffer.length);
+    buffer = larger;
   }
 }

@@ -38,12 +38,9 @@ interface JsonShape {
   static void writeNumber(long value, Encoder out) {
     if (value < 0) {
       writeAscii(Long.toString(value), out);
-      return;
+      } else {
+      out.digits(value);
     }
-    if (value >= 10) {
-      writeNumber(value / 10, out);
-    }
-    out.tag('0' + (int) (value % 10));
   }
 
   /** The types that hold no others. */

@@ -94,7 +94,7 @@ public final class Index {
 
   /** Returns the value of a key, or null. */
   public byte @Nullable [] get(Key key) {
-    return size == 0 ? null : forReading().get(prefix.raw(key.bytes()));
+    return size == 0 ? null : forReading().get(prefix.then(key));
   }
 
   /** Adds a row under a key that has none. */
@@ -105,14 +105,14 @@ public final class Index {
 
   /** Changes the value of a row that exists. */
   public void replace(Key key, byte[] value) {
-    books.storage().write(prefix.raw(key.bytes()), value);
+    books.storage().write(prefix.then(key), value);
   }
 
   /** Removes a row that exists. */
   public void remove(Key key) {
     resize(size - 1, cursor);
     forget(key);
-    books.storage().write(prefix.raw(key.bytes()), null);
+    books.storage().write(prefix.then(key), null);
     removals++;
   }
 

@@ -166,7 +166,10 @@ public final class Key implements Comparable<Key> {
 
   /** Returns whether this key is {@code prefix}, or lies under it. */
   public boolean startsWith(Key prefix) {
-    return compareToPrefix(prefix) == 0;
+    int compared = prefix.length;
+    return compared > 0 && compared <= Long.BYTES
+        ? ((firstWord ^ prefix.firstWord) >>> -(Byte.SIZE * compared)) == 0 && length >= compared
+        : compareToPrefix(prefix) == 0;
   }
 
   /** Returns the first byte, which is the kind of row. */
@@ -198,6 +201,14 @@ public final class Key implements Comparable<Key> {
   /** Returns the eight bytes from {@code offset}, padded with zeros, as a number in their order. */
   long headAfter(int offset) {
     return word(offset) + Long.MIN_VALUE;
+  }
+
+  long firstWord() {
+    return firstWord;
+  }
+
+  long secondWord() {
+    return secondWord;
   }
 
   /** Returns the eight bytes from {@code offset}, with zeros on both sides of the key. */

@@ -9,7 +9,7 @@ public record KeyHash(long seed) {
 
   /** Returns a hash of which any part is as good as any other. */
   long of(Key key) {
-    long hash = fold(fold(seed ^ key.word(0)) ^ key.word(Long.BYTES));
+    long hash = fold(fold(seed ^ key.firstWord()) ^ key.secondWord());
     for (int at = 2 * Long.BYTES; at < key.length(); at += Long.BYTES) {
       hash = fold(hash ^ key.word(at));
     }

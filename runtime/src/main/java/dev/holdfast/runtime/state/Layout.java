@@ -176,7 +176,7 @@ public final class Layout {
   }
 
   static boolean isReadByTurns(Key key) {
-    return !key.startsWith(DIRECTORY);
+    return key.kind() != DIRECTORY.kind();
   }
 
   /** Returns the prefix of the table that one of an object's keys lies in. */
@@ -194,7 +194,7 @@ public final class Layout {
 
   /** Returns a number that is the same for all keys of a table, with most entropy at the top. */
   static int tableHashOf(Key key) {
-    long word = key.word(0);
+    long word = key.firstWord();
     int nameLength = (int) (word >>> (Long.SIZE - 3 * Byte.SIZE)) & 0xFF;
     int bytes = key.startsWith(MAPS) ? Math.min(Long.BYTES, 3 + nameLength) : 2;
     return (int) (((word >>> (Long.SIZE - Byte.SIZE * bytes)) * KeyHash.ODD) >>> Integer.SIZE);

@@ -16,7 +16,8 @@ final class Section {
   /** The stamp of a row that was read from the store. Sections are numbered from 1. */
   static final long STORED = 0;
 
-  private static final int ROWS_KEPT_MAX = 1024;
+  private static final int ROWS_KEPT_MAX = 2048;
+  private static final int SPARSE_UNTIL_SHRUNK = 64;
   private static final int ROWS_MIN = 8;
   private static final int PROBES_MAX = 8;
   private static final Key[] NO_KEYS = {};
@@ -45,6 +46,9 @@ final class Section {
    * would otherwise spread all later ones over more memory than stays in the processor's cache.
    */
   private int slotCount;
+
+  /** How many sections in a row have used few of them. Growing again moves every key. */
+  private int sparseSections;
 
   private int count;
 
@@ -120,7 +124,11 @@ final class Section {
     } else {
       Arrays.fill(values, 0, count, null);
       base += count;
-      slotCount = 8 * count < slotCount ? slotCount / 2 : slotCount;
+      sparseSections = 8 * count < slotCount ? sparseSections + 1 : 0;
+      if (sparseSections == SPARSE_UNTIL_SHRUNK) {
+        sparseSections = 0;
+        slotCount /= 2;
+      }
     }
     count = 0;
     replacedFrom = 0;
