@@ -1,6 +1,6 @@
 # Leaving a swamped host
 
-**Decision.** An owner that a crowd swamps pauses the shard for up to 1.8 s while it is copied to a larger node, and hands over by itself (`Evacuation`). The large owner replaces both followers at once, and gives no shards to small hosts.
+**Decision.** An owner that a crowd swamps pauses the shard for up to 1.8 s while it is copied to a larger node, and hands over by itself (`Evacuation`). The large owner replaces both followers at once.
 **The show is on a large host after about one second, where it took two to four.** The median wait is back under 100 ms by the fifth second. The p99 is set by the slowest small hosts, and misses its goal. So does the recovery after the owner fails.
 
 ## The problem
@@ -59,7 +59,7 @@ These took turns within the second set's sale, on the small hosts. 67ab2ad2 has 
 | waves of 10 ms | 400 | 458 | 4.82 | 29; 116 |
 | a linger of 4 ms | 365 | 431 | 4.73 | 38; 110 |
 
-We then emptied all three large hosts of other shards. The show's p99 had mostly been 80 to 240 by the second, and was 130 to 720 in the next 25 s. One bad second came just before, so that is a hint and no proof.
+We then emptied all three large hosts of other shards. The show's p99 had mostly been 80 to 240 by the second, and was 130 to 720 in the next 25 s. One bad second came just before, so that is a hint and no proof. A rule that kept their shards on the large hosts (ff314fb3) broke what `expect` promises, and was withdrawn with its test. The later runs here had it.
 The owner had used 3.3 of its eight cores with all of its shards. So they now stay. **The next thing to try is the reverse: move owners off hosts that have no idle time.**
 
 ## A large host that is not

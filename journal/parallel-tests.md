@@ -73,5 +73,6 @@ and the reserve was used only once a second. It is now used at every tick that f
 | d8d7fde | `MemberTest` passed its assertions, but its folder could not be deleted: another thread was just logging a process's exit there. Each of its tests now waits for that line. |
 | cf7e224 | `GatheringStoriesTest`: [the last request of a crowd waited too long](gathering-requests.md#what-went-wrong). The product was changed, and the test was not. |
 | 0b4bb3c | `BenchIT`'s sale was right, but no hold expired in it. The provider timed an abandoned payment from when its buyer was due, so a hold that was granted over 2 s late was paid in time. On two crowded cores most are: three reruns had 9, 2 and 15 expiries of some 70 abandoned holds. The provider now counts from the charge's first attempt, which only adds expiries. The test is unchanged. |
+| 8129048 | `DocumentsTest`: the guide quoted two lines of Larkfield that had changed. `ExpectIT`: a new rule kept an announced object's neighbours on its large node, and we withdrew it. |
 
 Outside CI, `WorkersTest` once saw three threads where two are allowed. By reading, two threads could both see room for one more worker, and then wake one each in turn. The room is now checked again by the thread that may wake. We did not reproduce it.
