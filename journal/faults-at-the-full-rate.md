@@ -102,3 +102,24 @@ We would look first at the backlog of calls together with admitting a crowd no f
 
     ./holdfast bench sale --duration 128s --at 8s:kill-follower:3s --at 40s:kill-owner:3s \
       --at 72s:pause-follower:15s --at 100s:wipe-follower:1s
+
+## The collapse is older, and needs a slow host
+
+`bench sale --duration 45s --at 8s:kill-owner:3s`, two commits in turn on the slower host:
+
+| | core-seconds withheld | p99, s | unanswered | late expiries |
+|---|---|---|---|---|
+| 8b8562b0 | 10; 24; not known | 5.2; 13; 20 in its last second | 0; 0; not known | 0; 0; not audited |
+| 8e24a054 | 504; 319; 183 | 32; 32; 23 | 238,680; 87,711; 361 | 0; 14; 3 |
+
+Two of the newer runs were behind before the kill. In the other four the waits grew from 12 s after it, as the old owner restarted. The steal differs too much to compare the commits.
+Nodes logged stalls as causes of doubt, but we did not match those to the late holds, which are **not diagnosed.**
+
+On the faster host, 8e24a054 passed the sale with four faults: every answer was right, nobody got 429, and the longest stall was 393 ms. Its sales without faults were right too, and granted in full:
+
+| | p99, ms | worst second | hold to charge, p99 | cores | core-seconds withheld |
+|---|---|---|---|---|---|
+| the default sale | 22; 21; 7.7 | 50; 54; 65 | 54; 45; 27 | 11.7; 11.2; 10.8 | 76; 51; 9 |
+| ten minutes | 28 | 189 | 1,638 | 13.0 | 323 |
+
+The long sale's longest stall was 97 ms. Each node's anonymous memory grew from 0.6 GB to 1.2, and still by some 40 MB a minute at the end.
