@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,7 +83,7 @@ final class Attempts {
     }
   }
 
-  private final class UnderWay {
+  private final class UnderWay implements BooleanSupplier {
     final Slots.Slot slot;
     final PendingCall call;
     final AnswerBudget.Share room;
@@ -93,6 +94,12 @@ final class Attempts {
       this.slot = slot;
       call = slot.call();
       room = answers.shareFor(call.caller().address());
+    }
+
+    /** For any thread: returns whether its request may still leave. */
+    @Override
+    public boolean getAsBoolean() {
+      return call.isAwaited() && clock.wallMillis() < call.stored().deadlineMillis();
     }
 
     void doubt(Doubt cause) {
@@ -240,7 +247,8 @@ final class Attempts {
             call.content().body(),
             call.trace(),
             attempt.room,
-            call.head()),
+            call.head(),
+            attempt),
         outcome -> onEnd(attempt, outcome));
   }
 
@@ -263,6 +271,11 @@ final class Attempts {
           onAnswer(
               attempt, attempt.call.stored().head() == null ? it.body() : CallResults.encode(it));
       case CallTransport.Oversized _ -> onAnswer(attempt, Answer.OVERSIZED);
+      case CallTransport.Failed it when it.kind() == CallTransport.Failure.WITHDRAWN -> {
+        // It is no failure of the service's. A call that is still open expires in place of a retry.
+        attempt.room.release();
+        retryLater(attempt.call, it.reason(), 0);
+      }
       case CallTransport.Failed _ when attempt.room.refusedBytes() > 0 -> onDropped(attempt);
       case CallTransport.Failed(CallTransport.Failure kind, String reason) -> {
         noticeStall();

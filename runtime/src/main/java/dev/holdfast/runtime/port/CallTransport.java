@@ -3,6 +3,7 @@ package dev.holdfast.runtime.port;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Headers;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,8 @@ public interface CallTransport {
    * A request for {@code path} under the destination's URL.
    *
    * @param head is null for a {@code POST} of JSON, whose answer's headers nobody reads
+   * @param isWanted must be asked, on any thread, just before a request that has waited is written.
+   *     If it says no, the attempt ends as {@link Failure#WITHDRAWN}.
    */
   record Attempt(
       Destination destination,
@@ -54,8 +57,9 @@ public interface CallTransport {
       byte[] body,
       @Nullable Trace trace,
       Room room,
-      @Nullable Head head) {
-    /** A {@code POST} of JSON. */
+      @Nullable Head head,
+      BooleanSupplier isWanted) {
+    /** A {@code POST} of JSON that is never withdrawn. */
     public Attempt(
         Destination destination,
         String path,
@@ -63,7 +67,7 @@ public interface CallTransport {
         byte[] body,
         @Nullable Trace trace,
         Room room) {
-      this(destination, path, idempotencyKey, body, trace, room, null);
+      this(destination, path, idempotencyKey, body, trace, room, null, () -> true);
     }
 
     /** Returns the HTTP method. */
@@ -112,6 +116,9 @@ public interface CallTransport {
   enum Failure {
     /** The service never got the request: no connection, a refused stream, or nothing written. */
     UNSENT,
+
+    /** The attempt was no longer wanted when it could have left, so nothing was written. */
+    WITHDRAWN,
 
     /**
      * The request was written and timed out. The transport's thread ran all the while, and nothing

@@ -176,6 +176,11 @@ final class Call {
     fail(Failure.UNSENT, reason);
   }
 
+  /** Ends a call that no connection has carried, because its caller no longer wants it. */
+  void withdraw() {
+    fail(Failure.WITHDRAWN, "no connection came in time");
+  }
+
   /** The socket has been read since the deadline. {@code stalls} is as {@link Stalls} counts. */
   void timeOut(long stalls) {
     if (stalls == stallsWhenSent) {

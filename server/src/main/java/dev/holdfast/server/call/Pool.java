@@ -223,6 +223,10 @@ final class Pool {
   }
 
   private void send(Call call, Connection connection) {
+    if (!call.attempt().isWanted().getAsBoolean()) {
+      call.withdraw();
+      return;
+    }
     call.restartTimeout(stalls.count());
     call.goesTo(Dialer.addressOf(connection));
     sent.add(call);

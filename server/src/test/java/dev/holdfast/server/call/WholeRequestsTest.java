@@ -14,6 +14,7 @@ import dev.holdfast.server.call.Provider.Wire;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,27 @@ class WholeRequestsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_1", "HTTP_2"})
+  void anAttemptThatIsWithdrawnWhileItWaitsForAConnectionNeverLeaves(Wire wire) throws Exception {
+    var isWanted = new AtomicBoolean(true);
+    Dialer.Resolver withdrawing =
+        host -> {
+          isWanted.set(false);
+          return Caller.LOOPBACK.resolve(host);
+        };
+    try (var provider = new Provider(wire, certificate);
+        var caller = new Caller(1, 1, withdrawing, new OutsideTls(null))) {
+      Destination to = provider.destination();
+      var attempt =
+          new Attempt(to, "/drop", "key", new byte[0], null, _ -> true, null, isWanted::get);
+
+      assertThat(caller.start(attempt, Caller::kindOf).join()).isEqualTo("WITHDRAWN");
+      assertThat(caller.call(to, "/next")).isEqualTo("200 POST /v1/next key {}");
+      assertThat(provider.accepted).as("connections, of which /drop would end one").hasValue(1);
+    }
+  }
+
   private static String retryAfter(Outcome outcome) {
     return ((Answered) outcome).headers().first("Retry-After").orElse("not copied");
   }
@@ -95,6 +117,6 @@ class WholeRequestsTest {
 
   private static Attempt attempt(Destination to, String method, String path, String body) {
     var head = new Head(method, Headers.NONE.with("X-Tag", "a").with("X-Tag", "b"));
-    return new Attempt(to, path, "key", body.getBytes(UTF_8), null, _ -> true, head);
+    return new Attempt(to, path, "key", body.getBytes(UTF_8), null, _ -> true, head, () -> true);
   }
 }
