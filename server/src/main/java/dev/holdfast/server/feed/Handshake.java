@@ -2,6 +2,7 @@ package dev.holdfast.server.feed;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.server.http.Answer;
@@ -37,8 +38,17 @@ public record Handshake(
     boolean speaksFirst,
     boolean offersProtocol,
     @Nullable String signer) {
-  static final Response REQUIRED =
-      Problems.badRequest("This path is watched over a WebSocket, version 13.");
+  private static final Response NO_UPGRADE =
+      Problems.badRequest("This path takes a WebSocket, version 13.");
+
+  /** RFC 6455, section 4.4: a client that asked for another version is told which one to use. */
+  public static final Answer REQUIRED =
+      new Answer(
+          NO_UPGRADE.status(),
+          NO_UPGRADE.contentType(),
+          NO_UPGRADE.body(),
+          "",
+          Headers.NONE.with("Sec-WebSocket-Version", "13"));
 
   private static final String PROTOCOL = "holdfast";
   private static final String GUID = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";

@@ -1,14 +1,10 @@
 package dev.holdfast.server.socket;
 
-import dev.holdfast.api.Headers;
-import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.server.feed.Handshake;
 import dev.holdfast.server.feed.Watchers;
-import dev.holdfast.server.http.Answer;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.HeapBudget;
@@ -22,18 +18,6 @@ import java.util.function.BiFunction;
 public final class SocketServer implements AutoCloseable {
   private static final int THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-
-  private static final Response NO_UPGRADE =
-      Problems.badRequest("This path takes a WebSocket, version 13.");
-
-  /** RFC 6455, section 4.4: a client that asked for another version is told which one to use. */
-  private static final Answer REQUIRED =
-      new Answer(
-          NO_UPGRADE.status(),
-          NO_UPGRADE.contentType(),
-          NO_UPGRADE.body(),
-          "",
-          Headers.NONE.with("Sec-WebSocket-Version", "13"));
 
   private final Loop nodeLoop;
   private final BiFunction<Routed.ToSocket, SocketClient, EntrySocket> node;
@@ -69,7 +53,7 @@ public final class SocketServer implements AutoCloseable {
           Handshake.of(exchange)
               .ifPresentOrElse(
                   handshake -> exchange.upgrade(channel -> take(channel, handshake, socket, head)),
-                  () -> exchange.respond(REQUIRED));
+                  () -> exchange.respond(Handshake.REQUIRED));
     }
   }
 

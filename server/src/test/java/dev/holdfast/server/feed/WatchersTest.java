@@ -381,6 +381,15 @@ class WatchersTest {
     assertThat(new Client("").head).contains(" 400 ");
   }
 
+  @Test
+  void aClientOfAnotherVersionIsToldWhichToUse() throws Exception {
+    start();
+
+    assertThat(new Client(UPGRADE.replace("Version: 13", "Version: 8")).head)
+        .contains(" 400 ")
+        .containsIgnoringCase("Sec-WebSocket-Version: 13\r\n");
+  }
+
   private void start() throws IOException {
     start(new FeedLimits(100, 2, Duration.ofMillis(150), 32 << 20, LONG, LONG, LONG));
   }
