@@ -59,7 +59,10 @@ either joins the wait or finds the answer. The deadline is a timer, and its repl
 | The kept reply | A status of 0 says that headers come first, so old rows read as they did | A field in every row: a migration, for nothing |
 
 Reading our server against RFC 9110 and 9112 found two gaps, both closed: `OPTIONS` got 405, and a target that is a whole URL got 400.
-Replies have since gained `Date`. Two small departures remain: a request without `Host` is served, and only a two-way socket's route, not a feed's, names the WebSocket version in a header of its refusal.
+Replies have since gained `Date`, and a feed's refusal names the WebSocket version, as a two-way socket's did.
+An HTTP/1.1 request without `Host`, or any with two, now gets 400. HTTP/1.0 needs none, and HAProxy's `option httpchk` speaks that.
+The header's value is not checked: it chooses no route, and where it is compared with an origin or an admin port's names, a malformed one matches nothing.
+The only clients here that had left it out were raw requests in our own tests.
 
 ## Calls
 
@@ -76,6 +79,20 @@ Replies have since gained `Date`. Two small departures remain: a request without
 
 A back-off that lies over four seconds ahead is taken as a sign that the clock was set back, and all retries then fall due.
 So a `Retry-After` is added after that mark has been noted. The price is that a new owner, which brings retries forward by up to four seconds, does so for these too.
+
+### An attempt that waited for a connection
+
+The outside check saw attempts reach its bank seconds after their deadline or cancellation (L2 in [its verdicts](../faults/outside/verdicts.md#at-d8d7fdef-and-just-after)), mostly at a cold start.
+Both were checked as an attempt was given to the transport, where it could then wait for a whole time-out.
+
+| option | verdict |
+|---|---|
+| Give the transport the deadline | It knows no wall clock, and a cancellation would need a second mechanism |
+| A `cancel` on the transport | It needs a hop to the pool's thread and a search of its queue, and a timer for each deadline |
+| The pool asks `Attempt.isWanted` just before it writes | Chosen. One question covers the deadline, a cancellation, an operator's ending of the call and a fenced owner. The attempt's own object answers it, so nothing more is allocated |
+
+Such an attempt ends as `WITHDRAWN`. As `UNSENT` it would have counted towards taking the service for down. It is not noticed before a connection comes or its time-out ends, so the handler can still hear late.
+With the old pool, `WholeRequestsTest` saw the request arrive over both protocols. The cost, a reading of the clock for each attempt, was not timed.
 
 ## What was tried on a real cluster
 
