@@ -60,9 +60,10 @@ either joins the wait or finds the answer. The deadline is a timer, and its repl
 
 Reading our server against RFC 9110 and 9112 found two gaps, both closed: `OPTIONS` got 405, and a target that is a whole URL got 400.
 Replies have since gained `Date`, and a feed's refusal names the WebSocket version, as a two-way socket's did.
-An HTTP/1.1 request without `Host`, or any with two, now gets 400. HTTP/1.0 needs none, and HAProxy's `option httpchk` speaks that.
-The header's value is not checked: it chooses no route, and where it is compared with an origin or an admin port's names, a malformed one matches nothing.
-The only clients here that had left it out were raw requests in our own tests.
+A request with two `Host` lines gets 400, since a proxy might check one and the node the other.
+
+**One departure is deliberate: an HTTP/1.1 request without `Host` is served.** We refused it for a while (5f938fad), and that was a mistake. Eight of our own test classes and a script sent none,
+so users' scripts and hand-written health checks will too, and those worked at 2a26d29. The refusal gains nothing, because the header chooses no route here.
 
 ## Calls
 

@@ -290,7 +290,7 @@ class RehearsalIT {
   private static String intrude(int port) {
     try (var socket = new Socket("127.0.0.1", port)) {
       socket.setSoTimeout(5000);
-      String request = "POST /bells/intruder HTTP/1.1\r\nHost: h\r\nContent-Length: 0\r\n\r\n";
+      String request = "POST /bells/intruder HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), US_ASCII);
     } catch (IOException closed) {

@@ -143,7 +143,7 @@ class BadInputIT {
       strings = {"", "\u00e9", "k\u00a0", "k\u001f", "\u000bk", "a\tb", "a\r\nIdempotency-Key: b"})
   void aKeyThatIsNotOneLineOfPrintableAsciiIsRefused(String key) throws IOException {
     String request =
-        "DELETE /shows/%s/holds/%s HTTP/1.1\r\nHost: h\r\nConnection: close\r\nIdempotency-Key: %s\r\n\r\n"
+        "DELETE /shows/%s/holds/%s HTTP/1.1\r\nConnection: close\r\nIdempotency-Key: %s\r\n\r\n"
             .formatted(show, hold, key);
 
     assertThat(untilClosed(owner.http().address().getPort(), request)).startsWith("HTTP/1.1 400");
@@ -151,8 +151,7 @@ class BadInputIT {
 
   @Test
   void onlyTheShowsOwnRefusalIsMarkedAsFinal() throws IOException {
-    String request =
-        "DELETE /shows/" + show + "/PATH HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n";
+    String request = "DELETE /shows/" + show + "/PATH HTTP/1.1\r\nConnection: close\r\n\r\n";
     int port = owner.http().address().getPort();
 
     assertThat(untilClosed(port, request.replace("PATH", "holds/none")))

@@ -36,7 +36,7 @@ class StrangersIT {
   private static final int CROWD = 17_000;
 
   private static final Duration TIME_TO_TAKE_EFFECT = Duration.ofSeconds(2);
-  private static final String SMALL_GET = "GET /books/a/1 HTTP/1.1\r\nHost: h\r\n";
+  private static final String SMALL_GET = "GET /books/a/1 HTTP/1.1\r\n";
 
   @SuppressWarnings("StringConcatToTextBlock") // HTTP ends its lines with CRLF.
   private static final String UPGRADE =
@@ -96,8 +96,7 @@ class StrangersIT {
         connections,
         n ->
             IntStream.range(n * depth, (n + 1) * depth)
-                .mapToObj(
-                    id -> "GET /books/b%d/%d HTTP/1.1\r\nHost: h\r\n\r\n".formatted(id, bytes))
+                .mapToObj(id -> "GET /books/b%d/%d HTTP/1.1\r\n\r\n".formatted(id, bytes))
                 .collect(joining()));
 
     expectService();
@@ -106,7 +105,7 @@ class StrangersIT {
   @Test
   void watchersOfManyLargeViewsWhileTheOtherNodesArePaused() throws IOException {
     site.allBut(target).forEach(Member::pause);
-    connect(4000, n -> "GET /books/w" + n + " HTTP/1.1\r\nHost: h\r\n" + UPGRADE);
+    connect(4000, n -> "GET /books/w" + n + " HTTP/1.1\r\n" + UPGRADE);
     Time.sleep(TIME_TO_TAKE_EFFECT);
     site.allBut(target).forEach(Member::resume);
 

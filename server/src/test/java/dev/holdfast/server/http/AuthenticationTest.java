@@ -65,7 +65,7 @@ class AuthenticationTest {
 
     try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
         var client = new RawClient(server.address())) {
-      client.send("GET / HTTP/1.1\r\nHost: h\r\n\r\n".repeat(20));
+      client.send("GET / HTTP/1.1\r\n\r\n".repeat(20));
       for (int i = 0; i < 20; i++) {
         assertThat(client.read().status()).isIn(500, 429);
       }
@@ -90,7 +90,7 @@ class AuthenticationTest {
 
     try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
         var client = new RawClient(server.address())) {
-      client.send("GET /slow HTTP/1.1\r\nHost: h\r\n\r\n".repeat(4));
+      client.send("GET /slow HTTP/1.1\r\n\r\n".repeat(4));
 
       assertThat(client.read().status()).isIn(500, 429);
       for (int i = 0; i < 3; i++) {

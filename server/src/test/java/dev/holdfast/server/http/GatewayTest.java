@@ -259,8 +259,7 @@ class GatewayTest {
     try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
         var client = new RawClient(server.address())) {
       String lines = headers.isEmpty() ? "" : headers.replace(";", "\r\n") + "\r\n";
-      String host = headers.startsWith("Host:") ? "" : "Host: h\r\n";
-      client.send(request + " HTTP/1.1\r\n" + host + lines + "\r\n");
+      client.send(request + " HTTP/1.1\r\n" + lines + "\r\n");
       if (givesUp) {
         await().during(Duration.ofMillis(300)).until(() -> reached.get() == 1);
         client.socket.shutdownOutput();

@@ -39,8 +39,8 @@ class HttpServerTest {
   private static final int DEPTH_MAX = 4;
   private static final Duration LONG = Duration.ofMinutes(5);
   private static final String HANDSHAKE =
-      " HTTP/1.1\r\nHost: h\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n";
-  private static final String POST = "POST /echo HTTP/1.1\r\nHost: h\r\n";
+      " HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n";
+  private static final String POST = "POST /echo HTTP/1.1\r\n";
 
   private final BlockingQueue<Runnable> deferred = new LinkedBlockingQueue<>();
   private final AtomicInteger served = new AtomicInteger();
@@ -92,8 +92,7 @@ class HttpServerTest {
 
   @Test
   void soDoesAnObsoleteHandshakeThatWouldSwallowTheStartOfTheNextRequest() throws Exception {
-    String draft =
-        "GET / HTTP/1.1\r\nHost: h\r\nSec-WebSocket-Key1: 1\r\nSec-WebSocket-Key2: 2\r\n\r\n";
+    String draft = "GET / HTTP/1.1\r\nSec-WebSocket-Key1: 1\r\nSec-WebSocket-Key2: 2\r\n\r\n";
     RawClient client = start().send(draft + "PROPFIND" + POST + "\r\n");
 
     assertRefused(client, 400, "bad_request");
@@ -128,8 +127,7 @@ class HttpServerTest {
 
   @Test
   void theRefusalOfAHeadHasNoBody() throws Exception {
-    RawClient client =
-        start().send("HEAD / HTTP/1.1\r\nHost: h\r\nContent-Length: 999999999\r\n\r\n");
+    RawClient client = start().send("HEAD / HTTP/1.1\r\nContent-Length: 999999999\r\n\r\n");
 
     assertThat(client.readHead().status()).isEqualTo(413);
     assertThat(client.isAtEnd()).isTrue();
@@ -137,7 +135,7 @@ class HttpServerTest {
 
   @Test
   void requestsBeyondThePipelinesDepthWaitTheirTurn() throws Exception {
-    RawClient client = start().send("GET /later/x HTTP/1.1\r\nHost: h\r\n\r\n".repeat(50));
+    RawClient client = start().send("GET /later/x HTTP/1.1\r\n\r\n".repeat(50));
 
     for (int answered = 0; answered < 50; answered++) {
       Runnable next = deferred.take();
@@ -150,7 +148,7 @@ class HttpServerTest {
   @Test
   void aClientThatIsFarAheadIsNoLongerRead() throws Exception {
     byte[] request =
-        ("POST /later/x HTTP/1.1\r\nHost: h\r\nContent-Length: 60000\r\n\r\n" + "x".repeat(60_000))
+        ("POST /later/x HTTP/1.1\r\nContent-Length: 60000\r\n\r\n" + "x".repeat(60_000))
             .getBytes(ISO_8859_1);
     RawClient client = start();
     var sent = new AtomicInteger();
@@ -184,14 +182,14 @@ class HttpServerTest {
 
   @Test
   void theAnswerToAHeadHasALengthButNoBody() throws Exception {
-    RawClient client = start().send("HEAD /four HTTP/1.1\r\nHost: h\r\n\r\n").get("/next");
+    RawClient client = start().send("HEAD /four HTTP/1.1\r\n\r\n").get("/next");
 
     assertThat(client.readHead().headers()).containsEntry("content-length", "5");
     assertThat(client.read().body()).isEqualTo("/next");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"HTTP/1.0\r\n", "HTTP/1.1\r\nHost: h\r\nConnection: close\r\n"})
+  @ValueSource(strings = {"HTTP/1.0\r\n", "HTTP/1.1\r\nConnection: close\r\n"})
   void aClientThatAsksToCloseGetsItsAnswerAndNothingMoreIsRun(String rest) throws Exception {
     RawClient client = start().send("GET /last " + rest + "\r\n").get("/ignored");
 
@@ -215,10 +213,9 @@ class HttpServerTest {
   @ValueSource(
       strings = {
         "not http at all\r\n\r\n",
-        "GET / HTTP/1.1\r\n\r\n",
         "GET / HTTP/1.1\r\nHost: a\r\nhost: b\r\n\r\n",
         "GET / HTTP/1.0\r\nHost: a\r\nHost: b\r\n\r\n",
-        "GET / HTTP/1.1\r\nHost: h\r\nNo colon\r\n\r\n",
+        "GET / HTTP/1.1\r\nNo colon\r\n\r\n",
         POST + "Content-Length: -1\r\n\r\n",
         POST + "Content-Length: 99999999999999999999\r\n\r\n",
         POST + "Content-Length: 1\r\nContent-Length: 2\r\n\r\nab",
@@ -232,11 +229,10 @@ class HttpServerTest {
     assertThat(served).hasValue(1);
   }
 
-  @Test
-  void theUsualHealthCheckOfHaproxyNeedsNoHost() throws Exception {
-    RawClient client = start().send("OPTIONS / HTTP/1.0\r\n\r\n");
-
-    assertThat(client.read().status()).isEqualTo(200);
+  @ParameterizedTest
+  @ValueSource(strings = {"OPTIONS / HTTP/1.0", "GET / HTTP/1.1"})
+  void aHealthCheckOrAScriptNeedsNoHost(String line) throws Exception {
+    assertThat(start().send(line + "\r\n\r\n").read().status()).isEqualTo(200);
   }
 
   @Test
@@ -272,7 +268,7 @@ class HttpServerTest {
     RawClient patient = start(limits(99, 1 << 30, Duration.ofSeconds(1), Duration.ofSeconds(1)));
     patient.get("/later/1");
     RawClient idle = connect();
-    connect().send("GET /large HTTP/1.1\r\nHost: h\r\n\r\n".repeat(200));
+    connect().send("GET /large HTTP/1.1\r\n\r\n".repeat(200));
 
     assertThat(idle.isAtEnd()).isTrue();
     await().atMost(LONG).until(() -> server.connections() == 1);
@@ -364,13 +360,11 @@ class HttpServerTest {
   void whileMemoryIsSpentLargeBodiesAreRefusedAndSmallOnesServed() throws Exception {
     String large = "Content-Length: 50000\r\n\r\n" + "x".repeat(50_000);
     RawClient hoarder = start(limits(99, 50_000, LONG, LONG));
-    hoarder.send(
-        "POST /later/1 HTTP/1.1\r\nHost: h\r\nContent-Length: 8000\r\n\r\n" + "x".repeat(8000));
+    hoarder.send("POST /later/1 HTTP/1.1\r\nContent-Length: 8000\r\n\r\n" + "x".repeat(8000));
     deferred.take();
     List<RawClient> others = new ArrayList<>(List.of(hoarder));
     for (int i = 0; i < 6; i++) {
-      others.add(
-          connect().send("POST /later/1 HTTP/1.1\r\nHost: h\r\nContent-Length: 8000\r\n\r\n"));
+      others.add(connect().send("POST /later/1 HTTP/1.1\r\nContent-Length: 8000\r\n\r\n"));
       others.getLast().send("x".repeat(8000));
       deferred.take();
     }
@@ -388,9 +382,7 @@ class HttpServerTest {
   @Test
   void aFloodOfTinyRequestsIsCutOffOnceMemoryIsSpentAndTheMemoryComesBack() throws Exception {
     RawClient flood = start(limits(99, 50_000, LONG, LONG));
-    flood.send(
-        "GET /later/1 HTTP/1.1\r\nHost: h\r\n\r\n"
-            + "GET / HTTP/1.1\r\nHost: h\r\n\r\n".repeat(3000));
+    flood.send("GET /later/1 HTTP/1.1\r\n\r\n" + "GET / HTTP/1.1\r\n\r\n".repeat(3000));
     flood.socket.shutdownOutput();
     Runnable first = deferred.take();
     await().until(() -> connect().get("/large").read().status() == 503);
@@ -463,9 +455,7 @@ class HttpServerTest {
 
   @Test
   void requestsThatOutlastTheDrainAreAnsweredWith503() throws Exception {
-    RawClient client =
-        start()
-            .send("GET /later/1 HTTP/1.1\r\nHost: h\r\n\r\nGET /now HTTP/1.1\r\nHost: h\r\n\r\n");
+    RawClient client = start().send("GET /later/1 HTTP/1.1\r\n\r\nGET /now HTTP/1.1\r\n\r\n");
     Runnable tooLate = deferred.take();
     Awaitility.await().atMost(LONG).until(() -> served.get() == 2);
 
@@ -486,7 +476,7 @@ class HttpServerTest {
     try (var client = new Socket()) {
       client.setReceiveBufferSize(1024);
       client.connect(server.address());
-      client.getOutputStream().write("GET /large HTTP/1.1\r\nHost: h\r\n\r\n".getBytes(ISO_8859_1));
+      client.getOutputStream().write("GET /large HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
       assertThat(client.getInputStream().read()).isEqualTo('H');
       Duration timeout = Duration.ofSeconds(2);
       long start = System.nanoTime();

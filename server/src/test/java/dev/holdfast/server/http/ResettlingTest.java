@@ -122,7 +122,7 @@ class ResettlingTest {
     try (var client = new RawClient(address)) {
       client.socket.setTcpNoDelay(true);
       for (int i = 1; i <= ROUNDS; i++) {
-        client.send("GET /" + i).send(" HTTP/1.1\r\nHost: h\r\n\r\n");
+        client.send("GET /" + i).send(" HTTP/1.1\r\n\r\n");
         if (i == ROUNDS) {
           client.socket.shutdownOutput();
         }

@@ -62,11 +62,7 @@ class SharedLoopTest {
     CompletableFuture<Void> resume = holdUpSharedLoop();
     for (RawClient client : clients) {
       client.send(
-          "GET /slow HTTP/1.1\r\n"
-              + "Host: h\r\n\r\n"
-              + "POST /large HTTP/1.1\r\n"
-              + "Host: h\r\n"
-              + "Content-Length: 30000\r\n\r\n");
+          "GET /slow HTTP/1.1\r\n\r\nPOST /large HTTP/1.1\r\nContent-Length: 30000\r\n\r\n");
       client.send("x".repeat(30_000)).socket.shutdownOutput();
     }
     resume.complete(null);
@@ -84,12 +80,7 @@ class SharedLoopTest {
   void aConnectionThatWasPassedOnInTheMiddleOfARequestIsReadOnAndComesBack() throws IOException {
     RawClient client = connectToSharedLoop();
     CompletableFuture<Void> resume = holdUpSharedLoop();
-    client.send(
-        "GET /slow HTTP/1.1\r\n"
-            + "Host: h\r\n\r\n"
-            + "POST /large HTTP/1.1\r\n"
-            + "Host: h\r\n"
-            + "Content-Length: 500000\r\n\r\n");
+    client.send("GET /slow HTTP/1.1\r\n\r\nPOST /large HTTP/1.1\r\nContent-Length: 500000\r\n\r\n");
     client.send("x".repeat(30_000));
     resume.complete(null);
     client.read();
