@@ -7,10 +7,13 @@ import dev.holdfast.api.Context;
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
+import dev.holdfast.api.Feed;
 import dev.holdfast.api.HttpCaller;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.PendingReply;
+import dev.holdfast.api.Publisher;
+import dev.holdfast.api.Question;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import dev.holdfast.api.Sender;
@@ -23,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A sale in which each buyer waits for the charge. Every turn that writes logs what it did. */
 public final class BoxOffice implements Application {
@@ -45,6 +49,10 @@ public final class BoxOffice implements Application {
   record Receipt(String id) {}
 
   private static final Message<Line> TICKET = new Message<>("account", "ticket", Line.class);
+  private static final Question<Line, Line> STAMP =
+      new Question<>("account", "stamp", Line.class, Line.class);
+  private static final Feed<Page, Line> NEWS =
+      Feed.json("news", Page.class, Line.class, (_, it) -> new Page(it.number(), List.of(it)));
 
   @Override
   public void define(Definition app) {
@@ -53,12 +61,20 @@ public final class BoxOffice implements Application {
             .withBearerToken(Path.of(app.setting("token").orElseThrow()))
             .withTimeout(Duration.ofSeconds(4))
             .withAnswers(status -> status == 200 || status == 402));
+    app.authenticator(
+        knock ->
+            knock
+                .header("Authorization")
+                .filter(it -> it.startsWith("Bearer pass-"))
+                .map(it -> it.substring(it.lastIndexOf('-') + 1)));
     app.type("show", Show::new)
         .post("/shows/{id}/orders/{name}", Show::order)
         .get("/shows/{id}/orders/{name}", Show::rejoin)
         .delete("/shows/{id}/orders/{name}", (show, it) -> Reply.ok(show.cancel(it.path("name"))))
         .delete("/shows/{id}", Show::delete)
         .socket("/shows/{id}/live/{name}", Show::join)
+        .watch("/shows/{id}/news", NEWS)
+        .list("/shows")
         .get("/shows/{id}/log", (show, it) -> show.log.read(it));
     app.type("account", BoxOffice::account).get("/accounts/{id}/log", Log::read);
   }
@@ -66,6 +82,7 @@ public final class BoxOffice implements Application {
   private static Log account(Context self) {
     var log = new Log(self);
     self.on(TICKET, (Line paid) -> log.append("ticket", paid.name(), ""));
+    self.on(STAMP, (Line paid) -> log.append("ticket", paid.name(), ""));
     return log;
   }
 
@@ -88,9 +105,16 @@ public final class BoxOffice implements Application {
 
     /** Gives a page, which by default is the last line. */
     Reply read(Request request) {
-      long after = request.query("after", Math.max(0, length.get() - 1), 0, Long.MAX_VALUE);
-      List<Line> page = lines.after(after, 5000).stream().map(Map.Entry::getValue).toList();
-      return Reply.ok(new Page(length.get(), page));
+      return Reply.ok(after(request.query("after", lastButOne(), 0, Long.MAX_VALUE)));
+    }
+
+    Page after(long number) {
+      List<Line> page = lines.after(number, 5000).stream().map(Map.Entry::getValue).toList();
+      return new Page(length.get(), page);
+    }
+
+    long lastButOne() {
+      return Math.max(0, length.get() - 1);
     }
   }
 
@@ -103,6 +127,8 @@ public final class BoxOffice implements Application {
     private final Timers timers;
     private final Sockets guests;
     private final Sender<Line> tickets;
+    private final Sender<Line> stamps;
+    private final Publisher<Line> news;
 
     Show(Context self) {
       this.self = self;
@@ -113,15 +139,20 @@ public final class BoxOffice implements Application {
       timers = self.timers("timers", this::fired);
       guests = self.sockets("guests", this::heard, it -> note("closed", nameOf(it), it.id()));
       tickets = self.sender(TICKET);
+      stamps =
+          self.asker(
+              "stamped", STAMP, (paid, it) -> note("stamped", paid.name(), "" + it.number()));
+      news = self.publisher(NEWS, () -> Optional.of(log.after(log.lastButOne())));
     }
 
     Reply order(Request request) {
       String name = request.path("name");
       Terms terms = request.body(Terms.class);
+      Line ordered = note("ordered", name, request.caller().orElseThrow());
       CallRequest call =
           CallRequest.of("PUT", "/charges")
               .withQuery("order", name)
-              .withHeader("Line", Long.toString(note("ordered", name, "").number()))
+              .withHeader("Line", Long.toString(ordered.number()))
               .withForm("show", self.id());
       if (terms.callMillis() > 0) {
         call = call.withDeadline(Duration.ofMillis(terms.callMillis()));
@@ -181,7 +212,7 @@ public final class BoxOffice implements Application {
         String receipt = answer.status() + " " + answer.body(Receipt.class).id();
         Line line = end("answered", name, result.mayHaveTakenEffect(), receipt);
         if (answer.status() == 200) {
-          tickets.send(self.id(), line);
+          (line.number() % 2 == 0 ? tickets : stamps).send(self.id(), line);
         }
       } else {
         end("expired", name, result.mayHaveTakenEffect(), "");
@@ -210,6 +241,7 @@ public final class BoxOffice implements Application {
     private Line note(String kind, String name, String detail) {
       Line line = log.append(kind, name, detail);
       guests.sendToAll(line);
+      news.publish(line);
       return line;
     }
 

@@ -51,6 +51,7 @@ class Bank:
         attempt = Attempt(
             now(), header("Idempotency-Key", ""), header("Authorization", ""), content, f"r{next(self.receipts)}"
         )
+        attempt.trace = header("traceparent", "")
         order.attempts.append(attempt)
         await asyncio.sleep(self.dice.choice([0, 0.02, 0.1, 0.3, 0.6]))
         response = web.json_response({"id": attempt.receipt}, status=self.status_for(order))

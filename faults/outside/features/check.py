@@ -25,8 +25,9 @@ from time import time as now
 from types import SimpleNamespace
 from typing import Any
 
+from backups import Operator
 from bank import TOKEN_PREFIX, Bank
-from crowd import Crowd
+from crowd import PASS_PREFIX, Crowd
 from history import Fault, History, Line
 from judge import ENDS, Judge
 
@@ -76,15 +77,19 @@ async def record(cluster: Any, folder: Path, options: argparse.Namespace) -> His
         history, dice, {name: it["http"] for name, it in cluster.nodes.items()}, SHOWS
     )
     nemesis = rig.Nemesis(cluster, SimpleNamespace(hurting=SimpleNamespace(), hush=SimpleNamespace()), options.seed)
+    admins = [f"127.0.0.1:{cluster.port(name) + 1}" for name in cluster.nodes]
+    operator = Operator(history, dice, options.server, admins, folder / "cluster")
     await bank.serve(rig.PROVIDER_PORT)
     async with crowd.http, asyncio.TaskGroup() as group:
         rotation = group.create_task(bank.rotate_token(folder / "token"))
         guests = [group.create_task(crowd.stay(show)) for show in [*SHOWS, *rig.BUSY[:3] * 2]]
         buyers = group.create_task(crowd.run(options.rate))
+        watchers = [group.create_task(crowd.watch(show, lifetime)) for show in SHOWS for lifetime in (3, 86_400)]
+        backups = group.create_task(operator.run())
         await asyncio.sleep(15)
         await asyncio.to_thread(nemesis.run, options.seconds, options.episodes.split(","))
-        crowd.is_closing = True
-        await buyers
+        crowd.is_closing = operator.is_closing = True
+        await asyncio.wait([buyers, backups])
         await settle(crowd, "ordered", *ENDS)
         crowd.is_over = True
         await asyncio.wait(guests)
@@ -92,14 +97,15 @@ async def record(cluster: Any, folder: Path, options: argparse.Namespace) -> His
         history.logs, history.tickets = await read_logs(crowd), await read_logs(crowd, "accounts")
         for deletion in history.deletions:
             deletion.remains = await crowd.whole_log(f"/shows/{deletion.order.show}")
-        rotation.cancel()
-        if failure := cluster.command(
-            "backup", f"{folder}/cluster/backup", "--admin", f"127.0.0.1:{cluster.port('n1') + 1}"
-        ):
+        for task in rotation, *watchers:
+            task.cancel()
+        if failure := cluster.command("backup", f"{folder}/cluster/backup", "--admin", admins[0]):
             history.troubles.append(failure)
         cluster.kill(*cluster.nodes)
         search = subprocess.run(
-            ["grep", "-rlF", "--exclude=token*", TOKEN_PREFIX, folder], capture_output=True, text=True
+            ["grep", "-rlE", "--exclude=token*", f"{TOKEN_PREFIX}|{PASS_PREFIX}", folder],
+            capture_output=True,
+            text=True,
         )
         history.files_with_token = search.stdout.split()
         cluster.start(*cluster.nodes)

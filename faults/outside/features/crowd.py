@@ -1,4 +1,4 @@
-"""Buyers who wait for their orders, repeat and cancel them, readers, and guests with sockets."""
+"""Buyers who wait for their orders, repeat and cancel them, readers, watchers, strangers, and guests with sockets."""
 import asyncio
 import contextlib
 import itertools
@@ -7,14 +7,20 @@ import random
 from collections.abc import Coroutine
 from time import time as now
 from typing import Any
+from urllib.parse import quote
 
 import aiohttp
 
 from bank import TREATMENTS
-from history import Deletion, Exchange, Guest, History, Line, Order, Terms
+from history import Deletion, Exchange, Guest, History, Line, Listing, Order, Terms, Watch, trace_of
 
 FAILURES = (aiohttp.ClientError, OSError, asyncio.TimeoutError)
 RETRYABLE = (0, 429, 503)
+PASS_PREFIX = "pass-secret-"
+
+
+def headers_of(caller: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {PASS_PREFIX}{caller}", "traceparent": f"00-{trace_of(caller)}-{1:016}-01"}
 
 
 class Crowd:
@@ -41,14 +47,22 @@ class Crowd:
             return self.delete_a_show()
         if roll < 0.02:
             return self.visit(self.new_guest(show, self.dice.choice(["leave", "kick", "throw"])))
+        if roll > 0.998:
+            return self.list_shows()
+        if roll > 0.99:
+            return self.order_as_a_stranger(show)
         return self.read(show) if roll < 0.3 else self.buy(show)
 
     def draw(self, weights: dict[str, int]) -> str:
         return self.dice.choices(list(weights), list(weights.values()))[0]
 
-    async def ask(self, method: str, path: str, key: str = "", terms: Terms | None = None) -> Exchange:
+    async def ask(
+        self, method: str, path: str, key: str = "", terms: Terms | None = None, headers: dict[str, str] | None = None
+    ) -> Exchange:
+        """Unless there are headers, the caller has the name of the order that the path is about."""
         it = Exchange(self.dice.choice(list(self.nodes)), method, now())
-        headers, body = {"Idempotency-Key": key} if key else {}, terms._asdict() if terms else None
+        headers = headers or headers_of(path.partition("/orders/")[2] or "reader")
+        headers, body = headers | ({"Idempotency-Key": key} if key else {}), terms._asdict() if terms else None
         with contextlib.suppress(*FAILURES):
             async with self.http.request(method, self.nodes[it.node] + path, headers=headers, json=body) as answer:
                 it.body, it.status = await answer.read(), answer.status
@@ -106,7 +120,42 @@ class Crowd:
             steps.append(self.insist(order.waits, "GET", path, delay=pick(delays)))
         if roll() < 0.15:
             steps.append(self.insist(order.cancels, "DELETE", path, "cancel-" + order.name, delay=pick(delays[:-1])))
+        if roll() < 0.1:
+            steps.append(self.repeat_as_another_caller(order, path, pick(delays[2:])))
         await asyncio.gather(*steps)
+
+    async def repeat_as_another_caller(self, order: Order, path: str, delay: float) -> None:
+        """Does so only once the order is known to be saved, so that its key is the buyer's."""
+        await asyncio.sleep(delay)
+        if order.attempts:
+            order.by_other_callers.append(await self.ask("POST", path, order.name, order.terms, headers_of("other")))
+
+    async def order_as_a_stranger(self, show: str) -> None:
+        name, terms = f"s{next(self.numbers)}", Terms(100, 0, 1, "none", False, False, False)
+        headers = self.dice.choice([{"Authorization": "Bearer unknown"}, {"Accept": "*/*"}])
+        self.history.strangers[name] = await self.ask("POST", f"/shows/{show}/orders/{name}", name, terms, headers)
+
+    async def list_shows(self) -> None:
+        began, ids, after = now(), [], ""
+        while (answer := await self.ask("GET", "/shows?limit=7" + after)).status == 200:
+            ids += (page := json.loads(answer.body))["ids"]
+            if not page["next"]:
+                return self.history.listings.append(Listing(began, now(), ids))
+            after = "&after=" + quote(page["next"])
+
+    async def watch(self, show: str, lifetime: float) -> None:
+        """Connects anew after each lifetime or failure, until it is cancelled."""
+        while True:
+            self.history.watches.append(watch := Watch(show, self.dice.choice(list(self.nodes)), now()))
+            with contextlib.suppress(*FAILURES):
+                url = f"{self.nodes[watch.node]}/shows/{show}/news"
+                async with asyncio.timeout(lifetime), self.http.ws_connect(url, headers=headers_of("fan")) as socket:
+                    watch.left = True
+                    async for message in socket:
+                        if message.type == aiohttp.WSMsgType.TEXT:
+                            watch.messages.append((now(), message.data))
+            watch.left = False
+            await asyncio.sleep(0.5)
 
     async def delete_a_show(self) -> None:
         show = f"gone{next(self.numbers)}"
@@ -135,7 +184,8 @@ class Crowd:
 
     async def visit(self, guest: Guest) -> None:
         with contextlib.suppress(*FAILURES):
-            async with self.http.ws_connect(f"{self.nodes[guest.node]}/shows/{guest.show}/live/{guest.name}") as socket:
+            url = f"{self.nodes[guest.node]}/shows/{guest.show}/live/{guest.name}"
+            async with self.http.ws_connect(url, headers=headers_of(guest.name)) as socket:
                 guest.opened = True
                 talking = asyncio.create_task(self.talk(guest, socket))
                 async for message in socket:

@@ -59,6 +59,7 @@ class Attempt:
     retry_after: int = 0
     answering: float = 0
     answered: float = 0
+    trace: str = ""
 
 
 @dataclass
@@ -71,6 +72,12 @@ class Order:
     waits: list[Exchange] = field(default_factory=list)
     cancels: list[Exchange] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
+    by_other_callers: list[Exchange] = field(default_factory=list)
+
+
+def trace_of(name: str) -> str:
+    """Returns the id of an order's trace."""
+    return name.encode().hex().zfill(32)
 
 
 @dataclass
@@ -100,6 +107,32 @@ class Deletion:
     remains: list[Line] = field(default_factory=list)
 
 
+@dataclass
+class Watch:
+    """One connection to a show's feed. `left` says that it was still open at the end of the run."""
+
+    show: str
+    node: str
+    began: float
+    messages: list[tuple[float, str]] = field(default_factory=list, repr=False)
+    left: bool = False
+
+
+class Cut(NamedTuple):
+    """The logs that a backup or an export took between two times. An export has only the shows."""
+
+    began: float
+    ended: float
+    logs: dict[str, list[Line]]
+    tickets: dict[str, list[Line]] | None
+
+
+class Listing(NamedTuple):
+    began: float
+    ended: float
+    ids: list[str]
+
+
 class Fault(NamedTuple):
     kind: str
     began: float
@@ -114,6 +147,10 @@ class History:
     guests: list[Guest] = field(default_factory=list)
     reads: list[tuple[str, Exchange]] = field(default_factory=list)
     deletions: list[Deletion] = field(default_factory=list)
+    strangers: dict[str, Exchange] = field(default_factory=dict)
+    watches: list[Watch] = field(default_factory=list)
+    cuts: list[Cut] = field(default_factory=list)
+    listings: list[Listing] = field(default_factory=list)
     tokens_withdrawn: dict[str, float] = field(default_factory=dict)
     faults: list[Fault] = field(default_factory=list)
     takeovers: dict[str, list[float]] = field(default_factory=dict)

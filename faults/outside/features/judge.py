@@ -6,10 +6,10 @@ import json
 import math
 
 from crowd import RETRYABLE
-from history import Attempt, Deletion, Exchange, Guest, History, Line, Order
+from history import Attempt, Cut, Deletion, Exchange, Guest, History, Line, Listing, Order, Watch, trace_of
 
 SAFETY = {
-    "F1": "Whatever a buyer, a reader, a socket or the bank saw is in the final log, which outlasts a restart of all",
+    "F1": "Whatever a buyer, a reader, a watcher, a socket or the bank saw is in the final log, which outlasts a restart of all",
     "F2": "A read has every line that anybody had seen when it began",
     "F3": "An order runs once. One that throws, or gets only 429, leaves no trace",
     "F4": "Every wait for an order gets the one reply, with its header: a turn's if in time, or else the deadline's",
@@ -17,7 +17,7 @@ SAFETY = {
     "F6": "A call has one key of its own and the same content in each attempt, and follows no redirect",
     "F7": "A call ends once: with an answer that the bank gave, by cancellation, or after its deadline",
     "F8": "A call is said to have had no effect only if each attempt that arrived got a 4xx",
-    "F9": "Every attempt has a token from the file, and no token is in a data folder, a log or a backup",
+    "F9": "Every attempt has a token from the file, and no credential is in a data folder, a log or a backup",
     "F10": "A timer fires once and never early, unless it was cancelled, and then never",
     "F11": "A timer never passes an answer that came in time to a call that it guards",
     "F12": "No request passes a timer that guards nothing and is a second late",
@@ -27,6 +27,13 @@ SAFETY = {
     "F16": "A deletion leaves nothing, runs no handler, and gives a waiting buyer the deadline's reply",
     "F17": "An account gets each ticket once and in order",
     "F18": "Errors are the documented ones, and 429 and 503 have Retry-After",
+    "F19": "A handler is told who calls. A stranger gets 401 and runs nothing, and another caller's repeat gets 422",
+    "F20": "A feed begins with a fresh view, never skips or goes back, and reaches the newest version",
+    "F21": "A question's answer is the one that was given, and is handled once and in order",
+    "F22": "A backup or an export has all that was seen before it began, and only saved turns from before its end",
+    "F23": "A backup has no effect of a message without the turn that sent it",
+    "F24": "A listing has each show that exists throughout, once, and none that was deleted before",
+    "F25": "Every attempt of a call carries the trace of its request",
 }
 TIMELINESS = {
     "L1": "No node ends by itself, full strength returns within a minute, and all work ends",
@@ -76,6 +83,9 @@ class Judge:
         self.expect("F1", self.history.logs[show][line.number - 1 : line.number] == [line], show, at, line)
         self.sightings[show].append((at, line.number))
 
+    def seen_by(self, show: str, moment: float) -> int:
+        return max((number for at, number in self.sightings[show] if at < moment), default=0)
+
     def run(self) -> None:
         history = self.history
         for order in history.orders.values():
@@ -86,9 +96,22 @@ class Judge:
                 self.judge_guest(guest)
         for deletion in history.deletions:
             self.judge_deletion(deletion)
+        for watch in history.watches:
+            self.judge_watch(watch)
+        for listing in history.listings:
+            self.judge_listing(listing)
+        for name, exchange in history.strangers.items():
+            self.expect("F19", exchange.status in (401, *RETRYABLE) and not self.lines[name], name, exchange)
+            self.cover["strangers who got 401"] += exchange.status == 401
         for show, log in history.logs.items():
             self.judge_log(show, log)
             self.judge_reads(show, [read for name, read in history.reads if name == show])
+            self.judge_first_views(show)
+            for cut in history.cuts:
+                self.judge_cut(show, cut)
+        self.cover["backups and exports that met a fault"] = sum(
+            not self.is_calm(it.began + SETTLING, it.ended) for it in history.cuts
+        )
         self.expect("F9", not history.files_with_token, history.files_with_token)
         self.expect("L1", not history.troubles, history.troubles)
 
@@ -113,6 +136,10 @@ class Judge:
                 "F1", not order.attempts and not any(it.status in (200, 202) for it in order.waits), order
             )
         self.expect("F7", len(ends) == 1, order, ends)
+        self.expect("F19", made[0].detail == order.name, order, made)
+        for repeat in order.by_other_callers:
+            self.expect("F19", repeat.status in (422, *RETRYABLE), repeat, order)
+            self.cover["other callers who got 422"] += repeat.status == 422
         if ends:
             self.judge_waits(order, made[0], ends[0])
             self.judge_attempts(order, made[0], ends[0])
@@ -151,6 +178,7 @@ class Judge:
                 made,
             )
             self.expect("F9", attempt.token in self.history.tokens_withdrawn, attempt)
+            self.expect("F25", attempt.trace.startswith(f"00-{trace_of(order.name)}-"), attempt, order)
             if self.is_calm(attempt.arrived, attempt.arrived):
                 self.expect("L2", attempt.arrived < last_start + 1, attempt.arrived - last_start, order, made, end)
                 self.expect("L4", attempt.arrived < self.history.tokens_withdrawn.get(attempt.token, 0) + 3, attempt)
@@ -239,12 +267,55 @@ class Judge:
         if self.is_calm(guest.began, guest.ended or done.ended + 60, guest.node):
             self.expect("L5", guest.code == 1001, deletion)
 
+    def judge_watch(self, watch: Watch) -> None:
+        version = None
+        for at, text in watch.messages:
+            message = json.loads(text)
+            if "view" in message:
+                lines, start = message["view"]["lines"], max(0, message["version"] - 1)
+            else:
+                lines, start = message["changes"], message["from"]
+                self.expect("F20", start == version, watch, version, text)
+            is_whole = [it["number"] for it in lines] == list(range(start + 1, message["version"] + 1))
+            self.expect("F20", is_whole and message["version"] >= (version or 0), watch, version, text)
+            version = message["version"]
+            for line in lines:
+                self.saw(watch.show, at, Line(**line))
+        if watch.left and watch.messages:
+            self.expect("F20", version == len(self.history.logs[watch.show]), watch, "ended at", version)
+
+    def judge_first_views(self, show: str) -> None:
+        for watch in self.history.watches:
+            if watch.show == show and watch.messages:
+                first, known = json.loads(watch.messages[0][1]), self.seen_by(show, watch.began)
+                self.expect("F20", first["version"] >= known, watch, first, f"line {known} had been seen")
+
+    def judge_listing(self, listing: Listing) -> None:
+        lasting = {it for it in self.history.logs if any(at < listing.began for at, _ in self.sightings[it])}
+        gone = {it.order.show for it in self.history.deletions if it.request[-1].ended < listing.began}
+        ids = set(listing.ids)
+        self.expect("F24", len(ids) == len(listing.ids) and lasting <= ids and not gone & ids, listing, gone & ids)
+
+    def judge_cut(self, show: str, cut: Cut) -> None:
+        log, known = cut.logs.get(show, []), self.seen_by(show, cut.began)
+        is_saved = log == self.history.logs[show][: len(log)] and all(it.at <= cut.ended + 0.001 for it in log[-1:])
+        self.expect("F22", is_saved and len(log) >= known, show, cut[:2], log[-1:], f"line {known} had been seen")
+        if cut.tickets is not None:
+            tickets, answered = cut.tickets.get(show, []), {it.name for it in log if it.kind == "answered"}
+            stamped = {it.name for it in log if it.kind == "stamped"}
+            self.expect("F22", tickets == self.history.tickets[show][: len(tickets)], show, cut[:2], tickets[-1:])
+            self.expect("F23", stamped <= {it.name for it in tickets} <= answered, show, cut[:2])
+
     def judge_log(self, show: str, log: list[Line]) -> None:
         self.expect("F1", [it.number for it in log] == list(range(1, len(log) + 1)), show, "has a gap")
         self.expect("F1", self.history.logs_after_restart[show] == log, show, "changed in the restart")
         paid = [it.name for it in log if it.kind == "answered" and " 200 " in it.detail]
         for expected, ticket in itertools.zip_longest(paid, [it.name for it in self.history.tickets[show]]):
             self.expect("F17", ticket == expected, show, expected, ticket)
+        asked = {it.name for it in log if it.kind == "answered" and it.number % 2}
+        given = [(it.name, str(it.number)) for it in self.history.tickets[show] if it.name in asked]
+        for pair in itertools.zip_longest(given, [(it.name, it.detail) for it in log if it.kind == "stamped"]):
+            self.expect("F21", pair[0] == pair[1], show, pair)
         latest_request = 0.0
         for line in log:
             if line.kind == "ordered":
