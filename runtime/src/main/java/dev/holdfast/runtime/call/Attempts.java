@@ -30,9 +30,6 @@ import org.slf4j.LoggerFactory;
 final class Attempts {
   private static final Logger LOG = LoggerFactory.getLogger(Attempts.class);
 
-  /** So long a gap means that the node has stood still, or that its clock has jumped. */
-  private static final long STALL_MILLIS = 300;
-
   /** An answer may have been refused long before its end. */
   private static final int EXPECTED_PER_REFUSED_BYTE = 16;
 
@@ -46,6 +43,7 @@ final class Attempts {
   private final Destination destination;
   private final CallTransport transport;
   private final Clock clock;
+  private final Pulse pulse;
   private final AnswerBudget answers;
   private final Courier courier;
   private final Slots slots;
@@ -58,6 +56,7 @@ final class Attempts {
   private boolean willSettle;
   private long ranAtNanos;
   private long ranAtMillis;
+  private long stallsSeen;
   private long lagAtTickNanos;
   private long quietUntilNanos;
   private long quietOnDoubtsUntilNanos;
@@ -115,7 +114,13 @@ final class Attempts {
     }
   }
 
-  Attempts(Destination destination, RuntimePorts ports, AnswerBudget answers, Courier courier) {
+  Attempts(
+      Destination destination,
+      RuntimePorts ports,
+      AnswerBudget answers,
+      Courier courier,
+      Pulse pulse) {
+    this.pulse = pulse;
     this.destination = destination;
     this.answers = answers;
     this.courier = courier;
@@ -282,7 +287,8 @@ final class Attempts {
         if (kind == CallTransport.Failure.BROKEN) {
           attempt.doubt(Doubt.BROKEN, reason);
         } else if (kind == CallTransport.Failure.SILENT
-            && TimeUnit.NANOSECONDS.toMillis(lagAtTickNanos) >= STALL_MILLIS) {
+            && lagAtTickNanos >= destination.timeout().toNanos()) {
+          // A transport that has not run since the attempt began may never have written it.
           attempt.doubt(Doubt.STALLED);
         }
         onFailure(attempt, reason, kind != CallTransport.Failure.UNSENT, 0);
@@ -397,13 +403,11 @@ final class Attempts {
   }
 
   private void noticeStall() {
-    long nowNanos = clock.nanos();
-    long nowMillis = clock.wallMillis();
-    long gapMillis =
-        Math.max(TimeUnit.NANOSECONDS.toMillis(nowNanos - ranAtNanos), nowMillis - ranAtMillis);
-    ranAtNanos = nowNanos;
-    ranAtMillis = nowMillis;
-    if (gapMillis >= STALL_MILLIS) {
+    ranAtNanos = clock.nanos();
+    ranAtMillis = clock.wallMillis();
+    long stalls = pulse.beat();
+    if (stalls != stallsSeen) {
+      stallsSeen = stalls;
       underWay.forEach(attempt -> attempt.doubt(Doubt.STALLED));
     }
   }
@@ -426,7 +430,7 @@ final class Attempts {
     }
   }
 
-  /** A stall of one thread shows nowhere else, and a doubt's row ends with its call. */
+  /** A doubt's row ends with its call, so its cause shows nowhere else afterwards. */
   private void logDoubt(String reason) {
     if (ranAtNanos - quietOnDoubtsUntilNanos >= 0) {
       quietOnDoubtsUntilNanos = ranAtNanos + LOG_INTERVAL_NANOS;

@@ -121,14 +121,13 @@ public interface CallTransport {
     WITHDRAWN,
 
     /**
-     * The request was written and timed out. The transport's thread ran all the while, and nothing
-     * had come when it last read the socket.
+     * The request was written and timed out, and nothing had come when its socket was last read.
      */
     SILENT,
 
     /**
      * Anything else, so an answer may have been missed: the connection or stream broke, the answer
-     * was cut short, dropped or unusable, or the transport's thread stood still for 300 ms.
+     * was cut short, dropped or unusable, or it may be stuck behind others after a stall.
      */
     BROKEN
   }

@@ -164,6 +164,56 @@ class SlowTransportTest {
     assertThat(lines).containsExactly("expiry");
   }
 
+  @Test
+  void silenceThatATransportReportsLateCausesNoDoubt() {
+    charge();
+    rig.passMillis(500);
+    rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
+    rig.passMillis(400);
+    rig.calls
+        .removeFirst()
+        .done()
+        .accept(new CallTransport.Failed(CallTransport.Failure.SILENT, "timed out"));
+    rig.settle();
+    rig.unreadSinceNanos = OptionalLong.empty();
+    rig.passMillis(300);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @Test
+  void aStallOfTheCallsThreadAloneCausesNoDoubt() {
+    charge();
+    rig.stallCallsThread(600);
+    rig.passMillis(600);
+
+    assertThat(lines).containsExactly("expiry");
+  }
+
+  @Test
+  void anApprovalThatCameDuringThatStallIsNotPassed() {
+    charge();
+    rig.unreadSinceNanos = OptionalLong.of(rig.nanos());
+    rig.stallCallsThread(3000);
+    rig.passMillis(50);
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.settle();
+    rig.unreadSinceNanos = OptionalLong.empty();
+    rig.passMillis(20);
+
+    assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  @Test
+  void aStallOfTheNodeCausesDoubtThoughTheLoopWakesFirst() {
+    charge();
+    rig.standStill(Duration.ofMillis(300));
+    rig.stallCallsThread(100);
+    rig.passMillis(3000);
+
+    assertThat(lines).isEmpty();
+  }
+
   private void charge() {
     rig.onLine = lines::add;
     rig.turn(

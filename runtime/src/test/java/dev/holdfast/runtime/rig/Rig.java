@@ -54,6 +54,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runtimes of three nodes and one shard of {@link Thing}s, on one thread. A test plays the part
@@ -106,6 +107,9 @@ public final class Rig implements Clock {
 
   /** Since when the transport's thread has stood still. */
   public OptionalLong unreadSinceNanos = OptionalLong.empty();
+
+  /** While it is set, the calls' thread stands still, and its tasks wait here. */
+  private @Nullable List<Runnable> stalledCallTasks;
 
   public HandLog log;
   public boolean isStateChecked = true;
@@ -378,6 +382,15 @@ public final class Rig implements Clock {
     nanos += time.toNanos();
   }
 
+  /** Lets time pass for all but the calls' thread. */
+  public void stallCallsThread(long millis) {
+    var waiting = new ArrayList<Runnable>();
+    stalledCallTasks = waiting;
+    passMillis(millis);
+    stalledCallTasks = null;
+    tasks.addAll(waiting);
+  }
+
   /** Lets time pass, in one tick. */
   public void leap(Duration time) {
     standStill(time);
@@ -555,7 +568,7 @@ public final class Rig implements Clock {
   private final class Outside implements CallTransport {
     @Override
     public Executor thread() {
-      return tasks::add;
+      return task -> (stalledCallTasks == null ? tasks : stalledCallTasks).add(task);
     }
 
     @Override

@@ -32,12 +32,13 @@ final class Call {
   private final ResponseBody body;
   private @Nullable Runnable abort;
   private long timedFromNanos = System.nanoTime();
+  private @Nullable Connection connection;
   private @Nullable InetAddress address;
   private @Nullable InetAddress avoided;
   private int status;
   private Headers headers = Headers.NONE;
   private @Nullable CharSequence coding;
-  private long stallsWhenSent;
+  private boolean mayBeStuck;
   private boolean responseBegun;
   private boolean foundNoRoom;
   private @Nullable Outcome outcome;
@@ -71,8 +72,7 @@ final class Call {
    * With only what is left after a long wait for a connection, the service would do the work and
    * its answer be cut off, and behind a queue that would befall every call.
    */
-  void restartTimeout(long stalls) {
-    stallsWhenSent = stalls;
+  void restartTimeout() {
     timedFromNanos = System.nanoTime();
   }
 
@@ -81,8 +81,14 @@ final class Call {
     this.abort = abort;
   }
 
-  void goesTo(InetAddress where) {
-    address = where;
+  void goesBy(Connection carrier) {
+    connection = carrier;
+    address = Dialer.addressOf(carrier);
+  }
+
+  /** Only once it has been sent. */
+  Connection connection() {
+    return Objects.requireNonNull(connection);
   }
 
   /** Null until a connection carries it. */
@@ -181,13 +187,23 @@ final class Call {
     fail(Failure.WITHDRAWN, "no connection came in time");
   }
 
-  /** The socket has been read since the deadline. {@code stalls} is as {@link Stalls} counts. */
-  void timeOut(long stalls) {
-    if (stalls == stallsWhenSent) {
-      fail(Failure.SILENT, "timed out waiting for the response");
-    } else {
+  /** The socket has been read since the deadline. */
+  void timeOut() {
+    if (mayBeStuck) {
       fail(Failure.BROKEN, "timed out waiting for the response, and the node had stalled");
+    } else {
+      fail(Failure.SILENT, "timed out waiting for the response");
     }
+  }
+
+  /** Says whether its response may be waiting at the service, behind a socket that has filled. */
+  void setMayBeStuck(boolean may) {
+    mayBeStuck = may;
+    noteProgress();
+  }
+
+  boolean mayBeStuck() {
+    return mayBeStuck;
   }
 
   /** Gives the call up, unless it has ended, so that nothing more of its response is read. */
@@ -210,7 +226,7 @@ final class Call {
   }
 
   private void noteProgress() {
-    attempt.room().setAnswering((responseBegun || hasStatus()) && !hasRefusal());
+    attempt.room().setAnswering((mayBeStuck || responseBegun || hasStatus()) && !hasRefusal());
   }
 
   private boolean hasRefusal() {

@@ -19,6 +19,9 @@ interface Connection {
 
   void flush();
 
+  /** Its thread has stood still. A socket with one call has room for that response's beginning. */
+  default void onStall() {}
+
   /** Takes no more calls, and closes once it carries none. */
   void retire();
 }

@@ -119,6 +119,11 @@ final class Http2Streams {
     return stream != null && stream.state().localSideOpen();
   }
 
+  void ping() {
+    codec.encoder().writePing(codecContext, false, 0, channel.newPromise());
+    channel.flush();
+  }
+
   void reset(int id) {
     if (streams.stream(id) != null) {
       codec.resetStream(codecContext, id, Http2Error.CANCEL.code(), channel.newPromise());

@@ -72,6 +72,7 @@ final class Pool {
   private volatile int callsSent;
   private volatile boolean turnedAway;
   private long answerNanos;
+  private long stallsSeen;
   private int dialing;
   private int expectedCapacity;
   private int wanted;
@@ -124,6 +125,15 @@ final class Pool {
     return answerNanos;
   }
 
+  /** Tells its connections of any new stall. That must come before any report of silence. */
+  void noticeStall() {
+    long count = stalls.count();
+    if (count != stallsSeen) {
+      stallsSeen = count;
+      sent.stream().map(Call::connection).distinct().toList().forEach(Connection::onStall);
+    }
+  }
+
   private void take(List<Call> calls) {
     long now = System.nanoTime();
     for (Call call : calls) {
@@ -158,12 +168,12 @@ final class Pool {
     opening.addListener(_ -> {
       Connection connection = opening.getNow();
       if (connection == null) {
-        call.restartTimeout(stalls.count()); // The queue stays in the order of its deadlines.
+        call.restartTimeout(); // The queue stays in the order of its deadlines.
         unsent.add(call);
       } else {
         call.avoids(failing);
         send(call, connection);
-        connection.flush();
+        flush(connection);
         connection.retire();
       }
       settleSoon();
@@ -215,7 +225,7 @@ final class Pool {
       while (!unsent.isEmpty() && connection.hasRoom()) {
         send(unsent.remove(), connection);
       }
-      connection.flush();
+      flush(connection);
       if (!connection.hasRoom()) {
         withRoom.remove(connection);
       }
@@ -227,10 +237,19 @@ final class Pool {
       call.withdraw();
       return;
     }
-    call.restartTimeout(stalls.count());
-    call.goesTo(Dialer.addressOf(connection));
+    noticeStall();
+    call.restartTimeout();
+    call.goesBy(connection);
     sent.add(call);
     connection.send(call);
+  }
+
+  /** A stall just before the write must not shorten the time that the service is given. */
+  private void flush(Connection connection) {
+    connection.flush();
+    if (!sent.isEmpty() && sent.getLast().connection().equals(connection)) {
+      sent.getLast().restartTimeout();
+    }
   }
 
   private void dial() {
@@ -342,11 +361,12 @@ final class Pool {
 
   private void expire(long dueNanos) {
     timerSet = false;
+    noticeStall();
     while (nanosLeft(unsent, dueNanos) <= 0) {
       unsent.remove().fail("timed out waiting for a connection");
     }
     while (nanosLeft(sent, dueNanos) <= 0) {
-      sent.removeFirst().timeOut(stalls.count());
+      sent.removeFirst().timeOut();
     }
     setTimer();
   }

@@ -10,11 +10,13 @@ import java.util.concurrent.Executor;
 final class Probe {
   private final EventLoop thread;
   private final Looks looks;
+  private final Pool pool;
   private final Executor loop;
   private long heardThroughNanos = System.nanoTime();
   private boolean underWay;
 
-  Probe(EventLoop thread, Looks looks, Executor loop) {
+  Probe(EventLoop thread, Looks looks, Pool pool, Executor loop) {
+    this.pool = pool;
     this.looks = looks;
     this.thread = thread;
     this.loop = loop;
@@ -30,7 +32,11 @@ final class Probe {
     long nowNanos = System.nanoTime();
     if (!underWay && !thread.isShuttingDown()) {
       underWay = true;
-      Runnable report = () -> loop.execute(() -> onReturn(nowNanos));
+      Runnable report =
+          () -> {
+            pool.noticeStall();
+            loop.execute(() -> onReturn(nowNanos));
+          };
       thread.execute(() -> looks.afterNext(report));
     }
     return nowNanos - heardThroughNanos;

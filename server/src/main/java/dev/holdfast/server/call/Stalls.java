@@ -7,9 +7,8 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
- * Notices when a thread for calls stands still. An attempt that times out across a stall may have
- * been written late, so its silence does not show that the service gave no answer. For that thread
- * only.
+ * Notices when a thread for calls stands still. A socket can fill meanwhile, so silence does not
+ * then show that the service gave no answer. For that thread only.
  */
 final class Stalls {
   static final Duration LIMIT = Duration.ofMillis(300);

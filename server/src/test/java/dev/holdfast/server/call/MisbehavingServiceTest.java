@@ -103,25 +103,13 @@ class MisbehavingServiceTest {
   void anAnswerThatHasBegunIsMadeKnownLongBeforeItsAttemptEnds(Wire wire) throws Exception {
     try (var provider = new Provider(wire, certificate);
         var caller = caller()) {
-      var isAnswering = new AtomicBoolean();
-      var room =
-          new Room() {
-            @Override
-            public boolean tryHold(int bytes) {
-              return true;
-            }
-
-            @Override
-            public void setAnswering(boolean hasBegun) {
-              isAnswering.set(hasBegun);
-            }
-          };
+      var room = new WatchedRoom();
 
       var outcome =
           caller.start(
               new Attempt(patient(provider), "/begun/200", "key", new byte[0], null, room));
 
-      await().atMost(PATIENCE).untilTrue(isAnswering);
+      await().atMost(PATIENCE).untilTrue(room.isAnswering);
       assertThat(outcome).isNotDone();
     }
   }
@@ -141,18 +129,67 @@ class MisbehavingServiceTest {
     }
   }
 
-  @Test
-  void aTimeOutIsBrokenIfTheThreadStoodStillDuringTheAttempt() throws Exception {
-    try (var provider = new Provider(Wire.HTTP_1, certificate);
+  @ParameterizedTest
+  @EnumSource
+  void afterAStallAnAnswerIsReadAndSilenceIsStillSilence(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
         var caller = caller()) {
       Destination destination = provider.destination().withTimeout(TIMEOUT);
-      var unanswered = caller.kindOf(destination, "/held");
+      var answered = caller.kindOf(destination, "/held");
       await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      var unanswered = caller.kindOf(destination, "/held");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 2);
 
       var resume = stall(caller, destination);
+      provider.held.remove().run();
       Thread.sleep(Stalls.LIMIT);
       resume.complete(true);
 
+      assertThat(answered.join()).isEqualTo("200");
+      assertThat(unanswered.join()).isEqualTo("SILENT");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAnswerIsReadThoughAStallOutlastsItsTimeOut(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(TIMEOUT);
+      var answered = caller.kindOf(destination, "/held");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+
+      var resume = stall(caller, destination);
+      provider.release();
+      Thread.sleep(TIMEOUT);
+      resume.complete(true);
+
+      assertThat(answered.join()).isEqualTo("200");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP_2", "HTTP_2_TLS"})
+  void afterAStallAnAnswerMayBeStuckUntilASharedSocketHasDrained(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(TIMEOUT);
+      var room = new WatchedRoom();
+      var unanswered =
+          caller.start(
+              new Attempt(destination, "/held", "key", new byte[0], null, room), Caller::kindOf);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+
+      var resume = stall(caller, destination);
+      provider.stopReading();
+      Thread.sleep(Stalls.LIMIT);
+      long wokenAtNanos = System.nanoTime();
+      resume.complete(true);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> System.nanoTime() - wokenAtNanos > caller.unreadNanos(destination));
+
+      assertThat(room.isAnswering).as("by the time that a timer could fire").isTrue();
       assertThat(unanswered.join()).isEqualTo("BROKEN");
     }
   }
@@ -199,6 +236,20 @@ class MisbehavingServiceTest {
           .isEqualTo("200 " + "x".repeat(70_000));
       assertThat(caller.start(to, "/gzip", "key", "20000000").join()).isEqualTo("oversized 200");
       assertThat(caller.start(cramped).join()).startsWith("failed: there is no room");
+    }
+  }
+
+  private static final class WatchedRoom implements Room {
+    final AtomicBoolean isAnswering = new AtomicBoolean();
+
+    @Override
+    public boolean tryHold(int bytes) {
+      return true;
+    }
+
+    @Override
+    public void setAnswering(boolean hasBegun) {
+      isAnswering.set(hasBegun);
     }
   }
 

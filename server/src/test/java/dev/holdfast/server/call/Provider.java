@@ -143,6 +143,13 @@ final class Provider implements AutoCloseable {
     connections.writeAndFlush(none).awaitUninterruptibly();
   }
 
+  /** Its open connections answer nothing more, not even a ping. */
+  void stopReading() {
+    group
+        .submit(() -> connections.forEach(it -> it.config().setAutoRead(false)))
+        .syncUninterruptibly();
+  }
+
   int connected() {
     return connections.size();
   }

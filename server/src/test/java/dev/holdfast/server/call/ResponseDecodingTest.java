@@ -116,7 +116,7 @@ class ResponseDecodingTest {
     for (int length = 0; length < INTERIM.length(); length++) {
       Call call = sendInFrozenTime();
       receive(INTERIM.substring(0, length).getBytes(ISO_8859_1));
-      call.timeOut(0);
+      call.timeOut();
 
       boolean silent = length == 0 || length == INTERIM.length() - SIZED.length();
       assertThat(kinds.getLast())
