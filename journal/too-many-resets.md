@@ -1,6 +1,6 @@
 # Too many resets
 
-**Decision.** An HTTP/2 connection takes no new calls once 32 of its attempts have timed out.
+**Decision.** An HTTP/2 connection takes no new calls once 32 of its attempts have timed out, and resets 100 streams at most.
 
 ## The problem
 
@@ -18,6 +18,19 @@ A test with 300 time-outs against a Netty server broke calls in the same way. Th
 | Give an attempt up without a reset | No. The service would go on to answer a call that nobody listens for, and believe that it had been heard. |
 | **Retire the connection early** | It costs a new connection for each 32 time-outs. No later sale had such holds, though in the two longest a takeover excused some late ones. |
 
-The calls under way on a retired connection may still time out. If over 168 of them do, as when a service falls silent, it can still hang up on the rest.
+## Retiring was not enough
+
+The calls under way on a retired connection still timed out, and over 168 of them still made the service hang up. We took that to need a service that falls silent. But a new owner sends all its inherited calls at once, so the abandoned ones time out together.
+A sale among 33 hosts had 90 late holds, and its successor logged a closed stream 10.1 s after its claim, which is one time-out.
+
+| | |
+|---|---|
+| Use only 100 streams of a connection | Not built. The sale would need 45 connections, and a burst would be many small writes. |
+| **Once the resets are spent, go on listening** | An overdue attempt stays open until the connection's last call ends, and closing it ends them all. The time-out can then be up to twice as long. No answer goes unheard meanwhile. |
+
+This had 595 late holds before the change, and none after it, in one run each:
+
+    ./holdfast bench sale --nodes 3 --rate 4000 --duration 20s --watchers 0 --other-shows 100 \
+      --other-rate 100 --abandoned 0.06 --provider-protocol h2c --at 4s:kill-owner:3s
 
 We first took 91 such holds for [the stall of one thread](one-thread-that-stalls.md), which gives the same picture.

@@ -22,6 +22,11 @@ interface Connection {
   /** Its thread has stood still. A socket with one call has room for that response's beginning. */
   default void onStall() {}
 
+  /** Ends a call whose time is up, at the latest when the last of its other calls ends. */
+  default void timeOut(Call call) {
+    call.timeOut();
+  }
+
   /** Takes no more calls, and closes once it carries none. */
   void retire();
 }

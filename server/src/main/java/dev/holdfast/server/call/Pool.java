@@ -366,7 +366,8 @@ final class Pool {
       unsent.remove().fail("timed out waiting for a connection");
     }
     while (nanosLeft(sent, dueNanos) <= 0) {
-      sent.removeFirst().timeOut();
+      Call call = sent.removeFirst();
+      call.connection().timeOut(call);
     }
     setTimer();
   }

@@ -11,6 +11,7 @@ import dev.holdfast.server.call.Provider.Wire;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -126,6 +127,26 @@ class MisbehavingServiceTest {
         caller.kindOf(destination, "/charges").join(); // So that the connection is not silent.
         assertThat(unanswered).map(CompletableFuture::join).doesNotContain("BROKEN");
       }
+    }
+  }
+
+  @Test
+  void norDoHundredsAtOnceOnOneConnection() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+      provider.streamsMax = 1000;
+      Destination destination = provider.destination().withTimeout(TIMEOUT);
+      var unanswered = new ArrayList<CompletableFuture<String>>();
+      for (int burst = 0; burst < 2; burst++) {
+        Stream.generate(() -> caller.kindOf(destination, "/held"))
+            .limit(300)
+            .forEach(unanswered::add);
+        caller.kindOf(destination, "/charges").join();
+        Thread.sleep(500); // Time for the provider to hang up between the bursts' time-outs.
+      }
+
+      assertThat(unanswered).map(CompletableFuture::join).doesNotContain("BROKEN");
+      await().atMost(PATIENCE).until(() -> provider.connected() == 0);
     }
   }
 

@@ -73,6 +73,9 @@ final class Provider implements AutoCloseable {
   /** How long it stands still for each new connection, and so draws its handshake out. */
   volatile long handshakeMillis;
 
+  /** For each new connection. */
+  volatile int streamsMax = STREAMS_MAX;
+
   private final EventLoopGroup group = Transport.group("provider", 1);
   private final ChannelGroup connections = new DefaultChannelGroup(group.next());
   private final Wire wire;
@@ -173,7 +176,7 @@ final class Provider implements AutoCloseable {
     if (wire.multiplexed) {
       var codec =
           Http2FrameCodecBuilder.forServer()
-              .initialSettings(new Http2Settings().maxConcurrentStreams(STREAMS_MAX))
+              .initialSettings(new Http2Settings().maxConcurrentStreams(streamsMax))
               .gracefulShutdownTimeoutMillis(60_000)
               .build();
       var streams =
