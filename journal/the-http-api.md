@@ -112,6 +112,25 @@ and a provider in Node with an RSA key. The time is from a hold's request to its
 
 So only the first seconds are slow. The pool opens two or three times the connections that it needs, each with a handshake in the JDK's cold code. That is the likely cause, but it was not profiled.
 
+## Forms and credentials under faults
+
+Only the outside check had tried these. Now a third of the [forums'](../faults/README.md#forums-for-sockets-and-replies-that-wait) questions are forms with a repeated field, whose values have `&`, `=`, `+`, `%`, a line break and an emoji.
+The handler copies the fields into its call, and the judge decodes each attempt with the JDK's decoder. The other questions are as they were, so raw bodies and JSON calls are still covered.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How is a stale token noticed? | The judge compares it with the file's history | The oracle answers 401: those calls would just expire, which is allowed, and fewer would take effect |
+| Until when is a token's age counted? | Until its question was first asked. It may be 5 s past its replacement, or more just after a pause | Until the attempt arrives: the check is seldom free of faults that delay it |
+| Does the simulator get a secret? | No. It checks that each attempt names the file, and has no such header of its own | A fake file in the fake transport: no production code would touch it, so the check could not fail |
+
+| run, on a busy machine | result |
+|---|---|
+| five nodes with TLS, seed 5701, 37 faults | held: 8,632 attempts, 2,926 of them forms, under 98 tokens. The logs had 3,916 lines of traced turns |
+| the plant `stale-token`, three nodes, 16 kills | `CREDENTIALS` broke 6,239 times, and nothing else did |
+| the plant `logged-token`, the same | `CREDENTIALS` broke once for each node's log |
+
+The files are searched once, at the end, so a secret in a log segment that was trimmed before then would be missed. A node logs at debug level only from its first restart on.
+
 ## What the calls' changes cost the hot path
 
 `simulate engine hot` ran twice with them and then twice without, on a busy machine. A paid hold logged 680 bytes either way.

@@ -7,6 +7,7 @@ import dev.holdfast.faults.load.Door;
 import dev.holdfast.faults.load.Load;
 import dev.holdfast.faults.load.Workload;
 import dev.holdfast.faults.load.forums.ForumLoad;
+import dev.holdfast.faults.load.forums.Tokens;
 import dev.holdfast.faults.load.notebooks.NotebookLoad;
 import java.net.URI;
 import java.nio.file.Path;
@@ -15,8 +16,11 @@ import java.util.Optional;
 
 /** What a checked cluster runs, and the load that goes with it. */
 public sealed interface Application {
-  /** Returns the options with which {@code holdfast cluster} runs it, and finds its provider. */
-  List<String> clusterOptions(URI provider);
+  /**
+   * Returns the options with which {@code holdfast cluster} runs it in a folder, and finds its
+   * provider.
+   */
+  List<String> clusterOptions(URI provider, Path folder);
 
   Load startLoad(Cluster cluster, Provider provider, Recorder recorder);
 
@@ -26,7 +30,7 @@ public sealed interface Application {
   /** The seat shop, under a heavy load from the check's own HTTP client. */
   record Larkfield(Workload.Size size) implements Application {
     @Override
-    public List<String> clusterOptions(URI provider) {
+    public List<String> clusterOptions(URI provider, Path folder) {
       return List.of("--payments", provider.toString());
     }
 
@@ -53,7 +57,7 @@ public sealed interface Application {
    */
   record Notebooks(int rate, boolean upgraded) implements Application {
     @Override
-    public List<String> clusterOptions(URI provider) {
+    public List<String> clusterOptions(URI provider, Path folder) {
       return List.of("--app", firstJar().toString(), "--set", "printer=" + provider);
     }
 
@@ -80,9 +84,15 @@ public sealed interface Application {
   /** The application in {@code faults/forum}: sockets, replies that wait, and calls that fail. */
   record Forums() implements Application {
     @Override
-    public List<String> clusterOptions(URI provider) {
+    public List<String> clusterOptions(URI provider, Path folder) {
       Path jar = Cluster.checkout().resolve("faults/forum/target/holdfast-forum.jar");
-      return List.of("--app", jar.toString(), "--set", "oracle=" + provider);
+      return List.of(
+          "--app",
+          jar.toString(),
+          "--set",
+          "oracle=" + provider,
+          "--set",
+          "token=" + Tokens.fileBeside(folder));
     }
 
     @Override

@@ -48,8 +48,9 @@ public final class Rig implements AutoCloseable {
       var provider = new Provider(URI.create("http://127.0.0.1:" + ports.spare()));
       closers.push(provider::close);
       var command = new ArrayList<>(options);
-      command.addAll(application.clusterOptions(provider.address()));
-      Cluster cluster = Cluster.start(checkout, folder.resolve("cluster"), ports.base(), command);
+      Path home = folder.resolve("cluster");
+      command.addAll(application.clusterOptions(provider.address(), home));
+      Cluster cluster = Cluster.start(checkout, home, ports.base(), command);
       closers.push(cluster::close);
       Shim shim =
           plan.harms().stream().anyMatch(it -> it.needsShim()) ? cluster.installShim() : null;

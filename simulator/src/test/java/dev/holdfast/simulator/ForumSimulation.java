@@ -4,6 +4,8 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.api.Destination.Credential;
+import dev.holdfast.api.Headers;
 import dev.holdfast.forum.ForumAudit;
 import dev.holdfast.forum.Forums;
 import dev.holdfast.forum.Line;
@@ -25,6 +27,7 @@ import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import dev.holdfast.simulator.world.NodeProcess;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,8 @@ final class ForumSimulation {
   private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
   private static final long TIMEOUT = seconds(120);
   private static final byte[] NO_BODY = {};
+  private static final Credential TOKEN =
+      new Credential("Authorization", "Bearer ", Path.of(Forums.TOKEN));
 
   private final Scheduler scheduler = new Scheduler();
   private final Dice dice;
@@ -164,7 +169,7 @@ final class ForumSimulation {
   }
 
   private void send(String method, String path, @Nullable String key, Consumer<String> answered) {
-    byte[] sent = key == null ? NO_BODY : key.getBytes(UTF_8);
+    byte[] sent = key == null ? NO_BODY : Words.bodyOf(key).getBytes(UTF_8);
     var routed = (Routed.ToObject) FORUMS.router().route(method, path, sent, key, new Head(key));
     Consumer<Response> done =
         response -> {
@@ -195,11 +200,7 @@ final class ForumSimulation {
 
   /** It declines some questions for good, and treats each attempt at the others by chance. */
   private void consultOracle(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
-    String name = new String(attempt.body(), UTF_8).replace("\"", "");
-    CallTransport.Head head = attempt.head();
-    Promise.WAITING_REPLIES.check(
-        head != null && head.headers().first(Words.QUESTION_HEADER).orElse("").equals(name),
-        () -> "the call for " + name + " came with " + head);
+    String name = checkedQuestionOf(attempt);
     CallTransport.Outcome outcome;
     if (dice.chance(0.3)) {
       outcome =
@@ -218,6 +219,25 @@ final class ForumSimulation {
           };
     }
     scheduler.after(dice.scaled(millis(1), millis(1500)), () -> done.accept(outcome));
+  }
+
+  /**
+   * Returns the question that an attempt is for. Only the real transport reads a credential's file,
+   * so the runtime must name that file to it, and have no such header of its own.
+   */
+  private static String checkedQuestionOf(CallTransport.Attempt attempt) {
+    CallTransport.Head head = attempt.head();
+    Headers headers = head == null ? Headers.NONE : head.headers();
+    String name = headers.first(Words.QUESTION_HEADER).orElse("");
+    String type = headers.first("Content-Type").orElse("");
+    require(
+        Promise.WAITING_REPLIES,
+        ForumAudit.faultInCall(name, type, new String(attempt.body(), UTF_8)));
+    Promise.WAITING_REPLIES.check(
+        attempt.destination().credentials().equals(List.of(TOKEN))
+            && headers.first(TOKEN.header()).isEmpty(),
+        () -> "the call for " + name + " came with " + head + " for " + attempt.destination());
+    return name;
   }
 
   /** Those that are still open must first hear their own last saying, and a mark after it. */

@@ -64,16 +64,17 @@ final class Forum {
 
   Reply ask(Request request) {
     String name = request.path("name");
-    String type =
-        Words.contentTypeOf(
-            request.header(Words.KEY_HEADER).orElse(""), new String(request.bytes(), UTF_8));
+    boolean isForm = request.query("form").isPresent();
+    String body =
+        isForm ? request.form(Words.NAME_FIELD).orElse("") : new String(request.bytes(), UTF_8);
+    String type = Words.contentTypeOf(request.header(Words.KEY_HEADER).orElse(""), body);
     PendingReply asker = self.defer(millis(request, "reply"), answer(type, Words.LATE));
     var question = new Question(name, asker, type);
     CallRequest call =
         CallRequest.post("/" + self.id())
             .withHeader(Words.QUESTION_HEADER, name)
-            .withJson(name)
             .withDeadline(millis(request, "call"));
+    call = isForm ? withFormOf(request, call) : call.withJson(name);
     calls.put(name, new OpenCall(oracle.start(call, question), question));
     impatience.set(name, millis(request, "cancel"), List.of());
     append(Kind.ASKED, name, "");
@@ -133,6 +134,15 @@ final class Forum {
     var line = new Line(length.next(), kind, name, detail);
     lines.put(line.number(), line.toString());
     members.sendToAll(line.toString());
+  }
+
+  private static CallRequest withFormOf(Request request, CallRequest call) {
+    for (String field : List.of(Words.NAME_FIELD, Words.TAG_FIELD)) {
+      for (String value : request.formValues(field)) {
+        call = call.withForm(field, value);
+      }
+    }
+    return call;
   }
 
   private static Duration millis(Request request, String name) {

@@ -1,6 +1,9 @@
 package dev.holdfast.forum;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.forum.Line.Kind;
+import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +106,18 @@ public final class ForumAudit {
         : Optional.of(name + " was answered with the content type " + contentType);
   }
 
+  /** Each attempt at a question's call has its name as JSON, or else the form that was sent. */
+  public static Optional<String> faultInCall(String name, String contentType, String body) {
+    boolean isRight =
+        Words.isForm(name)
+            ? contentType.equals(Words.FORM_TYPE)
+                && fieldsOf(body).equals(fieldsOf(Words.bodyOf(name)))
+            : contentType.equals("application/json") && body.equals('"' + name + '"');
+    return isRight
+        ? Optional.empty()
+        : Optional.of("the call for " + name + " came as " + contentType + ": " + body);
+  }
+
   /** A call on which the oracle acted is logged, and its author was not told that it had failed. */
   public Optional<String> faultInEffect(String name) {
     List<Line> lines = linesOf(name);
@@ -122,6 +137,13 @@ public final class ForumAudit {
       case ASKED -> Optional.of(same.count() - 1);
       default -> Optional.empty();
     };
+  }
+
+  private static List<List<String>> fieldsOf(String form) {
+    return Stream.of(form.split("&", -1))
+        .map(
+            pair -> Stream.of(pair.split("=", -1)).map(it -> URLDecoder.decode(it, UTF_8)).toList())
+        .toList();
   }
 
   private List<Line> linesOf(String name) {

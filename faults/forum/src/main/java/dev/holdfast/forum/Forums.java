@@ -4,6 +4,7 @@ import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /** The application that tries two-way sockets, replies that wait, and calls that fail. */
@@ -13,10 +14,14 @@ public final class Forums implements Application {
   /** The outside service. It answers 200 if it has acted, and 402 if it declines. */
   public static final String ORACLE = "oracle";
 
+  /** The setting that names the file with the oracle's bearer token. */
+  public static final String TOKEN = "token";
+
   @Override
   public void define(Definition app) {
     app.destination(
         Destination.at(ORACLE, URI.create(app.setting(ORACLE).orElse("http://oracle.invalid")))
+            .withBearerToken(Path.of(app.setting(TOKEN).orElse(TOKEN)))
             .withTimeout(Duration.ofSeconds(2))
             .withAnswers(status -> status == 200 || status == 402));
     app.type(TYPE, Forum::new)

@@ -1,10 +1,9 @@
 package dev.holdfast.faults.check;
 
-import dev.holdfast.faults.Json;
 import dev.holdfast.faults.history.Event;
+import dev.holdfast.faults.history.Event.Consultation;
 import dev.holdfast.faults.history.Event.Conversation;
 import dev.holdfast.faults.history.Event.Exchange;
-import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.http.Answer;
 import dev.holdfast.forum.ForumAudit;
 import dev.holdfast.forum.Line;
@@ -59,13 +58,12 @@ record ForumJudge(Findings findings) {
         report(
             Promise.WAITING_REPLIES, ForumAudit.faultInContentType(it.key(), it.contentType()), it);
       }
-      case Payment it when it.status() / 100 != 4 -> {
-        String name = Json.parse(it.request()).asString();
-        if (!Words.isDeclined(name)) {
+      case Consultation it -> {
+        report(
+            Promise.CALLS, ForumAudit.faultInCall(it.question(), it.contentType(), it.body()), it);
+        if (it.status() / 100 != 4 && !Words.isDeclined(it.question())) {
           report(
-              Promise.WAITING_REPLIES,
-              auditOf.apply(it.path().substring(1)).faultInEffect(name),
-              it);
+              Promise.WAITING_REPLIES, auditOf.apply(it.forum()).faultInEffect(it.question()), it);
         }
       }
       default -> {}

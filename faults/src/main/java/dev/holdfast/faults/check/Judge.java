@@ -67,6 +67,7 @@ public final class Judge {
 
   public void judgeForums(List<Event> season) {
     new ForumJudge(findings).judge(season);
+    new CredentialCheck(faults, findings).judge(season);
   }
 
   /** The judging of one season. */

@@ -24,6 +24,7 @@ public enum Promise {
   SOCKETS("a socket's writes and what they send happen once and in order, as does its close"),
   WAITING_REPLIES(
       "every repeat gets one final reply, and no call that took effect is said to fail"),
+  CREDENTIALS("each attempt has the token that its file holds, and no token is anywhere else"),
   CONTRACT("answers have the statuses and the shapes of the contract"),
   SERVICE("service returns after each fault, and processes stop only when they must");
 

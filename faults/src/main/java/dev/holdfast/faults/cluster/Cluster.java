@@ -25,6 +25,7 @@ public final class Cluster implements AutoCloseable {
   /** Only a guard against waiting for ever: it allows for a build, on a small and busy machine. */
   public static final Duration START_LIMIT = Duration.ofMinutes(5);
 
+  private final Path checkout;
   private final Path folder;
   private final Process launcher;
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
@@ -36,7 +37,8 @@ public final class Cluster implements AutoCloseable {
   private final Thread reaper = new Thread(this::killForGood);
   private @Nullable Shim shim;
 
-  private Cluster(Path folder, Process launcher, JsonNode description) {
+  private Cluster(Path checkout, Path folder, Process launcher, JsonNode description) {
+    this.checkout = checkout;
     this.folder = folder;
     this.launcher = launcher;
     credentials = description.optional("tls").map(it -> Path.of(it.stringValue()));
@@ -80,7 +82,7 @@ public final class Cluster implements AutoCloseable {
         launcher.destroyForcibly();
         throw new IllegalStateException("the cluster did not start:\n" + Files.readString(log));
       }
-      return new Cluster(folder, launcher, Json.parse(text));
+      return new Cluster(checkout, folder, launcher, Json.parse(text));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -185,6 +187,16 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  /** Takes a backup, and returns whether that succeeded. The command's output is kept beside it. */
+  public boolean backUp(Path target) {
+    var words =
+        new ArrayList<>(List.of(logOf(target).toString(), checkout.resolve("holdfast").toString()));
+    words.addAll(List.of("backup", target.toString()));
+    words.add("--admin=" + nodes.getFirst().admin().address().getAuthority());
+    credentials.ifPresent(it -> words.add("--tls=" + it));
+    return Shell.succeeds("log=$1; shift; \"$@\" >\"$log\" 2>&1", words.toArray(String[]::new));
+  }
+
   /** Kills every process, and leaves the folder as it is. */
   @Override
   public void close() {
@@ -208,7 +220,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** The launcher's output, which also says how each process exited. */
-  static Path logOf(Path folder) {
+  public static Path logOf(Path folder) {
     return folder.resolveSibling(folder.getFileName() + ".log");
   }
 

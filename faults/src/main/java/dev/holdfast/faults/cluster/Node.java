@@ -45,6 +45,11 @@ public final class Node extends Member {
     addOptions("--app", jar.toString());
   }
 
+  /** Makes the node log all that it can, traced turns too, from its next start on. */
+  public void logEverything() {
+    addOptions("--log-level", "debug");
+  }
+
   public boolean hasApplication(Path jar) {
     List<String> words = command();
     return words.get(words.lastIndexOf("--app") + 1).equals(jar.toString());

@@ -101,6 +101,28 @@ public sealed interface Event {
       String heard)
       implements Event {}
 
+  /**
+   * What a call to the oracle carried. Its {@link Payment} has the same start.
+   *
+   * @param authorization the values of that header, with commas between
+   * @param status the oracle's answer
+   */
+  record Consultation(
+      long start,
+      String forum,
+      String question,
+      String authorization,
+      String contentType,
+      String body,
+      int status)
+      implements Event {}
+
+  /** The oracle's token in the nodes' file was replaced by this one, between two times. */
+  record NewToken(long start, long end, String token) implements Event {}
+
+  /** A token was found where none may be. */
+  record Leak(long start, String place) implements Event {}
+
   /** The time from which no node ran the application's first jar any more. */
   record Upgraded(long start) implements Event {}
 

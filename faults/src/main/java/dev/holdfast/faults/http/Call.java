@@ -3,16 +3,19 @@ package dev.holdfast.faults.http;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Arrays;
+import java.util.Map;
 
 /**
  * One HTTP request.
  *
  * @param key its idempotency key, or empty
  * @param attempt which attempt under that key this is. Reports show it, and no node is told.
+ * @param headers further ones, which take the place of the client's own
  */
-public record Call(String method, String path, String body, String key, int attempt) {
+public record Call(
+    String method, String path, String body, String key, int attempt, Map<String, String> headers) {
   public static Call of(String method, String path, String body) {
-    return new Call(method, path, body, "", 1);
+    return new Call(method, path, body, "", 1, Map.of());
   }
 
   public static Call get(String path) {
@@ -43,10 +46,14 @@ public record Call(String method, String path, String body, String key, int atte
   }
 
   public Call withKey(String key) {
-    return new Call(method, path, body, key, attempt);
+    return new Call(method, path, body, key, attempt, headers);
+  }
+
+  public Call withHeaders(Map<String, String> headers) {
+    return new Call(method, path, body, key, attempt, headers);
   }
 
   public Call withAttempt(int attempt) {
-    return new Call(method, path, body, key, attempt);
+    return new Call(method, path, body, key, attempt, headers);
   }
 }

@@ -141,6 +141,7 @@ public final class Client implements AutoCloseable {
     if (!call.key().isEmpty()) {
       request.headers().set("Idempotency-Key", call.key());
     }
+    call.headers().forEach(request.headers()::set);
     return request;
   }
 

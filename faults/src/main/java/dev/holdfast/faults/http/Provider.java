@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -27,6 +28,7 @@ import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A payment provider that reports each call that it gets, and answers as its policy says. */
@@ -54,7 +56,7 @@ public final class Provider implements AutoCloseable {
   private final URI address;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private volatile Policy policy = (path, _) -> Verdict.of(path, true, 0);
-  private volatile Consumer<Payment> listener = _ -> {};
+  private volatile BiConsumer<Payment, HttpHeaders> listener = (_, _) -> {};
 
   /** Starts to listen, with HTTP/2 if the scheme is {@code h2c} and otherwise HTTP/1.1. */
   public Provider(URI address) {
@@ -75,6 +77,10 @@ public final class Provider implements AutoCloseable {
   }
 
   public void setListener(Consumer<Payment> listener) {
+    setListenerWithHeaders((payment, _) -> listener.accept(payment));
+  }
+
+  public void setListenerWithHeaders(BiConsumer<Payment, HttpHeaders> listener) {
     this.listener = listener;
   }
 
@@ -146,7 +152,8 @@ public final class Provider implements AutoCloseable {
               request.headers().get("Idempotency-Key", ""),
               body,
               verdict.status(),
-              verdict.body()));
+              verdict.body()),
+          request.headers());
       context
           .executor()
           .schedule(() -> answer(context, verdict), verdict.delayMillis(), TimeUnit.MILLISECONDS);

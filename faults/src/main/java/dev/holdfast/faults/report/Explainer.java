@@ -3,13 +3,16 @@ package dev.holdfast.faults.report;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.check.Violation;
 import dev.holdfast.faults.history.Event;
+import dev.holdfast.faults.history.Event.Consultation;
 import dev.holdfast.faults.history.Event.Conversation;
 import dev.holdfast.faults.history.Event.Exchange;
 import dev.holdfast.faults.history.Event.Fault;
 import dev.holdfast.faults.history.Event.Hangup;
 import dev.holdfast.faults.history.Event.Invocation;
+import dev.holdfast.faults.history.Event.Leak;
 import dev.holdfast.faults.history.Event.Misconduct;
 import dev.holdfast.faults.history.Event.NewEpoch;
+import dev.holdfast.faults.history.Event.NewToken;
 import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.Event.Push;
 import dev.holdfast.faults.history.Event.Recovery;
@@ -86,6 +89,12 @@ final class Explainer {
           case Conversation it ->
               " to %s %s had a socket to %s through %s"
                   .formatted(timeOfDay(it.end()), it.name(), it.forum(), it.node());
+          case Consultation it ->
+              " the oracle got %s of %s with \"%s\", and said %d"
+                  .formatted(it.question(), it.forum(), it.authorization(), it.status());
+          case NewToken it ->
+              " to %s the token became %s".formatted(timeOfDay(it.end()), it.token());
+          case Leak it -> " the check searched " + it.place();
           case RollingBack _ -> " a rollback began";
           case Upgraded _ -> " the last node was upgraded";
           case Fault it ->

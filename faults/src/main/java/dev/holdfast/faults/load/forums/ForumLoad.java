@@ -4,7 +4,9 @@ import dev.holdfast.faults.Time;
 import dev.holdfast.faults.cluster.Cluster;
 import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.history.Event;
+import dev.holdfast.faults.history.Event.Consultation;
 import dev.holdfast.faults.history.Event.Exchange;
+import dev.holdfast.faults.history.Event.Payment;
 import dev.holdfast.faults.history.History;
 import dev.holdfast.faults.history.Recorder;
 import dev.holdfast.faults.http.Answer;
@@ -20,10 +22,13 @@ import dev.holdfast.forum.ForumAudit;
 import dev.holdfast.forum.Forums;
 import dev.holdfast.forum.Line;
 import dev.holdfast.forum.Words;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.lang.annotation.Target;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,20 +44,31 @@ public final class ForumLoad implements Load {
   private static final int QUESTIONS_IN_FLIGHT_MAX = 300;
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(3);
 
+  /** Forms are traced too, so that there are traces in which to look for a token. */
+  private static final Map<String, String> FORM_HEADERS =
+      Map.of(
+          "Content-Type",
+          Words.FORM_TYPE,
+          "traceparent",
+          "00-" + "1f".repeat(16) + "-" + "2e".repeat(8) + "-01");
+
   private final Cluster cluster;
   private final Recorder recorder;
   private final AtomicLong names = new AtomicLong();
   private final AtomicLong answered = new AtomicLong();
   private final List<CompletableFuture<Member>> seats;
   private final Pacer askers;
+  private final Tokens tokens;
   private volatile boolean stopping;
 
   /** Starts the load. */
   public ForumLoad(Cluster cluster, Provider oracle, Recorder recorder) {
     this.cluster = cluster;
     this.recorder = recorder;
+    tokens = new Tokens(cluster, this::record);
+    cluster.nodes().forEach(Node::logEverything);
     oracle.setPolicy(ForumLoad::decide);
-    oracle.setListener(this::record);
+    oracle.setListenerWithHeaders(this::recordCall);
     seats =
         Stream.generate(
                 () -> CompletableFuture.supplyAsync(this::keepSeat, Thread::startVirtualThread))
@@ -116,12 +132,19 @@ public final class ForumLoad implements Load {
           Workload.RECOVERY_LIMIT,
           () -> !readOn(forum, log) && new ForumAudit(log).unfinished().isEmpty());
     }
+    Path backup = cluster.folder().resolve("backup");
+    if (!cluster.backUp(backup)) {
+      recorder.note(
+          new Event.Misconduct(Time.now(), "the backup", "failed; see " + Cluster.logOf(backup)));
+    }
+    tokens.searchFiles();
   }
 
   @Override
   public void close() {
     stopping = true;
     askers.stop();
+    tokens.close();
   }
 
   /** Has one member after another talk, and returns the last. */
@@ -172,7 +195,10 @@ public final class ForumLoad implements Load {
   private void ask() {
     var random = ThreadLocalRandom.current();
     String name = "q" + names.incrementAndGet();
-    Call question = Call.of("POST", Words.question(anyForum(), name, random), name).withKey(name);
+    Call question =
+        Call.of("POST", Words.question(anyForum(), name, random), Words.bodyOf(name))
+            .withKey(name)
+            .withHeaders(Words.isForm(name) ? FORM_HEADERS : Map.of());
     if (random.nextInt(3) == 0) {
       var _ = send(anyNode(), question, Duration.ofMillis(random.nextInt(10, 8000)));
     }
@@ -221,6 +247,23 @@ public final class ForumLoad implements Load {
   private Call mark(String forum) {
     String name = "p" + names.incrementAndGet();
     return Call.of("POST", "/forums/" + forum + "/marks/" + name, "").withKey(name);
+  }
+
+  private void recordCall(Payment call, HttpHeaders headers) {
+    String question = headers.get(Words.QUESTION_HEADER, "");
+    record(call);
+    record(
+        new Consultation(
+            call.start(),
+            call.path().substring(1),
+            question,
+            String.join(",", headers.getAll("Authorization")),
+            headers.get("Content-Type", ""),
+            call.request(),
+            call.status()));
+    tokens.search(
+        "the other headers of the call for " + question,
+        headers.copy().remove("Authorization").entries().toString());
   }
 
   private void record(Event event) {
