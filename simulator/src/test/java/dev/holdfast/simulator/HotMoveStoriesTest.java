@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A show on three small nodes goes on sale unannounced, beside three large ones. */
 class HotMoveStoriesTest extends Stories {
@@ -47,6 +49,14 @@ class HotMoveStoriesTest extends Stories {
     assertThat(sellUntil(() -> record().version() > version, seconds(1), CROWD_GAP)).isFalse();
     assertThat(record().epoch()).isEqualTo(epoch + 1);
     itEndsWell();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 40, 70, 100, 130, 160, 190, 220, 250, 280, 310, 340, 370, 400})
+  void itMovesAsSoonWheneverInACountOfDemandItsCrowdComes(int millisLater) {
+    pass(millis(millisLater));
+
+    assertThat(sellUntil(() -> large.contains(owner()), millis(700), CROWD_GAP)).isTrue();
   }
 
   @Test

@@ -58,6 +58,10 @@ public final class Balancer {
   private boolean hasNews = true;
   private boolean hasHotNews;
   private boolean hasReports;
+
+  /** A report of a rise counts some of the calm before it, so the next count is reported too. */
+  private boolean wasReportDiluted;
+
   private Map<Integer, Integer> lastHeats = Map.of();
   private Set<NodeId> lastOnProbation = Set.of();
 
@@ -136,8 +140,9 @@ public final class Balancer {
 
   private void glance() {
     boolean isCounted = demand.countedNanos(host.now()) >= roundNanos / COUNTS_PER_ROUND;
-    if ((isCounted && host.hasPassed(roundNanos, reportedAt))
-        || demand.hasSurged(host.now(), shareOf(Weights.HOT_WRITES_PER_CORE))) {
+    boolean hasSurged = demand.hasSurged(host.now(), shareOf(Weights.HOT_WRITES_PER_CORE));
+    if (hasSurged || (isCounted && (wasReportDiluted || host.hasPassed(roundNanos, reportedAt)))) {
+      wasReportDiluted = demand.hasSurged(host.now(), shareOf(Weights.WRITES_PER_WEIGHT));
       reportDemand();
     } else if (isCounted) {
       demand.restart(host.now());
@@ -199,13 +204,14 @@ public final class Balancer {
     Set<NodeId> onProbation = onProbation();
     var draft = new Draft(host.map(), available, weights.steady(), heats, onProbation);
     var proposals = new ArrayList<>(new HotMoves(draft).propose());
+    // An owner declines a hot shard's next step while its newcomer is still a moment behind.
+    hasHotNews = !proposals.isEmpty() && !host.hasPassed(roundNanos, hotMovedAt);
     if (isCalm) {
       proposals.addAll(new ReplicaMoves(draft).propose());
       proposals.addAll(new OwnerMoves(draft).propose());
       lastOnProbation = onProbation;
     }
     lastHeats = heats;
-    hasHotNews = false;
     // A proposal may be lost or declined, so only a calm round with none lets the balancer rest.
     hasNews = !isCalm || !proposals.isEmpty();
     proposals.forEach(this::deliver);
