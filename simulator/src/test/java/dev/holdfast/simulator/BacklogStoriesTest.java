@@ -162,8 +162,7 @@ class BacklogStoriesTest extends Stories {
   }
 
   private void assertNobodyWasRefused() {
-    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED)).isZero();
-    assertThat(world.story.countOf(Moment.REFUSED_UNAVAILABLE)).isZero();
+    assertThat(refusals()).isZero();
   }
 
   private void sellFor(long nanos) {

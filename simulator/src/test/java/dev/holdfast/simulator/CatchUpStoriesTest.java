@@ -196,7 +196,8 @@ class CatchUpStoriesTest extends Stories {
 
   private void cHasEveryHold() {
     Machine owner = owner();
-    owner.node().orElseThrow().post(node -> node.replicator().handOver(0, c.id()));
+    // A replica is in sync once it is close behind, but an heir only when it has caught up.
+    insist(owner, it -> it.handOver(0, c.id()));
     assertThat(awaitOwnerOtherThan(owner)).isSameAs(c);
     assertThat(holders(c)).isEqualTo(holds);
     itEndsWell();

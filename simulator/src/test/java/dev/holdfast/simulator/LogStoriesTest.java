@@ -22,7 +22,11 @@ class LogStoriesTest extends Stories {
     givenReplicas(3);
     long afterOneRun = 0;
     for (int run = 0; run < 6; run++) {
-      IntStream.range(50 * run, 50 * run + 50).forEach(seat -> hold(a, seat));
+      IntStream.range(50 * run, 50 * run + 49).forEach(seat -> hold(a, seat));
+      pass(seconds(1));
+      // Only a later write syncs the note that those are committed. Without it, a start must copy
+      // them.
+      hold(a, 50 * run + 49);
       pass(seconds(1));
       afterOneRun = run == 0 ? logBytes(b) : afterOneRun;
       assertThat(logBytes(b)).isLessThan(afterOneRun * 3 / 2);

@@ -32,9 +32,10 @@ class LostAnswerStoriesTest extends Stories {
 
   @Test
   void theHoldIsPaidThoughItsTimePassesWithNoOwner() {
-    givenAnApprovalThatNoNodeHas();
-    world.provider.setSteadyDelay(millis(700));
+    givenABriefShow();
     loseCoordinator(b, c);
+    loseAnApprovalWithItsOwner();
+    world.provider.setSteadyDelay(millis(700));
     pass(seconds(5));
 
     heal();
@@ -247,6 +248,10 @@ class LostAnswerStoriesTest extends Stories {
 
   private void givenAnApprovalThatNoNodeHas() {
     givenABriefShow();
+    loseAnApprovalWithItsOwner();
+  }
+
+  private void loseAnApprovalWithItsOwner() {
     var request = brief.hold(Provider.APPROVED + "ann", List.of(1), null, true).sendTo(b);
     await(() -> world.provider.hasCharged("brief", "h1"));
     a.kill();

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.larkfield.Larkfield;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.Limits;
-import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
@@ -78,7 +77,7 @@ class PaceStoriesTest extends Stories {
     keepAQueueAt(rush, lastDue + seconds(1));
 
     assertThat(heldIn(rush)).isZero();
-    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED))
+    assertThat(refusals())
         .as("refusals, during which nothing would stand back for requests")
         .isZero();
     itEndsWell();

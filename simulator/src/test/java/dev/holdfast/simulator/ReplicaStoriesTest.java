@@ -27,7 +27,10 @@ class ReplicaStoriesTest extends Stories {
     withhold(to(a).and(any(Message.WithRecord.class)));
     withhold(to(a).and(frame -> frame.bytes()[0] == Forwarder.PROTOCOL));
     awaitOwnerOtherThan(a);
-    move(d, e, f);
+    // A new owner begins no move while it is noting its fork in the record.
+    insist(owner(), it -> it.move(0, List.of(d.replica(), e.replica(), f.replica())));
+    awaitNext(Moment.CHANGE_SETTLED);
+    pass(seconds(1));
     restart(b);
     restart(c);
     String hold = hold(d, 14);

@@ -19,6 +19,8 @@ class StallStoryTest extends Stories {
     answer(show.create(() -> {}).persist());
     answer(show.hold(Provider.UNDECIDED + "ann", List.of(1), null, true).sendTo(a));
     pass(millis(300));
+    // An attempt that met the stall would put the charge in doubt, and rightly keep the hold.
+    await(() -> !a.node().orElseThrow().hasAttemptUnderWay());
     machines().forEach(Machine::pause);
     pass(seconds(3));
     Errand read = read(a, 1);

@@ -58,6 +58,7 @@ abstract class Stories {
   private final List<String> trace = new ArrayList<>();
   private final List<Withheld> withheld = new ArrayList<>();
   private int buyers;
+  private long refusalsAtFounding;
 
   @RegisterExtension
   final TestWatcher tellOnFailure =
@@ -114,6 +115,7 @@ abstract class Stories {
     show = world.addShow("gala", 1000, 0, 3_600_000);
     answer(show.create(() -> {}).persist());
     pass(seconds(1));
+    refusalsAtFounding = refusalsEver();
   }
 
   /** Mends everything, and checks that the cluster recovers and that all the books agree. */
@@ -184,6 +186,18 @@ abstract class Stories {
     assertThat(errands).allSatisfy(errand -> assertThat(errand.outcome()).isEmpty());
   }
 
+  /**
+   * Leaves out the refusals of the first show's creation, which is sent before any owner serves.
+   */
+  long refusals() {
+    return refusalsEver() - refusalsAtFounding;
+  }
+
+  private long refusalsEver() {
+    return world.story.countOf(Moment.REFUSED_OVERLOADED)
+        + world.story.countOf(Moment.REFUSED_UNAVAILABLE);
+  }
+
   // The cluster.
 
   List<Machine> machines() {
@@ -206,6 +220,23 @@ abstract class Stories {
     machine.kill();
     machine.start();
     await(() -> machine.node().isPresent());
+  }
+
+  /**
+   * For a request that an owner declines for a few milliseconds, as the balancer would repeat it.
+   */
+  void insist(Machine owner, Predicate<Replicator> request) {
+    var verdicts = new ArrayList<Boolean>();
+    while (true) {
+      int asked = verdicts.size();
+      owner.node().orElseThrow().post(node -> verdicts.add(request.test(node.replicator())));
+      await(() -> verdicts.size() > asked);
+      if (verdicts.getLast()) {
+        return;
+      }
+      assertThat(asked).as("milliseconds for which the owner declined").isLessThan(50);
+      pass(millis(1));
+    }
   }
 
   void beginMove(Machine... voters) {

@@ -73,10 +73,17 @@ class ThriftStoriesTest extends Stories {
 
     for (Machine follower : List.of(b, c, b)) {
       follower.pause();
+      Machine other = follower == b ? c : b;
+      long position = status(a).end().position() + 1;
+      List<Frame> appends = overhear(entries().and(to(other)));
+      List<Frame> acks = overhear(acks(ack -> ack.position() >= position).and(from(other)));
       long began = world.scheduler.now();
       hold(a, seat++);
 
-      assertThat(world.scheduler.now() - began).isLessThan(Settings.TICK_NANOS + millis(5));
+      long syncNanos = acks.getFirst().sentAt() - appends.getFirst().sentAt();
+      assertThat(world.scheduler.now() - began - syncNanos)
+          .as("the wait, but for the other follower's sync")
+          .isLessThan(Settings.TICK_NANOS + millis(4));
       follower.resume();
       pass(millis(300));
     }
