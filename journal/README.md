@@ -74,7 +74,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [What the queues cost a busy object](what-the-queues-cost.md), and [recovering from a service's outage](recovering-from-an-outage.md).
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
 - [An API for all of HTTP](the-http-api.md): headers, forms and real calls. [Replies that wait](replies-that-wait.md), and [two-way sockets](two-way-sockets.md).
-- [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on. [One thread that stalls](one-thread-that-stalls.md) causes no doubt.
+- [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on. [One thread that stalls](one-thread-that-stalls.md) causes no doubt, and nor does [an approval in the network](an-approval-in-the-network.md).
 - [An object's catalog](an-objects-catalog.md): noticing a moved cell without a scan.
 - [A key's age](a-keys-age.md): why nodes judge it, and not the client's clock.
 - [The object API](the-object-api.md): handlers declared in the constructor, and refusals as values.
