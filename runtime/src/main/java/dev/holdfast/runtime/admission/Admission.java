@@ -36,12 +36,13 @@ public final class Admission {
    * For the loop: returns whether an arrival must not join the object's queue.
    *
    * @param stuck whether others already wait behind a turn that shows no sign of ending
+   * @param key by which the arrival will be known if it comes again
    */
-  public boolean isOverloaded(boolean stuck, long nowNanos) {
+  public boolean isOverloaded(boolean stuck, @Nullable String key, long nowNanos) {
     if (shard.followsOutage) {
       queue.forgoGrace();
     }
-    boolean overloaded = stuck || queue.refuses(nowNanos);
+    boolean overloaded = stuck || queue.refuses(key, nowNanos);
     if (overloaded) {
       shard.node.onOverload(nowNanos);
     }

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.admission;
 
 import dev.holdfast.runtime.port.Limits;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says whether an object is overloaded, after Nichols and Jacobson's controlled delay. For the loop
@@ -18,6 +19,9 @@ import java.util.concurrent.TimeUnit;
  * not by the least. The wait at the gate does not count: turning requests away would not make a
  * disk any faster.
  *
+ * <p>Refusing clients that {@linkplain Returns come back} sheds nothing, and takes the CPU that
+ * would have served them. So their queue may be much longer.
+ *
  * <p>A new owner that inherits a queue is given a request's deadline to catch up. It may be cold,
  * and most of that queue may be waiting for a connection, where it cannot see that queue drain. So
  * is an object that has stalled, until it has served all who would usually have come meanwhile.
@@ -28,6 +32,9 @@ public final class CoDel {
 
   /** A crowd keeps other objects from the loop, so it may wait only this part of the usual time. */
   private static final int CROWD_DELAY_PART = 5;
+
+  /** A crowd that would only come back may wait this part of an interval: less than a time-out. */
+  private static final int RETURNING_DELAY_PART = 2;
 
   /** A worker that is this busy is what its queue waits for, and that queue harms nobody else. */
   private static final double WORKER_FULL = 0.75;
@@ -73,6 +80,9 @@ public final class CoDel {
   // Arrivals a nanosecond while the object kept up, and how far it has since fallen behind that.
   private double usualRate;
   private double owed;
+
+  /** Null unless the object has lately refused a request with a key. */
+  private @Nullable Returns returns;
 
   private boolean hasGrace = true;
   private boolean inherited;
@@ -126,6 +136,18 @@ public final class CoDel {
     hasGrace = false;
   }
 
+  /** Judges an arrival that would come again under {@code key}. */
+  boolean refuses(@Nullable String key, long nowNanos) {
+    boolean refuses = refuses(nowNanos);
+    if (refuses && key != null && returns == null) {
+      returns = new Returns(nowNanos);
+    }
+    if (returns != null && key != null) {
+      returns.onArrival(key, refuses, nowNanos);
+    }
+    return refuses;
+  }
+
   /** Judges an arrival. */
   boolean refuses(long nowNanos) {
     if (nowNanos - spanBeganNanos >= limits.burstNanos() / SPANS_PER_INTERVAL) {
@@ -173,6 +195,7 @@ public final class CoDel {
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
     long ownedNanos = nowNanos - ownedSinceNanos;
     inherited |= late && ownedNanos < INHERITING_INTERVALS * limits.burstNanos();
+    allowForReturns(nowNanos);
     settleOwed(spanNanos, late);
     double lateNanos = lateSpans * limits.burstNanos() / SPANS_PER_INTERVAL;
     boolean catchingUp =
@@ -187,6 +210,14 @@ public final class CoDel {
     spanBusyNanos = 0;
     spanLengths = 0;
     spanServed = 0;
+  }
+
+  private void allowForReturns(long nowNanos) {
+    if (returns != null && returns.isReturning(nowNanos)) {
+      target = servedIn(limits.burstNanos() / RETURNING_DELAY_PART);
+    } else if (returns != null && returns.isOver(nowNanos)) {
+      returns = null;
+    }
   }
 
   private void settleOwed(long spanNanos, boolean late) {

@@ -15,6 +15,7 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,8 @@ public final class Forwarder {
 
   /** The first byte of those frames while they pass through a gatherer. */
   public static final int GATHERED_PROTOCOL = 12;
+
+  private static final int NOT_COUNTED = -1;
 
   private final Peer self;
   private final ShardMap map;
@@ -60,6 +63,7 @@ public final class Forwarder {
   private long attempts;
   private long pendingBytes;
   private int pendingCount;
+  private int otherOwners = NOT_COUNTED;
 
   /** Makes the forwarder of the node {@code self}. */
   public Forwarder(
@@ -248,6 +252,22 @@ public final class Forwarder {
     return shedder;
   }
 
+  /** Returns how many other nodes own shards, which nearly all that take clients do. */
+  int otherOwners() {
+    if (otherOwners == NOT_COUNTED) {
+      var owners = new HashSet<NodeId>();
+      for (int shard = 0; shard < map.shardCount(); shard++) {
+        ShardMetadata record = map.record(shard);
+        if (record != null && record.owner() != null) {
+          owners.add(record.owner().node());
+        }
+      }
+      owners.remove(self.node());
+      otherOwners = owners.size();
+    }
+    return otherOwners;
+  }
+
   long nanos() {
     return ports.clock().nanos();
   }
@@ -329,6 +349,7 @@ public final class Forwarder {
   }
 
   private void onRecord(ShardMetadata record) {
+    otherOwners = NOT_COUNTED;
     withRoute(record.shard(), route -> route.onClaim(record.epoch()));
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A request that returns after a refusal goes before the newcomers, or some clients would lose
  * every draw. Answers must earn a second refusal, since clients that ignore {@code Retry-After}
  * would otherwise spin, and take the cores that the owner needs.
+ *
+ * <p>Behind a load balancer, most of those clients return to other nodes, as newcomers. So each
+ * return here stands for one at every other node. While such futile refusals have outrun the
+ * answers, nobody is refused at once: waiting costs no CPU.
  */
 final class Throttle {
   private static final double WIDENING_PER_ANSWER = 0.125;
@@ -45,6 +50,9 @@ final class Throttle {
   private static final double REFUSALS_PER_ANSWER = 2;
 
   private static final int SAVED_REFUSALS_MAX = 256;
+
+  /** A refusal costs a tenth of an answer, so these take a few hundredths of a full host. */
+  private static final double FUTILE_REFUSALS_PER_ANSWER = 0.25;
 
   /**
    * A request with no key may only look like a return, so it waits behind at most so many widths.
@@ -68,20 +76,24 @@ final class Throttle {
   private final Map<ObjectAddress, Window> windows = new LinkedHashMap<>();
   private final long deadlineNanos;
   private final Shedder shedder;
+  private final IntSupplier otherNodes;
   private final Consumer<PendingInvocation> onward;
   private final BiConsumer<PendingInvocation, Outcome> finish;
 
   /**
+   * @param otherNodes tells about how many other nodes take clients
    * @param onward takes the invocations that may go to the owner
    * @param finish takes those that end here
    */
   Throttle(
       long deadlineNanos,
       Shedder shedder,
+      IntSupplier otherNodes,
       Consumer<PendingInvocation> onward,
       BiConsumer<PendingInvocation, Outcome> finish) {
     this.deadlineNanos = deadlineNanos;
     this.shedder = shedder;
+    this.otherNodes = otherNodes;
     this.onward = onward;
     this.finish = finish;
   }
@@ -175,6 +187,9 @@ final class Throttle {
     /** How many refusals have been earned. */
     private double earned = SAVED_REFUSALS_MAX;
 
+    /** About how many refusals only sent their clients to another node, less those paid for. */
+    private double futile;
+
     private long refusesUntilNanos;
     private long passedAtNanos;
     private long neededAtNanos;
@@ -186,7 +201,11 @@ final class Throttle {
     }
 
     private void add(PendingInvocation invocation) {
-      (shedder.wasRefused(invocation.request()) ? returns : newcomers).add(invocation);
+      boolean isReturn = shedder.wasRefused(invocation.request());
+      if (isReturn && Shedder.hasClientsKey(invocation.request())) {
+        futile += otherNodes.getAsInt();
+      }
+      (isReturn ? returns : newcomers).add(invocation);
       onArrivals(1);
     }
 
@@ -205,6 +224,7 @@ final class Throttle {
       double widening = --answersUntilDoubling < 0 ? 1 : WIDENING_PER_ANSWER;
       places += 1 + (isInUse ? widening : 0);
       earned = Math.min(earned + REFUSALS_PER_ANSWER, SAVED_REFUSALS_MAX);
+      futile = Math.max(0, futile - FUTILE_REFUSALS_PER_ANSWER);
     }
 
     /** Returns whether the window is over. */
@@ -216,7 +236,7 @@ final class Throttle {
       letGo(newcomers, nowNanos);
       // Half, since more are on their way to the loop. One, or nobody would be there to probe with.
       quota.wanted.set(
-          isRefusing(nowNanos) ? (int) width() / 2 + 1 - waiting() : Integer.MAX_VALUE);
+          isRefusing(nowNanos) && !isFutile() ? (int) width() / 2 + 1 - waiting() : Integer.MAX_VALUE);
       return waiting() == 0 && nowNanos - neededAtNanos >= MEMORY_NANOS;
     }
 
@@ -261,6 +281,8 @@ final class Throttle {
       PendingInvocation oldest = waiting.element();
       if (nowNanos - oldest.startedAtNanos >= WAIT_FOR_REFUSAL_NANOS_MAX) {
         return true;
+      } else if (isFutile()) {
+        return false;
       } else if (waiting == newcomers) {
         return waiting() > width();
       }
@@ -274,6 +296,10 @@ final class Throttle {
       earned = Math.max(0, earned - 1);
       shedder.onRefused(invocation.request());
       finish.accept(invocation, new Refused(Refusal.THROTTLED));
+    }
+
+    private boolean isFutile() {
+      return futile > SAVED_REFUSALS_MAX;
     }
 
     private int waiting() {

@@ -120,7 +120,7 @@ final class Activation implements Postbox, Supervised {
     }
     // Turning requests away would not bring a majority back, so a wait for the log is no overload.
     boolean stuck = isStuck(nowNanos) && mailbox.hasArrivals() && !supervisor.awaitsLog();
-    return admission.isOverloaded(stuck, nowNanos) ? Refusal.OVERLOADED : null;
+    return admission.isOverloaded(stuck, arrival.retryKey(), nowNanos) ? Refusal.OVERLOADED : null;
   }
 
   void add(Event event, long nowNanos) {

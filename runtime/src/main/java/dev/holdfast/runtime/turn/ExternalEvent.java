@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.turn;
 
 import dev.holdfast.runtime.port.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event from outside the object's shard. Unlike a timer or the answer to a call it may be
@@ -26,6 +27,11 @@ public interface ExternalEvent extends Event {
   /** Returns whether this changes nothing, and so need not wait for a replica as writes do. */
   default boolean isRead() {
     return false;
+  }
+
+  /** Returns the key under which its sender would repeat this after a refusal, if there is one. */
+  default @Nullable String retryKey() {
+    return null;
   }
 
   /** Returns roughly how much memory this keeps alive while it waits. */

@@ -3,6 +3,8 @@ package dev.holdfast.runtime.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
+import java.util.ArrayDeque;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -186,6 +188,67 @@ class CoDelTest {
     assertThat(admitWithCalls(5000, 40, 1)).isEqualTo(40_000);
     assertThat(admitWithCalls(5000, 100, 1)).isGreaterThan(40_000);
     assertThat(admitWithCalls(3000, 40, 1)).isEqualTo(40_000);
+  }
+
+  @Test
+  void aCrowdThatComesBackIsServedAtTheFullPaceOfAStarvedHost() {
+    assertThat(serveOnAStarvedHost(_ -> true)).as("of 1,200,000").isGreaterThan(1_100_000);
+  }
+
+  @Test
+  void aCrowdOfWhichFewComeBackIsShedAsIfNoneDid() {
+    int served = serveOnAStarvedHost(buyer -> buyer > 0 && buyer % 5 == 0);
+
+    assertThat(served).isEqualTo(new CoDelTest().serveOnAStarvedHost(_ -> false));
+  }
+
+  @Test
+  void aCrowdThatComesBackWaitsForHalfASecondOfWorkAtMost() {
+    var outside = new ArrayDeque<Integer>();
+    for (int buyers = 0; now < 20_000 * MILLI; now += MILLI) {
+      while (outside.size() < 100) {
+        outside.add(buyers++);
+      }
+      queued += admit(outside, 100, _ -> true) - 10;
+      queue.onWork(MILLI, 10);
+    }
+
+    assertThat(queued).isBetween(4900, 5000);
+  }
+
+  /**
+   * Returns how many are served in 30 s, through 2,000 connections, by an object that waits 40 ms
+   * for a core before each wave.
+   */
+  private int serveOnAStarvedHost(IntPredicate comesBack) {
+    var outside = new ArrayDeque<Integer>();
+    int served = 0;
+    for (int buyers = 0; now < 30_000 * MILLI; ) {
+      while (outside.size() < 20_000) {
+        outside.add(buyers++);
+      }
+      int admitted = admit(outside, 2000, comesBack);
+      long workNanos = admitted * 5000L;
+      now += 40 * MILLI + workNanos;
+      queue.onWork(workNanos, admitted);
+      served += admitted;
+    }
+    return served;
+  }
+
+  /** Those who have been refused before have their numbers negated. */
+  private int admit(ArrayDeque<Integer> outside, int count, IntPredicate comesBack) {
+    int admitted = 0;
+    for (int i = 0; i < count; i++) {
+      int buyer = outside.remove();
+      if (!queue.refuses("buyer-" + Math.abs(buyer), now)) {
+        queue.onQueued();
+        admitted++;
+      } else if (comesBack.test(buyer)) {
+        outside.add(-Math.abs(buyer));
+      }
+    }
+    return admitted;
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ class ThrottleTest {
   private int waiting;
   private long now;
   private int buyers;
+  private int otherNodes;
   private boolean buyersHaveKeys = true;
   private boolean buyersReturn;
   private boolean requestsDiffer;
@@ -38,6 +40,7 @@ class ThrottleTest {
       new Throttle(
           1000 * TICK_NANOS,
           shedder,
+          () -> otherNodes,
           unfinished -> {
             waiting--;
             sent.add(unfinished);
@@ -194,6 +197,36 @@ class ThrottleTest {
 
     assertThat(sent).hasSizeBetween(110, 130);
     assertThat(endedHere).isNotEmpty().containsOnly(Miss.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 12})
+  void clientsThatComeBackThroughAnyNodeGetFewerRefusalsThanAnswers(int count) {
+    List<ThrottleTest> nodes = Stream.generate(ThrottleTest::new).limit(count).toList();
+    var random = new Random(1);
+    var outside = new ArrayList<Invocation>();
+    int answers = 0;
+    int refusals = 0;
+
+    for (int tick = 0; tick < 1000; tick++) {
+      while (outside.size() < 2000 * count) {
+        outside.add(new Invocation.Request(requestTo(HOT)));
+      }
+      for (ThrottleTest node : nodes) {
+        node.otherNodes = count - 1;
+        for (int free = 400 - node.waiting; free > 0; free--, node.waiting++) {
+          Collections.swap(outside, random.nextInt(outside.size()), outside.size() - 1);
+          node.throttle.offer(new PendingInvocation(outside.removeLast(), _ -> {}, node.now));
+        }
+        answers += Math.min(30, node.play(1, 0, 30));
+        refusals += node.refusedHere.size();
+        node.refusedHere.forEach(refused -> outside.add(refused.invocation));
+        node.refusedHere.clear();
+      }
+    }
+
+    assertThat(answers).isGreaterThan(29_000 * count);
+    assertThat(refusals).isLessThan(answers / 2);
   }
 
   @Test
