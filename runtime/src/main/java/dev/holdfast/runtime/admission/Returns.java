@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds out whether the clients that one object refuses come back, by watching for a sample of their
- * keys. Only the owner can tell, since they may return through any node. For the loop only.
+ * Finds out whether the clients that one object refuses come back, by watching for a sample of
+ * their keys. Only the owner can tell, since they may return through any node. For the loop only.
  */
 final class Returns {
   private static final int SAMPLE_SIZE = 256;

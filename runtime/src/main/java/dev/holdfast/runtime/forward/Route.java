@@ -84,7 +84,9 @@ final class Route {
       long deadlineNanos,
       long nowNanos) {
     this.deadlineNanos = deadlineNanos;
-    throttle = new Throttle(deadlineNanos, forwarder.shedder(), forwarder::otherOwners, unsent::add, this::finish);
+    throttle =
+        new Throttle(
+            deadlineNanos, forwarder.shedder(), forwarder::otherOwners, unsent::add, this::finish);
     reviewedAtNanos = nowNanos;
     this.shard = shard;
     this.forwarder = forwarder;

@@ -236,7 +236,9 @@ final class Throttle {
       letGo(newcomers, nowNanos);
       // Half, since more are on their way to the loop. One, or nobody would be there to probe with.
       quota.wanted.set(
-          isRefusing(nowNanos) && !isFutile() ? (int) width() / 2 + 1 - waiting() : Integer.MAX_VALUE);
+          isRefusing(nowNanos) && !isFutile()
+              ? (int) width() / 2 + 1 - waiting()
+              : Integer.MAX_VALUE);
       return waiting() == 0 && nowNanos - neededAtNanos >= MEMORY_NANOS;
     }
 
