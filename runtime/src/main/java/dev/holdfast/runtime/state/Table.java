@@ -47,6 +47,7 @@ final class Table {
 
   @Nullable TableFilter filter;
   @Nullable ReadAhead readAhead;
+  @Nullable ReadAround readAround;
 
   private final KeyHash hash;
   private RowSet rows;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -296,16 +297,29 @@ final class Tables {
     if (stored != null && !Layout.isRequestKey(key)) {
       table.readAhead = table.readAhead == null ? new ReadAhead() : table.readAhead;
       scanAhead(table, table.readAhead, table.readAhead.afterRead(key));
+      scanAround(table, key);
     }
     return stored;
   }
 
-  /** It stays out of the known ranges, where the store may still have rows that were cleared. */
   private void scanAhead(Table table, ReadAhead ahead, ReadAhead.@Nullable Window window) {
-    if (window == null) {
-      return;
+    if (window != null) {
+      scanWindow(table, window, ahead::onScanned);
     }
-    Key from = knownFrom(window.from());
+  }
+
+  private void scanAround(Table table, Key key) {
+    table.readAround = table.readAround == null ? new ReadAround() : table.readAround;
+    ReadAhead.Window window = table.readAround.afterRead(key);
+    if (window != null) {
+      scanWindow(table, window, (_, _) -> {});
+    }
+  }
+
+  /** It stays out of the known ranges, where the store may still have rows that were cleared. */
+  private void scanWindow(
+      Table table, ReadAhead.Window window, ObjIntConsumer<Key> onScanned) {
+    Key from = knownFrom(window.from().max(table.prefix));
     Key to = known.nextBound(from).min(window.to()).min(table.end);
     if (from.isBelow(to)) {
       var read = new Rows(window.rows());
@@ -313,7 +327,7 @@ final class Tables {
       store.scan(
           from, to, (key, value) -> read.add(key, value) && !read.endIf(read.bytes() >= bytesMax));
       read.list().forEach(row -> cache(table, row.getKey(), row.getValue()));
-      ahead.onScanned(read.reached(to), read.list().size());
+      onScanned.accept(read.reached(to), read.list().size());
       trim();
     }
   }

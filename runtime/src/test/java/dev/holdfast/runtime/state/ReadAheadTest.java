@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.MemoryStore;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +50,25 @@ class ReadAheadTest {
     }
 
     assertThat(store.gets).isLessThan(ROWS / 15);
+  }
+
+  @Test
+  void numberedRowsThatAreReadOnlyRoughlyInOrderAreScannedToo() {
+    Key numbered = Layout.MAPS.name("numbered");
+    var order = new ArrayList<>(IntStream.range(0, ROWS / 3).boxed().toList());
+    order.forEach(n -> turn(() -> state.write(numbered.number(n), valueOf(n)), true));
+    state = newState();
+    applied = 0;
+    for (int from = 0; from < order.size(); from += 1000) {
+      Collections.shuffle(order.subList(from, from + 1000), new Random(from));
+    }
+
+    for (int n : order) {
+      turn(() -> assertThat(state.get(numbered.number(n))).isEqualTo(valueOf(n)), false);
+    }
+
+    assertThat(store.gets).isLessThan(order.size() / 5);
+    assertThat(store.rowsScanned).isLessThan(order.size() + order.size() / 10);
   }
 
   @Test
