@@ -33,6 +33,7 @@ final class BlockedTimers {
   private final Schedule schedule;
   private final Index byCall;
   private final Index byTime;
+  private final BlockingCalls blocking;
 
   /** Each note's value is the place from which to go on. */
   private final Index notes;
@@ -42,6 +43,7 @@ final class BlockedTimers {
     this.schedule = schedule;
     byCall = lane.table(Lane.Table.BLOCKED_BY_CALL);
     byTime = lane.table(Lane.Table.BLOCKED_BY_TIME);
+    blocking = new BlockingCalls(queues.books(), byCall);
     notes = lane.table(Lane.Table.READY);
   }
 
@@ -58,16 +60,15 @@ final class BlockedTimers {
               calls.stream()
                   .filter(this::awaits)
                   .findFirst()
-                  .map(call -> timer.in(Lane.Table.BLOCKED_BY_CALL, call.toKey()));
+                  .map(call -> under(call, timer));
         };
     filed.ifPresent(schedule::add);
     return filed.isPresent();
   }
 
   void free(ItemNumber call) {
-    Key prefix = call.toKey();
-    if (!byCall.scan(prefix, prefix.end(), 1).isEmpty()) {
-      note(prefix);
+    if (blocking.contain(call)) {
+      note(call.toKey());
     }
     if (!byTime.isEmpty()) {
       note(BY_TIME);
@@ -99,6 +100,11 @@ final class BlockedTimers {
     } else {
       notes.replace(note.key(), rest.bytes());
     }
+  }
+
+  private Schedule.Entry under(ItemNumber call, Schedule.Entry timer) {
+    blocking.onFiledUnder(call);
+    return timer.in(Lane.Table.BLOCKED_BY_CALL, call.toKey());
   }
 
   private @Nullable Key bringBackByTime() {
