@@ -54,7 +54,8 @@ sealed interface Payments {
     int concurrency = "h2c".equals(url.getScheme()) ? 32_768 : 8_192;
     var provider =
         Destination.at(NAME, url).withConcurrency(concurrency).withAnswers(code -> code == 200);
-    int backlog = number(app, BACKLOG, "calls").orElse(provider.backlog());
+    // In an outage each hold leaves a charge and a refund, so this lasts such a sale two minutes.
+    int backlog = number(app, BACKLOG, "calls").orElse(5_000_000);
     Duration timeout =
         number(app, TIMEOUT, "milliseconds").map(Duration::ofMillis).orElse(provider.timeout());
     app.destination(provider.withBacklog(backlog).withTimeout(timeout));

@@ -119,7 +119,9 @@ final class CallLane implements Runner, Guarded {
   public void beforeCommit() {
     watermark.observe(turn.wallMillis());
     if (outbox.hasAdded()) {
-      outbox.sendAdded(outbox::handOver);
+      // An outage's time-outs go on firing after it. As new calls, theirs would double the load.
+      boolean joinsBacklog = queues.isCleaningUp() && destinationHasBacklog();
+      outbox.sendAddedWhile(joinsBacklog ? _ -> false : _ -> true, outbox::handOver);
     }
   }
 
@@ -338,6 +340,15 @@ final class CallLane implements Runner, Guarded {
 
   boolean isRetired() {
     return outlet.status() == Outlet.Status.RETIRED;
+  }
+
+  private boolean destinationHasBacklog() {
+    for (CallLane other : queues.runners(CallLane.class)) {
+      if (other.dispatcher == dispatcher && other.outbox.hasOlderReady()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** No answer will ever free the timers that began to wait before a destination was retired. */

@@ -33,6 +33,8 @@ public final class ObjectQueues implements Companion {
 
   private int eventsInARow;
 
+  private boolean isCleaningUp;
+
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
 
@@ -156,6 +158,19 @@ public final class ObjectQueues implements Companion {
     return lastCallNumber;
   }
 
+  /**
+   * Returns whether this is the turn of a timer that has set no other. No request and no new
+   * time-out then waits for its calls.
+   */
+  public boolean isCleaningUp() {
+    return isCleaningUp;
+  }
+
+  /** Sets {@link #isCleaningUp} for the rest of the turn. */
+  public void setCleaningUp(boolean now) {
+    isCleaningUp = now;
+  }
+
   /** Returns the runner of one of the object's lanes. */
   public Runner runnerOf(Lane lane) {
     for (Open it : open) {
@@ -231,6 +246,7 @@ public final class ObjectQueues implements Companion {
 
   @Override
   public void committed() {
+    isCleaningUp = false;
     if (books.committed() && !isClosed()) {
       for (Open it : open) {
         it.updateTally();
@@ -240,6 +256,7 @@ public final class ObjectQueues implements Companion {
 
   @Override
   public void undone() {
+    isCleaningUp = false;
     books.undone();
   }
 

@@ -175,6 +175,11 @@ public final class Outbox<T extends Outbox.Item> {
     return !added.isEmpty();
   }
 
+  /** Returns whether any ready item from before this turn has yet to be handed over. */
+  public boolean hasOlderReady() {
+    return ready.size() - readyInHand.size > added.size();
+  }
+
   /** As a turn ends: gives {@code sender} the items that it added, for as long as there is room. */
   public void sendAdded(Consumer<T> sender) {
     sendAddedWhile(_ -> true, sender);

@@ -135,6 +135,7 @@ final class TimerLane implements Runner, Guarded.Listener {
   void set(Key name, long dueMillis, Guards.@Nullable Named named) {
     Schedule.Entry old = schedule.find(name);
     Guards guards = named != null ? named : guardsAfter(old, dueMillis);
+    queues.setCleaningUp(false);
     turn.state().beginChange();
     if (old != null) {
       remove(old);
@@ -157,6 +158,7 @@ final class TimerLane implements Runner, Guarded.Listener {
     schedule.remove(timer);
     if (!blocked.addIfInDoubt(timer)) {
       var id = TimerId.of(timer.name());
+      queues.setCleaningUp(true);
       turn.instance().handler(TimerFamily.Handler.class, id.family()).body().accept(id.name());
     }
   }
