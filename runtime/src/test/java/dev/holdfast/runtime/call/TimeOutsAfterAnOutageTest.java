@@ -2,6 +2,7 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.port.Limits;
@@ -9,8 +10,12 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,8 +23,9 @@ import org.junit.jupiter.api.Test;
 class TimeOutsAfterAnOutageTest {
   private static final int SLOTS = 3200;
   private static final int WAVE = 2000;
-  private static final int HOLDS = 30_000;
 
+  private final List<Integer> fired = new ArrayList<>();
+  private final Map<Integer, Call> handles = new HashMap<>();
   private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(SLOTS));
   private Timers expiry;
   private Calls<Integer> charges;
@@ -50,40 +56,83 @@ class TimeOutsAfterAnOutageTest {
 
   @Test
   void answersShareTheirReadsAndFreeEveryTimerThatTheyLeave() {
-    rig = new Rig(Limits.DEFAULTS.withMemory(128 << 20, 4 << 20, 128 << 20, 0), Rig.SERVICE);
-    var fired = new ArrayList<Integer>();
-    rig.declarations =
-        self -> {
-          expiry = self.timers("expiry", name -> fired.add(Integer.valueOf(name)));
-          charges =
-              self.calls(
-                  "charges",
-                  "service",
-                  Integer.class,
-                  String.class,
-                  (hold, _) -> expiry.cancel(hold % 97 == 0 ? "another" : "" + hold));
-        };
-    for (int i = HOLDS; i < 2 * HOLDS; i += 100) {
-      var holds = IntStream.range(i, i + 100).boxed().toList();
-      rig.turn("x", _ -> holds.forEach(this::chargeWithTimeOut));
-    }
-    rig.calls.clear();
-    rig.takeOver(rig.b);
-    rig.passMillis(1500);
-    assertThat(fired).isEmpty();
+    List<Integer> holds = inheritBlocked(30_000, hold -> expiry.cancel(hold % 97 == 0 ? "another" : "" + hold));
     rig.store.scannedFrom.clear();
     rig.store.gets = 0;
 
     answerAll();
 
-    assertThat(fired)
-        .containsExactlyInAnyOrderElementsOf(
-            IntStream.range(HOLDS, 2 * HOLDS).filter(it -> it % 97 == 0).boxed().toList());
-    assertThat(rig.store.scannedFrom.size() + rig.store.gets).isLessThan(HOLDS / 3);
+    assertThat(fired).containsExactlyInAnyOrderElementsOf(holds.stream().filter(it -> it % 97 == 0).toList());
+    assertThat(rig.store.scannedFrom.size() + rig.store.gets).isLessThan(holds.size() / 3);
+  }
+
+  @Test
+  void aTimerWhoseCancellationWasUndoneIsStillFreed() {
+    var thrown = new HashSet<Integer>();
+    List<Integer> holds =
+        inheritBlocked(
+            600,
+            hold -> {
+              if (thrown.size() < 30 && thrown.add(hold)) {
+                expiry.cancel("" + hold);
+                throw new IllegalStateException("only once");
+              }
+            });
+    // The others stay blocked until those that threw have been answered again.
+    var first = List.copyOf(rig.calls.subList(0, 30));
+    var others = List.copyOf(rig.calls.subList(30, rig.calls.size()));
+    rig.calls.clear();
+    first.forEach(call -> call.answer(200, "ok"));
+    rig.passMillis(200);
+    answerAll();
+    assertThat(fired).containsExactlyInAnyOrderElementsOf(thrown);
+
+    rig.calls.addAll(others);
+    answerAll();
+    assertThat(fired).containsExactlyInAnyOrderElementsOf(holds);
+  }
+
+  @Test
+  void aTimerThatIsBlockedAfterItsNeighboursWereReadIsFreedToo() {
+    List<Integer> holds = inheritBlocked(600, hold -> expiry.cancel("" + hold));
+    for (int i = 0; i < 30; i++) {
+      rig.calls.removeFirst().answer(200, "ok");
+    }
+    rig.passMillis(20);
+    rig.turn("x", _ -> expiry.set("7", Duration.ZERO, List.of(handles.get(holds.get(40)))));
+    rig.passMillis(20);
+    assertThat(fired).isEmpty();
+
+    rig.calls.forEach(call -> call.answer(200, "ok"));
+    rig.passMillis(20);
+
+    assertThat(fired).containsExactly(7);
+  }
+
+  /** Returns holds whose timers wait for charges that a new owner has sent again. */
+  private List<Integer> inheritBlocked(int count, IntConsumer onAnswer) {
+    rig = new Rig(Limits.DEFAULTS.withMemory(128 << 20, 4 << 20, 128 << 20, 0), Rig.SERVICE.withConcurrency(1024));
+    rig.declarations =
+        self -> {
+          expiry = self.timers("expiry", name -> fired.add(Integer.valueOf(name)));
+          charges =
+              self.calls("charges", "service", Integer.class, String.class, (hold, _) -> onAnswer.accept(hold));
+        };
+    List<Integer> holds = IntStream.range(count, 2 * count).boxed().toList();
+    for (int i = 0; i < count; i += 100) {
+      List<Integer> some = holds.subList(i, i + 100);
+      rig.turn("x", _ -> some.forEach(this::chargeWithTimeOut));
+    }
+    rig.calls.clear();
+    rig.takeOver(rig.b);
+    rig.passMillis(1500);
+    assertThat(fired).isEmpty();
+    return holds;
   }
 
   private void chargeWithTimeOut(int hold) {
-    expiry.set("" + hold, Duration.ofSeconds(1), List.of(charges.start("/", hold)));
+    handles.put(hold, charges.start("/", hold));
+    expiry.set("" + hold, Duration.ofSeconds(1), List.of(handles.get(hold)));
   }
 
   /** Ends with every slot just given out afresh, to a backlog, expiries' calls and new calls. */
