@@ -25,7 +25,8 @@ final class ReadAround {
   /** The store has had to be asked for a row. Returns what to scan, if anything. */
   ReadAhead.@Nullable Window afterRead(Key key) {
     byte[] bytes = key.bytes();
-    boolean isDecimal = bytes.length > 2 && isDigit(bytes[bytes.length - 1]) && isDigit(bytes[bytes.length - 2]);
+    boolean isDecimal =
+        bytes.length > 2 && isDigit(bytes[bytes.length - 1]) && isDigit(bytes[bytes.length - 2]);
     byte[] block = Arrays.copyOf(bytes, bytes.length - (isDecimal ? 2 : 1));
     int hash = Arrays.hashCode(block);
     int place = (hash * GOLDEN_RATIO) >>> (Integer.SIZE - PLACE_BITS);

@@ -317,8 +317,7 @@ final class Tables {
   }
 
   /** It stays out of the known ranges, where the store may still have rows that were cleared. */
-  private void scanWindow(
-      Table table, ReadAhead.Window window, ObjIntConsumer<Key> onScanned) {
+  private void scanWindow(Table table, ReadAhead.Window window, ObjIntConsumer<Key> onScanned) {
     Key from = knownFrom(window.from().max(table.prefix));
     Key to = known.nextBound(from).min(window.to()).min(table.end);
     if (from.isBelow(to)) {

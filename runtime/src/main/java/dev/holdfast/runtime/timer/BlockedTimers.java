@@ -57,10 +57,7 @@ final class BlockedTimers {
           }
           case Guards.MadeBy _ -> Optional.empty();
           case Guards.Named(List<ItemNumber> calls) ->
-              calls.stream()
-                  .filter(this::awaits)
-                  .findFirst()
-                  .map(call -> under(call, timer));
+              calls.stream().filter(this::awaits).findFirst().map(call -> under(call, timer));
         };
     filed.ifPresent(schedule::add);
     return filed.isPresent();

@@ -56,13 +56,15 @@ class TimeOutsAfterAnOutageTest {
 
   @Test
   void answersShareTheirReadsAndFreeEveryTimerThatTheyLeave() {
-    List<Integer> holds = inheritBlocked(30_000, hold -> expiry.cancel(hold % 97 == 0 ? "another" : "" + hold));
+    List<Integer> holds =
+        inheritBlocked(30_000, hold -> expiry.cancel(hold % 97 == 0 ? "another" : "" + hold));
     rig.store.scannedFrom.clear();
     rig.store.gets = 0;
 
     answerAll();
 
-    assertThat(fired).containsExactlyInAnyOrderElementsOf(holds.stream().filter(it -> it % 97 == 0).toList());
+    assertThat(fired)
+        .containsExactlyInAnyOrderElementsOf(holds.stream().filter(it -> it % 97 == 0).toList());
     assertThat(rig.store.scannedFrom.size() + rig.store.gets).isLessThan(holds.size() / 3);
   }
 
@@ -111,12 +113,20 @@ class TimeOutsAfterAnOutageTest {
 
   /** Returns holds whose timers wait for charges that a new owner has sent again. */
   private List<Integer> inheritBlocked(int count, IntConsumer onAnswer) {
-    rig = new Rig(Limits.DEFAULTS.withMemory(128 << 20, 4 << 20, 128 << 20, 0), Rig.SERVICE.withConcurrency(1024));
+    rig =
+        new Rig(
+            Limits.DEFAULTS.withMemory(128 << 20, 4 << 20, 128 << 20, 0),
+            Rig.SERVICE.withConcurrency(1024));
     rig.declarations =
         self -> {
           expiry = self.timers("expiry", name -> fired.add(Integer.valueOf(name)));
           charges =
-              self.calls("charges", "service", Integer.class, String.class, (hold, _) -> onAnswer.accept(hold));
+              self.calls(
+                  "charges",
+                  "service",
+                  Integer.class,
+                  String.class,
+                  (hold, _) -> onAnswer.accept(hold));
         };
     List<Integer> holds = IntStream.range(count, 2 * count).boxed().toList();
     for (int i = 0; i < count; i += 100) {
