@@ -1,6 +1,7 @@
 package dev.holdfast.server.loop;
 
 import dev.holdfast.host.log.Halt;
+import dev.holdfast.server.process.CorePin;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -32,6 +33,7 @@ public final class Loop implements Executor, AutoCloseable {
   private static final int CLOSE_SECONDS = 2;
 
   private final String name;
+  private final CorePin pin = new CorePin();
   private final List<Runnable> flushes = new ArrayList<>();
   private final Map<Long, List<Runnable>> ticks = new HashMap<>();
   private final SingleThreadIoEventLoop thread;
@@ -70,6 +72,7 @@ public final class Loop implements Executor, AutoCloseable {
           @Override
           protected int runIo() {
             linger.after(burstNanos());
+            pin.onBurst(burstBeganAtNanos);
             burstIsTimed = false;
             int events = super.runIo();
             burstNanos();

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ public final class Kernel {
   /** By number, since most C libraries have no function for the last two. */
   private enum Call {
     FCNTL(72, 25),
+    GETCPU(309, 168),
     MADVISE(28, 233),
     SETPRIORITY(141, 140),
     SCHED_SETAFFINITY(203, 122),
@@ -84,6 +86,15 @@ public final class Kernel {
       MemorySegment mask = arena.allocate(JAVA_LONG, MASK_WORDS);
       call(Call.SCHED_GETAFFINITY, threadId, mask.byteSize(), mask.address());
       return BitSet.valueOf(mask.toArray(JAVA_LONG));
+    }
+  }
+
+  static OptionalInt currentCore() {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment core = arena.allocate(JAVA_INT);
+      return call(Call.GETCPU, core.address(), 0, 0) == FAILED
+          ? OptionalInt.empty()
+          : OptionalInt.of(core.get(JAVA_INT, 0));
     }
   }
 

@@ -51,6 +51,8 @@ public final class Precedence {
 
   /** For the calling thread, for which clients wait, and which works in short bursts. */
   public static void carryRequests() {
+    // The thread that started this one may be pinned.
+    Kernel.setCores(Kernel.THIS_THREAD, Kernel.coresOf((int) ProcessHandle.current().pid()));
     if (YIELDS.get() == null) { // A rehearsal's loops must not cut in on the real node's.
       Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
     }

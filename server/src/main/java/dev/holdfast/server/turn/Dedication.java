@@ -1,5 +1,6 @@
 package dev.holdfast.server.turn;
 
+import dev.holdfast.server.process.CorePin;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -32,6 +33,7 @@ final class Dedication {
   private final Thread thread = Thread.currentThread();
   private final Runnable task;
   private final boolean spins;
+  private final CorePin pin = new CorePin();
   private final AtomicReference<State> state = new AtomicReference<>(State.WAITING);
   private volatile boolean asleep;
   private long reviewedAtNanos = System.nanoTime();
@@ -73,6 +75,7 @@ final class Dedication {
   boolean awaitOffer(BooleanSupplier mustEnd) {
     long since = System.nanoTime();
     busyNanos += since - ranFromNanos;
+    pin.onBurst(since);
     for (long now = since; !hasCooled(now) && !mustEnd.getAsBoolean(); now = System.nanoTime()) {
       if (state.get() == State.OFFERED) {
         state.set(State.WAITING);
@@ -92,6 +95,7 @@ final class Dedication {
 
   /** Takes no more offers. Returns whether one is left, which another worker must run. */
   boolean end() {
+    pin.lift();
     return state.getAndSet(State.ENDED) == State.OFFERED;
   }
 
