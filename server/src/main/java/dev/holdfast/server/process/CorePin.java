@@ -13,7 +13,7 @@ import java.util.BitSet;
  */
 public final class CorePin {
   private static final Path SCHEDSTAT = Path.of("/proc/thread-self/schedstat");
-  private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 8;
+  private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 8 && System.getenv("UNPINNED") == null;
   private static final long REVIEW_NANOS = Duration.ofMillis(200).toNanos();
 
   /** An idle thread so seldom reads the kernel's counts. */
