@@ -28,7 +28,7 @@ public final class ExpectCommand implements Callable<Integer> {
       names = "--minutes",
       paramLabel = "N",
       defaultValue = "60",
-      description = "For how long from now. Default: ${DEFAULT-VALUE}.")
+      description = "For how long from now.")
   int minutes;
 
   @Mixin AdminPort admin;
