@@ -196,8 +196,13 @@ class CatchUpStoriesTest extends Stories {
 
   private void cHasEveryHold() {
     Machine owner = owner();
-    // A replica is in sync once it is close behind, but an heir only when it has caught up.
-    insist(owner, it -> it.handOver(0, c.id()));
+    // A replica is in sync once it is close behind, and a handover to it may still be called off.
+    insist(
+        owner,
+        it -> {
+          it.handOver(0, c.id());
+          return owner() != owner;
+        });
     assertThat(awaitOwnerOtherThan(owner)).isSameAs(c);
     assertThat(holders(c)).isEqualTo(holds);
     itEndsWell();

@@ -4,6 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.users.Errand;
@@ -198,7 +199,7 @@ class TakeoverStoriesTest extends Stories {
     String hold = hold(a, 14);
     itEndsWell();
 
-    pass(seconds(1));
+    passASecondAfterTheLastEntry();
     assertThat(world.story.countOf(Moment.TAIL_TRUNCATED)).isPositive();
     assertThat(machines()).allMatch(machine -> status(machine).end().equals(status(a).end()));
     assertThat(holder(c, 14)).isEqualTo(hold);
@@ -333,5 +334,16 @@ class TakeoverStoriesTest extends Stories {
     long began = world.scheduler.now();
     IntStream.range(firstSeat, firstSeat + 100).forEach(seat -> hold(a, seat));
     return world.scheduler.now() - began;
+  }
+
+  /** A show that has fallen idle writes an entry or two more, which may be on their way. */
+  private void passASecondAfterTheLastEntry() {
+    for (int entries = 0; entries < 3; entries++) {
+      LogPoint end = status(owner()).end();
+      if (!world.scheduler.runUntil(() -> !status(owner()).end().equals(end), seconds(1))) {
+        return;
+      }
+    }
+    pass(seconds(1));
   }
 }

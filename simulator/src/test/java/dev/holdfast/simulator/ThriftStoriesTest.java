@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,6 +82,7 @@ class ThriftStoriesTest extends Stories {
       hold(a, seat++);
 
       long syncNanos = acks.getFirst().sentAt() - appends.getFirst().sentAt();
+      assertThat(syncNanos).as("a hop and the drive's slowest sync").isLessThan(micros(6400));
       assertThat(world.scheduler.now() - began - syncNanos)
           .as("the wait, but for the other follower's sync")
           .isLessThan(Settings.TICK_NANOS + millis(4));
