@@ -193,4 +193,5 @@ Read these first. The sections after this one list every file by topic, includin
 - [Bugs found by review](bugs-found-by-review.md): bounds that held for each part and not for their sum.
 - [Bugs found from outside](bugs): a hundred that were reproduced at fbaa771, and those that their fixes led to, each in a file of its own. The first hundred are numbered.
 - [The work on batches](the-work-on-batches.md): a rewrite that never passed CI, where it is kept, and which of its fixes came over.
+- [The stories under new salts](bugs/salts-on-the-new-engine.md): three delays in the balancer, and stories that passed by luck.
 - [What the fixes cost](what-the-fixes-cost.md): speed, formats and availability, before and after those bugs were fixed.

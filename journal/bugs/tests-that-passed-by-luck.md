@@ -49,5 +49,5 @@ on a starved core, in shuffled order, and with an agent that put random sleeps o
 | The tests that use a browser | Selenium picked its driver's port at random, among those that other tests had reserved for their nodes. This was found by reading. | It gets a reserved port. |
 | `PaceStoriesTest.aShowWhoseEveryTurnWaitsForTheLogStillTurnsACrowdAway` | It failed under 11 of 40 salts. Its slow disks sometimes took ten times longer still, and in each of the five failures that we traced that brought a takeover. A new owner admits a burst of its own, which the story did not allow for. | Each sync takes a steady 130 ms, about the former mean. With the same load and limit it passes under 200 salts, and fails without its fix under all 20 that were tried. |
 
-Three more stories failed under a few salts, and [were mended later](three-stories-failed-under-rare-salts.md).
+Three more stories failed under a few salts, and [were mended later](three-stories-failed-under-rare-salts.md). The new engine had [a search of its own](salts-on-the-new-engine.md).
 `SimulatorTest.aSeedTellsTheSameStoryInAnotherProcess` failed under every salt, since the salt was not passed to the other process. Now it is.

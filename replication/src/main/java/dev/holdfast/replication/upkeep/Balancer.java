@@ -59,8 +59,11 @@ public final class Balancer {
   private boolean hasHotNews;
   private boolean hasReports;
 
-  /** A report of a rise counts some of the calm before it, so the next count is reported too. */
-  private boolean wasReportDiluted;
+  /**
+   * The last report may have gone to an earlier balancer, or was of a rise and counted the calm
+   * before it.
+   */
+  private boolean isReportOwed;
 
   private Map<Integer, Integer> lastHeats = Map.of();
   private Set<NodeId> lastOnProbation = Set.of();
@@ -113,6 +116,7 @@ public final class Balancer {
     if (!nowAvailable.equals(available)) {
       available = nowAvailable;
       calmSince = host.now();
+      isReportOwed = true;
       hasNews = true;
     }
     if (available.isEmpty()) {
@@ -141,8 +145,8 @@ public final class Balancer {
   private void glance() {
     boolean isCounted = demand.countedNanos(host.now()) >= roundNanos / COUNTS_PER_ROUND;
     boolean hasSurged = demand.hasSurged(host.now(), shareOf(Weights.HOT_WRITES_PER_CORE));
-    if (hasSurged || (isCounted && (wasReportDiluted || host.hasPassed(roundNanos, reportedAt)))) {
-      wasReportDiluted = demand.hasSurged(host.now(), shareOf(Weights.WRITES_PER_WEIGHT));
+    if (hasSurged || (isCounted && (isReportOwed || host.hasPassed(roundNanos, reportedAt)))) {
+      isReportOwed = demand.hasSurged(host.now(), shareOf(Weights.WRITES_PER_WEIGHT));
       reportDemand();
     } else if (isCounted) {
       demand.restart(host.now());
