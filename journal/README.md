@@ -133,6 +133,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [A sale that nobody announced](an-unannounced-sale.md): counting demand where it enters, and a move in a second.
 - [A write in the fleet](a-write-in-the-fleet.md): what it costs, and each lever's own gain. [Rides and waves](rides-and-waves.md): fewer packets, and why no schedule halves the CPU.
 - [Leaving a swamped host](leaving-a-swamped-host.md): a pause, starved machines, and 1,000 hosts on paper. [Too many resets](too-many-resets.md) made a provider hang up.
+- [Hosts with no time to spare](hosts-with-no-time-to-spare.md): what fills a small host in a sale, and each cure.
 - [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
 - [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
 
