@@ -105,8 +105,7 @@ public final class Probation {
 
   public long nanosLeft(NodeId node) {
     boolean isUnfit = isUnready || isStarved || clock.getAsLong() < recoversAt;
-    long leastNanos =
-        isUnfit && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
+    long leastNanos = isUnfit && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
     return Math.max(leastNanos, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
   }
 

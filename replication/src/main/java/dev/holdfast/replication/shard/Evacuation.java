@@ -96,7 +96,8 @@ final class Evacuation {
         .map(ReplicaId::node)
         .filter(isBetter)
         .max(Comparator.comparing(this::isSteady).thenComparingInt(host::capacityOf))
-        .map(owner::handOver).orElse(false);
+        .map(owner::handOver)
+        .orElse(false);
   }
 
   private long pauseNanosMax() {

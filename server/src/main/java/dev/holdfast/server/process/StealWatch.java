@@ -13,8 +13,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether this virtual machine is <em>starved</em>: its host withholds more CPU time than it
- * grants, or a quarter of a machine that has no time to spare. Such a node never stalls for long enough to be replaced, but has a fraction of the
- * capacity that it registered. Only Linux tells. See journal/leaving-a-swamped-host.md.
+ * grants, or a quarter of a machine that has no time to spare. Such a node never stalls for long
+ * enough to be replaced, but has a fraction of the capacity that it registered. Only Linux tells.
+ * See journal/leaving-a-swamped-host.md.
  */
 public final class StealWatch {
   private static final Logger log = LoggerFactory.getLogger(StealWatch.class);
@@ -43,8 +44,7 @@ public final class StealWatch {
 
   /** Tells {@code listener} of each change, on a thread of its own, until the result is closed. */
   public static AutoCloseable start(Consumer<Boolean> listener) {
-    Thread thread =
-        Thread.ofPlatform().name("steal").daemon().start(() -> run(listener));
+    Thread thread = Thread.ofPlatform().name("steal").daemon().start(() -> run(listener));
     return thread::interrupt;
   }
 
@@ -71,7 +71,8 @@ public final class StealWatch {
         if (watch.onReading(firstLine()) != isStarved) {
           isStarved = !isStarved;
           log.warn(
-              "The host {} the CPU that this machine needs", isStarved ? "withholds" : "again grants");
+              "The host {} the CPU that this machine needs",
+              isStarved ? "withholds" : "again grants");
           listener.accept(isStarved);
         }
         Thread.sleep(PERIOD);

@@ -37,7 +37,8 @@ class CohortsTest {
 
   @Test
   void aNodeWithAQuarterOfTheThreadsPushesAQuarterAsOften() {
-    assertThat(Cohorts.intervalNanos(125, 125, 1)).isEqualTo(4 * Cohorts.intervalNanos(125, 125, 4));
+    assertThat(Cohorts.intervalNanos(125, 125, 1))
+        .isEqualTo(4 * Cohorts.intervalNanos(125, 125, 4));
   }
 
   @Test
