@@ -180,12 +180,7 @@ public final class Outbox<T extends Outbox.Item> {
     return ready.size() - readyInHand.size > added.size();
   }
 
-  /** As a turn ends: gives {@code sender} the items that it added, for as long as there is room. */
-  public void sendAdded(Consumer<T> sender) {
-    sendAddedWhile(_ -> true, sender);
-  }
-
-  /** As {@link #sendAdded}, but only up to the first item that may not go. */
+  /** As a turn ends: gives {@code sender} the items that it added, while they may go and fit. */
   public void sendAddedWhile(Predicate<T> mayGo, Consumer<T> sender) {
     for (int i = 0;
         i < added.size() && link.hasRoom(-backlogBytes) && mayGo.test(added.get(i));
