@@ -38,6 +38,10 @@ final class CallQueue {
     callers.computeIfAbsent(call.caller(), _ -> new ArrayDeque<>(2)).add(call);
   }
 
+  int callers() {
+    return callers.size();
+  }
+
   int countOf(Caller caller) {
     ArrayDeque<PendingCall> calls = callers.get(caller);
     return calls == null ? 0 : calls.size();

@@ -29,6 +29,15 @@ final class KindQueues {
   /** What waits as the service recovers would be a standing queue ahead of every newer call. */
   private static final long REVIEW_NANOS_WHILE_DOWN = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * After an outage, the backlogs of a crowd of objects share so many attempts at first. Each has a
+   * window of its own, and together they would take all cores, and all of the service's connections.
+   */
+  private static final int CROWD_ATTEMPTS = 128;
+
+  private static final double CROWD_DOUBLING_NANOS = 10e9;
+  private static final int CROWD_MIN = 5;
+
   final CallQueue newCalls = new CallQueue(false);
   final CallQueue repeats = new CallQueue(true);
 
@@ -46,6 +55,8 @@ final class KindQueues {
   private long answeredAtNanos;
   private long reviewedAtNanos;
   private boolean unanswered;
+  private boolean wasDown;
+  private long recoveredAtNanos;
 
   KindQueues(long nowNanos) {
     permitsWhileDown = new Permits(RATE_WHILE_DOWN, nowNanos);
@@ -62,7 +73,7 @@ final class KindQueues {
     for (int i = 0; i < turns.size(); i++) {
       CallQueue queue = inPlaceOf(turns.get(turn));
       turn = (turn + 1) % turns.size();
-      if (queue.hasNext() && hasSlot.test(queue)) {
+      if (!(queue.isBacklog() && isCrowded(nowNanos)) && queue.hasNext() && hasSlot.test(queue)) {
         return queue;
       }
     }
@@ -76,6 +87,10 @@ final class KindQueues {
   }
 
   void onAnswer(long nowNanos) {
+    if (isDown()) {
+      wasDown = true;
+      recoveredAtNanos = nowNanos;
+    }
     failuresInARow = 0;
     unanswered = false;
     answeredAtNanos = nowNanos;
@@ -114,6 +129,13 @@ final class KindQueues {
 
   void purge() {
     List.of(repeats, urgent, stale).forEach(CallQueue::purge);
+  }
+
+  private boolean isCrowded(long nowNanos) {
+    return wasDown
+        && repeats.callers() + stale.callers() >= CROWD_MIN
+        && repeats.inFlight() + stale.inFlight()
+            >= CROWD_ATTEMPTS * StrictMath.pow(2, (nowNanos - recoveredAtNanos) / CROWD_DOUBLING_NANOS);
   }
 
   private CallQueue inPlaceOf(CallQueue due) {

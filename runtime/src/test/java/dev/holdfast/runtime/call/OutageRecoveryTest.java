@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,6 +50,30 @@ class OutageRecoveryTest {
 
     IntStream.range(0, 400).forEach(_ -> serve(rig, false));
     assertThat(answered).isEqualTo(400 * CALLS_PER_STEP);
+    assertThat(rig.store.countWork()).isZero();
+  }
+
+  @Test
+  void aCrowdsBacklogsStartSlowlyAndHoldUpNoNewCall() {
+    var rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    rig.service = call -> call.answer(503, "down");
+    for (int object = 0; object < 300; object++) {
+      rig.turn("x" + object, x -> IntStream.range(0, 10).forEach(_ -> x.calls.post("/", "old")));
+    }
+    rig.passMillis(5000);
+
+    rig.service = rig.calls::add;
+    rig.passMillis(100);
+    rig.calls.removeFirst().answer(200, "ok");
+    rig.turn("y", y -> y.calls.post("/", "new"));
+    assertThat(rig.calls.stream().map(Rig.Call::request)).hasSizeLessThan(150).contains("new");
+
+    rig.passMillis(9000);
+    assertThat(rig.calls.size()).as("though none has ended").isGreaterThan(200);
+
+    rig.service = call -> call.answer(200, "ok");
+    rig.calls.forEach(call -> call.answer(200, "ok"));
+    rig.passMillis(100);
     assertThat(rig.store.countWork()).isZero();
   }
 
