@@ -31,7 +31,8 @@ final class KindQueues {
 
   /**
    * After an outage, the backlogs of a crowd of objects share so many attempts at first. Each has a
-   * window of its own, and together they would take all cores, and all of the service's connections.
+   * window of its own, and together they would take all cores, and all of the service's
+   * connections.
    */
   private static final int CROWD_ATTEMPTS = 128;
 
@@ -135,7 +136,8 @@ final class KindQueues {
     return wasDown
         && repeats.callers() + stale.callers() >= CROWD_MIN
         && repeats.inFlight() + stale.inFlight()
-            >= CROWD_ATTEMPTS * StrictMath.pow(2, (nowNanos - recoveredAtNanos) / CROWD_DOUBLING_NANOS);
+            >= CROWD_ATTEMPTS
+                * StrictMath.pow(2, (nowNanos - recoveredAtNanos) / CROWD_DOUBLING_NANOS);
   }
 
   private CallQueue inPlaceOf(CallQueue due) {
