@@ -48,7 +48,7 @@ Three [overloaded sales](faults-at-the-full-rate.md#the-table) then had 25, 14 a
 | An attempt timed out while its thread's probe was 300 ms old. A busy thread does that with no stall at all, and it takes only a few holds each time. | The transport has read the socket by then, and is believed, unless it has not run for the whole time-out. |
 
 We had rejected the first cure above, since sockets can fill. That is true only of HTTP/2, and there the old rule was **too weak**: a stall of the second thread caused doubt only at a time-out, so a timer could fire first. We have no run in which that lost an approval.
-Now the calls on such a connection count as being answered from the stall on, before any timer can pass. They stop counting so once a ping's round trip brings no more of their answers. One ping would not do, since a server may put its reply first. If that takes over 100 ms while a timer is due, they are in doubt.
+Now the calls on such a connection count as being answered from the stall on, before any timer can pass. They stop counting so once a ping's round trip brings no more of their answers. One ping would not do, since a server may put its reply first; a review found that our first version sometimes sent only one. If that takes over 100 ms while a timer is due, they are in doubt.
 
 The audit is unchanged. We stopped each of the owner's two threads for 400 ms, in a sale of 18 s at 8,000 holds a second with 40 abandoned, one run each:
 

@@ -72,7 +72,6 @@ final class Pool {
   private volatile int callsSent;
   private volatile boolean turnedAway;
   private long answerNanos;
-  private long stallsSeen;
   private int dialing;
   private int expectedCapacity;
   private int wanted;
@@ -98,7 +97,7 @@ final class Pool {
     this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
-    stalls = new Stalls(thread, stallLimit, () -> !sent.isEmpty());
+    stalls = new Stalls(thread, stallLimit, () -> !sent.isEmpty(), this::onStall);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
   }
 
@@ -127,11 +126,11 @@ final class Pool {
 
   /** Tells its connections of any new stall. That must come before any report of silence. */
   void noticeStall() {
-    long count = stalls.count();
-    if (count != stallsSeen) {
-      stallsSeen = count;
-      sent.stream().map(Call::connection).distinct().toList().forEach(Connection::onStall);
-    }
+    stalls.count();
+  }
+
+  private void onStall() {
+    sent.stream().map(Call::connection).distinct().toList().forEach(Connection::onStall);
   }
 
   private void take(List<Call> calls) {

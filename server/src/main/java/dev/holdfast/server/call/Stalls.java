@@ -19,14 +19,16 @@ final class Stalls {
   private final EventLoop thread;
   private final long limitNanos;
   private final BooleanSupplier hasCalls;
+  private final Runnable onStall;
   private boolean beating;
   private long beatAtNanos;
   private long count;
 
-  Stalls(EventLoop thread, Duration limit, BooleanSupplier hasCalls) {
+  Stalls(EventLoop thread, Duration limit, BooleanSupplier hasCalls, Runnable onStall) {
     this.thread = thread;
     this.limitNanos = limit.toNanos();
     this.hasCalls = hasCalls;
+    this.onStall = onStall;
   }
 
   /** Returns how many stalls there have been, and watches for more until there are no calls. */
@@ -37,6 +39,7 @@ final class Stalls {
       scheduleBeat();
     } else if (nowNanos - beatAtNanos >= limitNanos) {
       count++;
+      onStall.run();
     }
     beatAtNanos = nowNanos;
     return count;

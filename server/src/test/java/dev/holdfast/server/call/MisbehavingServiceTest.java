@@ -171,6 +171,22 @@ class MisbehavingServiceTest {
     }
   }
 
+  @Test
+  void onePingIsNoProofThatASocketHasDrained() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var other = new Provider(Wire.HTTP_1, certificate);
+        var caller = caller()) {
+      var unanswered = caller.kindOf(provider.destination().withTimeout(TIMEOUT), "/held");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      var resume = stall(caller, other.destination("other.test"));
+      Thread.sleep(Stalls.LIMIT);
+      resume.complete(true);
+
+      assertThat(unanswered.join()).isEqualTo("SILENT");
+      assertThat(provider.pings).hasValueGreaterThanOrEqualTo(2);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void anAnswerIsReadThoughAStallOutlastsItsTimeOut(Wire wire) throws Exception {

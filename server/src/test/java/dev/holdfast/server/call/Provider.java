@@ -32,6 +32,7 @@ import io.netty.handler.codec.http2.DefaultHttp2SettingsFrame;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
+import io.netty.handler.codec.http2.Http2PingFrame;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2StreamChannel;
 import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
@@ -65,6 +66,7 @@ final class Provider implements AutoCloseable {
   static final int STREAMS_MAX = 100;
 
   final AtomicInteger accepted = new AtomicInteger();
+  final AtomicInteger pings = new AtomicInteger();
   final Queue<Runnable> held = new ConcurrentLinkedQueue<>();
 
   /** As a load balancer at its limit does, it closes each new connection at once. */
@@ -201,6 +203,14 @@ final class Provider implements AutoCloseable {
   }
 
   private final class Handler extends SimpleChannelInboundHandler<FullHttpRequest> {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+      if (message instanceof Http2PingFrame) {
+        pings.incrementAndGet();
+      }
+      super.channelRead(context, message);
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request)
         throws IOException {

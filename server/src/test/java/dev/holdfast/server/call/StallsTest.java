@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class StallsTest {
   private final EmbeddedChannel thread = new EmbeddedChannel();
   private boolean hasCalls = true;
-  private final Stalls stalls = new Stalls(thread.eventLoop(), Stalls.LIMIT, () -> hasCalls);
+  private final Stalls stalls =
+      new Stalls(thread.eventLoop(), Stalls.LIMIT, () -> hasCalls, () -> {});
 
   @BeforeEach
   void beginToWatch() {
