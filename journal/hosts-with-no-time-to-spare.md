@@ -9,3 +9,4 @@ On one machine no network shares a node's cores, and nobody withholds them. Thir
 3. Does the resulting code carry the sale on other machines? Do nice compilers help its first seconds, and a larger heap a successor? What happens with no large host?
 4. On a slow set of machines, do nice compilers or a load balancer that heeds `/health/spare` save the sale?
 5. The slowest hosts are still compiling when the sale begins. Does less inlining, or the first compiler alone, leave them more time?
+6. With the final settings, on a new set: the sale, a destroyed host, no large host, and then hosts of four cores.
