@@ -192,6 +192,16 @@ class HotMoveStoriesTest extends Stories {
   }
 
   @Test
+  void aStarvedOwnerShedsNoQuietShardOntoALargeNode() {
+    move(a, b, d);
+    starve(b);
+    pass(millis(300));
+    starve(a);
+
+    assertThat(sellUntil(() -> owner() != a, seconds(1), millis(50))).isFalse();
+  }
+
+  @Test
   void aNodeThatWasStarvedIsGivenNoShardUntilItHasLongBeenWell() {
     starve(b);
     starve(c);

@@ -59,8 +59,8 @@ final class Evacuation {
     if (step != Step.READY) {
       handOverToBestOf(this::isLarger);
     }
-    if (mustLeaveStarvedHost() && handOverToBestOf(this::isSteadyAndNoSmaller)) {
-      host.probation.postponeShedding();
+    if (host.probation.isStarved()) {
+      leaveStarvedHost();
     }
     switch (step) {
       case READY -> {
@@ -85,10 +85,21 @@ final class Evacuation {
     }
   }
 
-  private boolean mustLeaveStarvedHost() {
-    return owner.hasWorkInHand()
-        ? host.probation.isStarved() && owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE
-        : host.probation.shouldShed();
+  private void leaveStarvedHost() {
+    int own = host.capacityOf(host.self.node());
+    if (owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE) {
+      handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own);
+    } else if (!owner.hasWorkInHand()
+        && host.probation.shouldShed()
+        && handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own && isSmallestVoter(node))) {
+      host.probation.postponeShedding();
+    }
+  }
+
+  /** All that is shed would otherwise land on the few large nodes, which hot shards need. */
+  private boolean isSmallestVoter(NodeId node) {
+    return replica.record().voters().stream()
+        .allMatch(voter -> host.capacityOf(voter.node()) >= host.capacityOf(node));
   }
 
   private boolean handOverToBestOf(Predicate<NodeId> isBetter) {
