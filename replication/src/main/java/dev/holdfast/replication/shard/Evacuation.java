@@ -42,6 +42,7 @@ final class Evacuation {
   private Step step = Step.READY;
   private long calmAt;
   private long pausedAt;
+  private long logEndAtLastTick;
 
   Evacuation(Replica replica, Owner owner) {
     this.replica = replica;
@@ -62,6 +63,7 @@ final class Evacuation {
     if (host.probation.isStarved()) {
       leaveStarvedHost();
     }
+    logEndAtLastTick = replica.copy.log().end();
     switch (step) {
       case READY -> {
         if (isSwamped()
@@ -89,11 +91,16 @@ final class Evacuation {
     int own = host.capacityOf(host.self.node());
     if (owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE) {
       handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own);
-    } else if (!owner.hasWorkInHand()
+    } else if (isQuiet()
         && host.probation.shouldShed()
         && handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own && isSmallestVoter(node))) {
       host.probation.postponeShedding();
     }
+  }
+
+  /** Even a hot shard has moments with nothing in hand, but no tick without a write. */
+  private boolean isQuiet() {
+    return !owner.hasWorkInHand() && replica.copy.log().end() == logEndAtLastTick;
   }
 
   /** All that is shed would otherwise land on the few large nodes, which hot shards need. */
