@@ -93,7 +93,8 @@ final class Evacuation {
       handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own);
     } else if (isQuiet()
         && host.probation.shouldShed()
-        && handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own && isSmallestVoter(node))) {
+        && handOverToBestOf(
+            node -> isSteady(node) && host.capacityOf(node) >= own && isSmallestVoter(node))) {
       host.probation.postponeShedding();
     }
   }
