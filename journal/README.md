@@ -147,6 +147,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [One rule for overload](one-rule-for-overload.md), and [throttling a crowd](throttling-a-crowd.md) where it comes in.
 - [Ending an overload](ending-an-overload.md) when its cause ends, and [gathering a crowd's requests](gathering-requests.md) in a fleet.
 - [Overload at the full rate](overload-at-the-full-rate.md): reading ahead, pacing a crowd by its calls, and what an outage still costs.
+- [When the provider returns](when-the-provider-returns.md): refunds behind the backlog, a slow start for a crowd of objects, and answers without seeks.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
@@ -162,6 +163,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [An ordinary second](an-ordinary-second.md): a request's time hop by hop, the linger, and what makes a bad second.
 - [Tracing the sale's tail](tracing-the-tails.md): where slow requests wait, traps, pinned threads, and a rehearsal that ends by its work.
 - [Huge pages](huge-pages.md): what a cache miss costs, and why ZGC stays.
+- [Memory outside the heap](memory-outside-the-heap.md): what grew in a long sale, and why `malloc` gets eight arenas.
 - [What a stranger can make a node hold](what-a-stranger-can-hold.md): connections, replies in transit, threads and descriptors, and whom to close.
 - [What strangers leave behind](what-strangers-leave-behind.md): JSON field names, objects' own fields, pings and log lines.
 

@@ -38,7 +38,7 @@ All come in the order of their keys.
 
 ## When the provider returns
 
-This is **open**. We imitated the slower host with 26,000 holds a second and a takeover. The show answers a third of its buyers for three seconds, and then nobody for five.
+[Later work](when-the-provider-returns.md) mended this in part. We imitated the slower host with 26,000 holds a second and a takeover. The show answers a third of its buyers for three seconds, and then nobody for five.
 For ten seconds the outage's holds go on expiring, each with a new refund that is now sent at once. So the thread has an expiry and its refund's answer beside each hold and its charge's answer, and the provider gets twice the calls that its slots carry.
 In the profile, timers are 26 to 33% of the thread, answers 23 to 25%, commits 12 to 14% and requests 8%. A third or more of an answer is a seek for blocked timers.
 

@@ -1,0 +1,26 @@
+# Memory outside the heap
+
+**Decision.** `holdfast node` and `holdfast cluster` keep glibc to eight arenas (`MALLOC_ARENA_MAX`), unless that is set already.
+
+## The problem
+
+In [a sale of ten minutes](faults-at-the-full-rate.md#the-collapse-is-older-and-needs-a-slow-host), each node's anonymous memory grew from 0.6 GB to 1.2, and had not stopped.
+We suspected the request keys' filters, but they are in the heap, which ZGC maps as shared memory, and have a bound of 176 MB an object. RocksDB's indexes and filters are inside its cache.
+
+`jcmd System.native_heap_info` and the JVM's own tracking showed that all of the growth was in `malloc`'s arenas, of which a node on 32 cores has 256.
+What was in use rose to about 265 MB in two minutes, and had then all but stopped. That fits the JVM's 75 MB, the store's cache of 128 MB and a memtable. The store's bound is 320 MB.
+The rest was free and not given back. Any of a node's threads may read a block into the cache, and we infer that its arena keeps the room once the block is evicted.
+
+## Options
+
+One node of three, in a sale of 12,000 holds a second with the usual other shows. One run each, in MB:
+
+| | at the start | after 140 s | of that, free in arenas | |
+|---|---|---|---|---|
+| before | 294 | 639 | 273 | |
+| a trim every 10 s (`TrimNativeHeapInterval`) | 309 | 548 | 183 | Each took 7 to 111 ms, holding one arena's lock after another |
+| **eight arenas** | 226 | 479 | 102 | |
+
+All three runs had too few cores, so their waits say little. The last one's were the lowest.
+
+A node that is restarted by the `command` in `cluster.json` has its caller's environment, and so usually glibc's default.
