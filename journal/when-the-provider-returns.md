@@ -74,6 +74,11 @@ Without the last, a show with no spare time gives each backlog only 500 calls a 
 | f5eae36e | 65 | 0 | 20 s |
 | with the hot show's cures | 20; 0 | 5,000; 10,000 | 20 s; 6.4 s |
 
+## Audits
+
+Two sales on nine cores, each with an outage and a takeover, had every answer right. The first, at 9,000 holds a second over HTTP/1.1 with the hot show's cures, had a worst second of 182 ms.
+The second had all the cures, 7,000 a second, 2,000 watchers, half of the usual other holds, and the old owner's restart 5 s after the return. Its cores were full from the start, **and it collapsed,** to a p99 of 27 s.
+
 ## What is left
 
 For ten seconds the hot thread has an expiry beside each hold and its answer. An expiry takes about 12 µs, of which nearly half is reading its timer and hold back, and it may be only a second late.
