@@ -324,7 +324,8 @@ final class Attempts {
     }
 
     if (attempt.room.tryResize(body.length)) {
-      attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
+      long ageMillis = ranAtMillis - attempt.call.stored().madeAtMillis();
+      attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ageMillis, ranAtNanos);
       tell(attempt.call.caller(), Answer.to(attempt.call, body, attempt.room, courier));
     } else {
       onDropped(attempt);

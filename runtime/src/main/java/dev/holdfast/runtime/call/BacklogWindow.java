@@ -18,6 +18,14 @@ final class BacklogWindow {
   private static final int SIZE_USUAL = 512;
 
   /**
+   * Recent calls keep this many, however busy their object is. They may still beat their time-outs,
+   * which would cost it more than their answers do.
+   */
+  private static final int SIZE_FIRST = 2 * SIZE_USUAL;
+
+  private static final long RECENT_MILLIS = 10_000;
+
+  /**
    * Answers stand back for requests, so an object whose answers wait this long has no time to
    * spare. Their number would not show that, since they come in bursts.
    */
@@ -29,7 +37,7 @@ final class BacklogWindow {
 
   private final AtomicLong handled = new AtomicLong();
   private long answered;
-  private double size = 2 * SIZE_USUAL;
+  private double size = SIZE_FIRST;
   private int underWay;
 
   // How many answers had come at the last check, and whether the object was behind then.
@@ -45,7 +53,7 @@ final class BacklogWindow {
     underWay += change;
   }
 
-  void onAnswer(boolean isToBacklog, long nowNanos) {
+  void onAnswer(boolean isToBacklog, long callAgeMillis, long nowNanos) {
     if (answered == 0 || nowNanos - checkedAtNanos >= WAIT_NANOS_MAX) {
       isBehind = handled.get() < answeredAtCheck;
       answeredAtCheck = answered;
@@ -56,7 +64,7 @@ final class BacklogWindow {
       return;
     }
     if (isBehind) {
-      size = Math.max(SIZE_MIN, size - SHRINKAGE);
+      size = Math.max(callAgeMillis < RECENT_MILLIS ? SIZE_FIRST : SIZE_MIN, size - SHRINKAGE);
     } else if (underWay >= size / 2) {
       size += size < SIZE_USUAL ? 1 : GROWTH;
     }
