@@ -2,6 +2,7 @@ package dev.holdfast.runtime.call;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Bounds the attempts that one object's backlog has under way, by how fast the object handles their
@@ -29,13 +30,23 @@ final class BacklogWindow {
 
   private final AtomicLong handled = new AtomicLong();
   private long answered;
-  private double size = 2 * SIZE_USUAL;
+  private double size = 1024;
   private int underWay;
 
   // How many answers had come at the last check, and whether the object was behind then.
   private long answeredAtCheck;
   private long checkedAtNanos;
   private boolean isBehind;
+
+  private final LongUnaryOperator busyNanosAt;
+  private long spanBeganNanos;
+  private long busyNanosBeforeSpan;
+  private boolean isBusy;
+  static final double BUSY_MAX = 0.75;
+
+  BacklogWindow(LongUnaryOperator busyNanosAt) {
+    this.busyNanosAt = busyNanosAt;
+  }
 
   boolean isFull() {
     return underWay >= size;
@@ -55,7 +66,13 @@ final class BacklogWindow {
     if (!isToBacklog) {
       return;
     }
-    if (isBehind) {
+    if (nowNanos - spanBeganNanos >= 40_000_000) {
+      long busyNanos = busyNanosAt.applyAsLong(nowNanos);
+      isBusy = busyNanos - busyNanosBeforeSpan > BUSY_MAX * (nowNanos - spanBeganNanos);
+      busyNanosBeforeSpan = busyNanos;
+      spanBeganNanos = nowNanos;
+    }
+    if (isBehind || (isBusy && size > SIZE_USUAL)) {
       size = Math.max(SIZE_MIN, size - SHRINKAGE);
     } else if (underWay >= size / 2) {
       size += size < SIZE_USUAL ? 1 : GROWTH;

@@ -15,7 +15,7 @@ final class Caller {
   private final String lane;
   private final LaneName name;
   private final Outlet outlet;
-  private final BacklogWindow window = new BacklogWindow();
+  private final BacklogWindow window;
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
 
@@ -26,6 +26,7 @@ final class Caller {
     this.outlet = outlet;
     address = queues.turn().address();
     name = LaneName.parse(lane);
+    window = new BacklogWindow(queues.postbox()::busyNanos);
   }
 
   /** For the turn of an event that was {@linkplain #post posted} here. */

@@ -88,6 +88,11 @@ final class Activation implements Postbox, Supervised {
   }
 
   @Override
+  public long busyNanos(long nowNanos) {
+    return intake.busyNanos(nowNanos);
+  }
+
+  @Override
   public void onCongestion(long nowNanos) {
     admission.queue().onCongestion(nowNanos);
   }

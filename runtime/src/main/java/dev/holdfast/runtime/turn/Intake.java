@@ -20,6 +20,7 @@ final class Intake {
 
   private boolean attended;
   private long attendedAtNanos;
+  private long earlierBusyNanos;
   private boolean closed;
 
   synchronized Receipt add(Letter letter) {
@@ -62,8 +63,9 @@ final class Intake {
   }
 
   /** Lets the worker go unless there is news, and says which. */
-  synchronized boolean leave() {
+  synchronized boolean leave(long nowNanos) {
     attended = hasNews && !closed;
+    earlierBusyNanos += attended ? 0 : Math.max(0, nowNanos - attendedAtNanos);
     return !attended;
   }
 
@@ -75,6 +77,11 @@ final class Intake {
   /** Returns for how long that has been so. */
   synchronized long attendedNanos(long nowNanos) {
     return attended ? nowNanos - attendedAtNanos : 0;
+  }
+
+  /** Returns for how long it has been attended in all. */
+  synchronized long busyNanos(long nowNanos) {
+    return earlierBusyNanos + attendedNanos(nowNanos);
   }
 
   /** Closes it if no worker has been sent for and a test passes, with no post between the two. */

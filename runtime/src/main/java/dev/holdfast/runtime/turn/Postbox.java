@@ -14,6 +14,9 @@ public interface Postbox {
   /** Returns whether the activation has been evicted, given up or fenced. */
   boolean isOver();
 
+  /** Returns for how long in all the object has had work, whether or not that had a core. */
+  long busyNanos(long nowNanos);
+
   /** Adds one event. */
   default void post(Event event) {
     postAll(List.of(event));

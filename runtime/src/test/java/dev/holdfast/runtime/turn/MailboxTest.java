@@ -23,10 +23,10 @@ class MailboxTest {
     assertThat(mailbox.take(0)).isNotNull();
     assertThat(mailbox.take(0)).isNull();
     assertThat(add(new Knock(), 0)).isEqualTo(Receipt.NOTHING);
-    assertThat(mailbox.intake.leave()).isFalse();
+    assertThat(mailbox.intake.leave(0)).isFalse();
     assertThat(mailbox.take(0)).isNotNull();
     assertThat(mailbox.take(0)).isNull();
-    assertThat(mailbox.intake.leave()).isTrue();
+    assertThat(mailbox.intake.leave(0)).isTrue();
     assertThat(add(new Knock(), 0)).isEqualTo(Receipt.SEND_WORKER);
   }
 
