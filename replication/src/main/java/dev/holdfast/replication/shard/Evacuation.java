@@ -138,10 +138,6 @@ final class Evacuation {
     return !host.probation.includes(node);
   }
 
-  private boolean isSteadyAndNoSmaller(NodeId node) {
-    return isSteady(node) && host.capacityOf(node) >= host.capacityOf(host.self.node());
-  }
-
   private boolean isLarger(NodeId node) {
     return host.capacityOf(node) > host.capacityOf(host.self.node());
   }
