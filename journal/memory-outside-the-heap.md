@@ -22,5 +22,6 @@ One node of three, in a sale of 12,000 holds a second with the usual other shows
 | **eight arenas** | 226 | 479 | 102 | |
 
 All three runs had too few cores, so their waits say little. The last one's were the lowest.
+**We have not seen the memory level off.** The runs ended about when the cache had filled, and the ten minutes were not run again.
 
 A node that is restarted by the `command` in `cluster.json` has its caller's environment, and so usually glibc's default.

@@ -2,7 +2,7 @@
 
 **Decision.** A time-out's calls join their object's backlog. The backlogs of a crowd of objects start slowly. A backlog's answers read the store by the page.
 
-**The goal is missed.** It was the same p99 as without the outage. A sale of 14,000 holds a second now keeps answering, at a p99 of 40 to 400 ms while the backlog drains, against 10 to 45 before.
+**The goal is missed.** It was the same p99 as without the outage. In one run, a sale of 14,000 holds a second kept answering, at a p99 of 40 to 400 ms while the backlog drained. That was 10 to 45 ms during the outage.
 With a takeover too, the full sale [still collapsed](#at-the-full-rate) before the last of these cures.
 
 ## The problem
