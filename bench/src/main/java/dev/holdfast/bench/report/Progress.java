@@ -55,7 +55,7 @@ public final class Progress {
               Locale.ROOT,
               "  %s %,7d/s p50 %5s p99 %5s max %5s |",
               traffic.label(),
-              waits.getTotalCount(),
+              waits.getTotalCount() - recent(traffic, List.of(Measure.UNANSWERED)).getTotalCount(),
               Text.number(Text.millis(waits, 50)),
               Text.number(Text.millis(waits, 99)),
               Text.number(Text.millis(waits, 100))));
