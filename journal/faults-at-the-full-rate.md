@@ -1,13 +1,13 @@
 # Faults at the full rate
 
-[Failing at peak](failing-at-peak.md) had figures mostly at half the sale's rate. This entry has the causes that were found, and the cures that were tried. **At the full rate [no row is met](#the-table), and the sale can collapse.**
+[Failing at peak](failing-at-peak.md) had figures mostly at half the sale's rate. This entry has the causes that were found, and the cures that were tried. **At the full rate [no row is met](#the-table), and the sale could collapse.** That has [its own entry](a-crowd-that-comes-back.md).
 Waits are those of buyers at the nodes that were not struck. A second's p99 is rounded up to 10, 15, 20, 30, 50, 70, 100 ms and so on.
 Unless a run is called whole, it had three or four nodes and their load on ten cores of a crowded machine, and **was not audited**: answers were checked only as they came.
 
 ## Seconds of waiting after a paused owner woke
 
 **Wrong guess: that this was only a misreading.** The line that the benchmark prints each second counts a request when it is *answered*, so it shows 2 s for each attempt that a buyer spent at the paused node.
-At 6,000 holds a second that was all: two seconds after the waking the p99 was 13 and 7 ms. But at the full rate [the waits grow from the waking on](#the-table), and that is still not diagnosed.
+At 6,000 holds a second that was all: two seconds after the waking the p99 was 13 and 7 ms. But at the full rate [the waits grow from the waking on](#the-table), which [a later entry](a-crowd-that-comes-back.md) takes up.
 
 ## A new owner
 
@@ -94,7 +94,7 @@ so it has only the p99 of all buyers. No row has the three runs that it should. 
 | a rolling restart | 39 | up to 249 ms | no request failed. One earlier run, with only the notice of a stop, and three of its five stops under load. In the drawn order it fell in the collapse |
 | all in a drawn order | not known | 32 s, from the third fault on | |
 
-**The collapse is not diagnosed.** In the first run 618,177 buyers were never answered, and the p99 from hold to charge was 110 s. Both times it began as the old owner came back. We have no profile of it, and do not know whether it is new.
+**The collapse was [diagnosed later](a-crowd-that-comes-back.md), and the guesses here were wrong.** In the first run 618,177 buyers were never answered, and the p99 from hold to charge was 110 s. Both times it began as the old owner came back. We have no profile of it, and do not know whether it is new.
 A run at d8d7fdef, with a tenth of the watchers, also rose to 3 s as its old owner's restart ended, and stopped there. No run at half the rate or less collapsed.
 We would look first at the backlog of calls together with admitting a crowd no faster than its calls go out, then at the compilers' lower priority, and at the longer rehearsal.
 

@@ -19,6 +19,8 @@
 
 The surges of the first column had `--connections 8000`, and those of the second the usual pool (now `surge-usual-pool`), **so they do not compare strictly.** With the larger pool, charges lagged from the first second, perhaps for want of sockets.
 
+The rates of runs that ended at 30 s [include buyers who gave up](a-crowd-that-comes-back.md#the-benchmark-hid-it).
+
 We did not find that machine's capacity. By arithmetic the provider's slots allow about 32,000 answers a second, of which 27,000 are 84%. So the sale itself takes most of the show, and a crowd that keeps returning is served at a few thousand a second.
 
 The other figures here are from 20 cores of a faster but crowded machine, with no watchers, and one run each.
