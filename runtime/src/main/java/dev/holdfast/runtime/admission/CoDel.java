@@ -19,10 +19,6 @@ import org.jspecify.annotations.Nullable;
  * not by the least. The wait at the gate does not count: turning requests away would not make a
  * disk any faster.
  *
- * <p>On a host that is short of CPU, each wave waits as long for a core however small it is, so a
- * short queue would cost answers. The target is therefore raised while the object serves fewer than
- * it did when its queue was not what held it back.
- *
  * <p>Refusing clients that {@linkplain Returns come back} sheds nothing, and takes the CPU that
  * would have served them. So their queue may be much longer.
  *
@@ -57,13 +53,6 @@ public final class CoDel {
   /** A backlog of more than so many intervals' arrivals takes too long to work off. */
   private static final int OWED_INTERVALS_MAX = 2;
 
-  /** Shedding must leave an object this part of its capacity, unless its worker is this busy. */
-  private static final double CAPACITY_KEPT = 0.9;
-
-  // In each span. It rises faster than it falls, since lost answers cost more than longer waits.
-  private static final double FLOOR_RISE = 1.5;
-  private static final double FLOOR_FALL = 0.8;
-
   private static final long CONGESTION_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   /** However slow a service is, its caller goes on at its usual rate, and stays this busy. */
@@ -71,6 +60,11 @@ public final class CoDel {
 
   private final Limits limits;
   private final long ownedSinceNanos;
+  // The longest recent time between two departures, as arrivals see it.
+  private long gapNanos;
+  private long leftAtNanos;
+  private boolean hasLeft;
+
   private int length;
   private double target = CROWD;
 
@@ -91,12 +85,6 @@ public final class CoDel {
   // Arrivals a nanosecond while the object kept up, and how far it has since fallen behind that.
   private double usualRate;
   private double owed;
-
-  /** Arrivals served in a nanosecond, in the spans of overload that the target did not limit. */
-  private double capacity;
-
-  private double targetFloor;
-  private boolean spanReachedTarget;
 
   /** Null unless the object has lately refused a request with a key. */
   private @Nullable Returns returns;
@@ -130,6 +118,7 @@ public final class CoDel {
   public void onWork(long nanos, int arrivals) {
     spanLengths += (long) length * arrivals;
     length -= arrivals;
+    hasLeft |= arrivals > 0;
     spanServed += arrivals;
     spanBusyNanos += nanos;
     if (busyNanos > limits.burstNanos()) {
@@ -167,6 +156,11 @@ public final class CoDel {
 
   /** Judges an arrival. */
   boolean refuses(long nowNanos) {
+    if (hasLeft) {
+      hasLeft = false;
+      gapNanos = dropping ? Math.max(gapNanos, nowNanos - leftAtNanos) : gapNanos;
+      leftAtNanos = nowNanos;
+    }
     if (nowNanos - spanBeganNanos >= limits.burstNanos() / SPANS_PER_INTERVAL) {
       endSpan(nowNanos);
     }
@@ -177,7 +171,6 @@ public final class CoDel {
             ? length >= target || outrunsItsCalls(nowNanos)
             : isLate() && length >= servedIn(limits.deadlineNanos());
     if (refuses) {
-      spanReachedTarget |= length >= target;
       droppedAtNanos = nowNanos;
     }
     return refuses;
@@ -213,7 +206,8 @@ public final class CoDel {
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
     long ownedNanos = nowNanos - ownedSinceNanos;
     inherited |= late && ownedNanos < INHERITING_INTERVALS * limits.burstNanos();
-    keepCapacity(spanNanos, late);
+    target = Math.clamp((double) spanServed * gapNanos / spanNanos - mean, target, longest);
+    gapNanos -= gapNanos / 8;
     allowForReturns(nowNanos);
     settleOwed(spanNanos, late);
     double lateNanos = lateSpans * limits.burstNanos() / SPANS_PER_INTERVAL;
@@ -226,28 +220,9 @@ public final class CoDel {
     }
     meanBeforeLast = lastMean;
     lastMean = mean;
-    spanReachedTarget = false;
     spanBusyNanos = 0;
     spanLengths = 0;
     spanServed = 0;
-  }
-
-  private void keepCapacity(long spanNanos, boolean late) {
-    double rate = (double) spanServed / spanNanos;
-    double floorMax = capacity * limits.burstNanos() / SPANS_PER_INTERVAL;
-    boolean mayBeLimited =
-        spanReachedTarget
-            && targetFloor < floorMax
-            && spanBusyNanos < CAPACITY_KEPT * spanNanos
-            && spanBeganNanos - congestedUntilNanos >= spanNanos;
-    if (!mayBeLimited && (late || spanReachedTarget)) {
-      capacity += (rate - capacity) / (dropping || lateSpans > 1 ? SPANS_PER_INTERVAL : 1);
-    }
-    targetFloor =
-        mayBeLimited && rate < CAPACITY_KEPT * capacity
-            ? Math.min(floorMax, FLOOR_RISE * Math.max(target, targetFloor))
-            : FLOOR_FALL * targetFloor;
-    target = Math.max(target, targetFloor);
   }
 
   private void allowForReturns(long nowNanos) {
