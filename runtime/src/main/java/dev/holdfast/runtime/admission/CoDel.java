@@ -60,11 +60,6 @@ public final class CoDel {
 
   private final Limits limits;
   private final long ownedSinceNanos;
-  // The longest recent time between two departures, as arrivals see it.
-  private long gapNanos;
-  private long leftAtNanos;
-  private boolean hasLeft;
-
   private int length;
   private double target = CROWD;
 
@@ -118,7 +113,6 @@ public final class CoDel {
   public void onWork(long nanos, int arrivals) {
     spanLengths += (long) length * arrivals;
     length -= arrivals;
-    hasLeft |= arrivals > 0;
     spanServed += arrivals;
     spanBusyNanos += nanos;
     if (busyNanos > limits.burstNanos()) {
@@ -156,11 +150,6 @@ public final class CoDel {
 
   /** Judges an arrival. */
   boolean refuses(long nowNanos) {
-    if (hasLeft) {
-      hasLeft = false;
-      gapNanos = dropping ? Math.max(gapNanos, nowNanos - leftAtNanos) : gapNanos;
-      leftAtNanos = nowNanos;
-    }
     if (nowNanos - spanBeganNanos >= limits.burstNanos() / SPANS_PER_INTERVAL) {
       endSpan(nowNanos);
     }
@@ -206,8 +195,6 @@ public final class CoDel {
     boolean draining = mean < DRAINED * Math.max(lastMean, meanBeforeLast);
     long ownedNanos = nowNanos - ownedSinceNanos;
     inherited |= late && ownedNanos < INHERITING_INTERVALS * limits.burstNanos();
-    target = Math.clamp((double) spanServed * gapNanos / spanNanos - mean, target, longest);
-    gapNanos -= gapNanos / 8;
     allowForReturns(nowNanos);
     settleOwed(spanNanos, late);
     double lateNanos = lateSpans * limits.burstNanos() / SPANS_PER_INTERVAL;
