@@ -35,6 +35,11 @@ class LossAfterRestoreIT {
       new Operator(original.node(0)).expect(0, "backup", backup.toString());
     }
     site = new Site("loss-after-restore", "--nodes=6", "--restore=" + backup);
+    // Until then the balancer may move a copy off the victims, and that shard would survive.
+    var observer = new Operator(site.node(0));
+    await(
+        "the replicas are spread evenly",
+        () -> site.cluster.nodes().stream().allMatch(it -> observer.replicasOn(it) == 24 * 3 / 6));
     site.cluster.awaitFullStrength();
     List<Node> victims = site.placement("lost").replicas();
     Predicate<List<Node>> spared = nodes -> nodes.stream().filter(victims::contains).count() < 2;
