@@ -46,7 +46,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The build](build.md): one command on a machine with the wrong JDK.
 - [Modules and names](modules-and-names.md): what left `server`, and today's names for the types that older files here mention.
 - [Checks of the first engine](checks-of-the-first-engine.md): the long check, power cuts and seeds, at each commit that had them.
-- [Tests side by side](parallel-tests.md): one build, and jobs on cores of their own.
+- [Tests side by side](parallel-tests.md): one build, and jobs on cores of their own. [A cold cluster on two cores](a-cold-cluster-on-two-cores.md) failed one of them.
 
 ## Replication
 

@@ -76,3 +76,10 @@ and the reserve was used only once a second. It is now used at every tick that f
 | 8129048 | `DocumentsTest`: the guide quoted two lines of Larkfield that had changed. `ExpectIT`: a new rule kept an announced object's neighbours on its large node, and we withdrew it. |
 
 Outside CI, `WorkersTest` once saw three threads where two are allowed. By reading, two threads could both see room for one more worker, and then wake one each in turn. The room is now checked again by the thread that may wake. We did not reproduce it.
+
+## Two failures on a slow machine
+
+At 96563515 the whole run took 559 s, where it had taken 389.
+
+- `BenchIT` left buyers unanswered, because [its cluster was cold](a-cold-cluster-on-two-cores.md). The launcher was changed.
+- `LossAfterRestoreIT` found tickets that it had meant to lose. It chose an account whose replicas were all on three victims, but the first placement of 24 shards on six nodes is uneven. The balancer evened it out 20 s after the founding, a second before the kill, and so a copy survived. The test now waits for an even spread before it chooses. Its assertions are the same.

@@ -25,6 +25,7 @@ record Recipes(
     List<String> nodeOptions) {
 
   private static final long REHEARSAL_CORE_SECONDS = 120;
+  private static final long REHEARSAL_SECONDS_MIN = 2;
   private static final long REHEARSAL_SECONDS_MAX = 20;
 
   /** With so many cores for each, nodes use their heaps as on a large host. Otherwise, half. */
@@ -41,10 +42,13 @@ record Recipes(
     return node(number, name, List.of("--rehearsal", rehearsalSeconds(shape.nodes(), cores) + "s"));
   }
 
-  /** With under two cores for each node, the little that got compiled is not worth the wait. */
+  /**
+   * With under two cores for each node, a long rehearsal gains no more than a short one. With none,
+   * the first crowd can wait for half a minute (journal/a-cold-cluster-on-two-cores.md).
+   */
   static long rehearsalSeconds(int nodes, int cores) {
     if (cores < 2 * nodes) {
-      return 0;
+      return REHEARSAL_SECONDS_MIN;
     }
     long needed = Math.ceilDiv(REHEARSAL_CORE_SECONDS * nodes, cores);
     return Math.clamp(needed, NodeCommand.REHEARSAL.toSeconds(), REHEARSAL_SECONDS_MAX);
