@@ -11,3 +11,4 @@ On one machine no network shares a node's cores, and nobody withholds them. Thir
 5. The slowest hosts are still compiling when the sale begins. Does less inlining, or the first compiler alone, leave them more time?
 6. With the final settings, on a new set: the sale, a destroyed host, no large host, and then hosts of four cores.
 7. Does the frozen code pass among hosts of two cores? One run decides whether we go to full size.
+8. The first run passed and the last did not. On the same machines, are the new nodes better or worse than the old? And what does a destroyed host cost where the others have room?
