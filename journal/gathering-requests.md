@@ -1,6 +1,7 @@
 # Gathering a crowd's requests
 
 **Decision.** A node that gets 5,000 small frames of requests a second from over 20 others has up to eight of those pass on the frames of the rest, in bundles. A gatherer keeps nothing.
+[Separate machines](hosts-with-no-time-to-spare.md#each-change) later made that over 100 others, and up to 32 gatherers.
 
 ## The problem
 

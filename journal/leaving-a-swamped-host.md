@@ -2,6 +2,7 @@
 
 **Decision.** An owner that a crowd swamps pauses the shard for up to 1.8 s while it is copied to a larger node, and hands over by itself (`Evacuation`). The large owner replaces both followers at once.
 **The show is on a large host after about one second, where it took two to four.** The median wait is back under 100 ms by the fifth second. The p99 is set by the slowest small hosts, and misses its goal. So does the recovery after the owner fails.
+[Later runs](hosts-with-no-time-to-spare.md) have newer figures, and found that the feeds in these were too cheap.
 
 ## The problem
 
@@ -81,7 +82,7 @@ The large hosts were refused direct I/O, so that a missing sync could show. **No
 
 **The successor is the bottleneck, and that is not cured.** Among hosts of four cores, a cut after 31 s stalled the show for 0.6 s. It then mostly answered 6,000 to 20,000 a second for 36 s. Nothing was lost or given up, but one buyer waited 56 s.
 Early in that time the successor's turns took 1.0 cores, its collector 1.1, its loop 0.5 and its compiler 0.2, and its host withheld 0.9. Other shards had a quarter of the turns' time, and the show's turns were ordinary ones.
-That machine was also called starved, before the sale and again 33 s after the cut, and yet it kept the show. We did not find out why. So a slow machine may explain this run, and we have not tried a cut with emptied followers.
+That machine was also called starved, before the sale and again 33 s after the cut, and we thought that it had kept the show. [It had not](hosts-with-no-time-to-spare.md#wrong-guesses). So a slow machine may explain this run, and we have not tried a cut with emptied followers.
 
 ## With no large host
 
