@@ -101,7 +101,9 @@ final class Gatherers {
     frames = 0;
     bytes = 0;
     chosen.retainAll(sendersHeardAtNanos.keySet());
-    if (pays) {
+    if (dev.holdfast.replication.Knobs.on('D')) {
+      chosen.clear();
+    } else if (pays) {
       paidAtNanos = nowNanos;
       int wanted = Math.clamp(senders / SENDERS_PER_GATHERER_MIN, 1, GATHERERS_MAX);
       chooseUpTo(wanted, othersSince(nowNanos - elapsedNanos));
