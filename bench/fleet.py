@@ -15,6 +15,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -33,6 +34,7 @@ SHARDS_PER_NODE = 16
 COORDINATOR_PORT, HUB_PORT, NODE_PORT, PROVIDER_PORT = 2181, 6990, 7000, 9000
 PORTS_PER_NODE = 3
 LOOPBACK = "127.0.0.1"
+PROVIDER_NAME = "payments.test"
 START_SECONDS_MAX = 300
 NAMES_TRIED_MAX = 1000
 
@@ -75,19 +77,30 @@ class Fleet:
 
     def node_command(self, node: Node, folder: Path) -> list[str]:
         index = self.nodes.index(node)
-        worker = index % len(self.load)
+        provider = LOOPBACK if self.is_local else PROVIDER_NAME
         return self.server("node", node.name, folder) + [
             "--name", node.name, "--zone", f"z{index % ZONES + 1}", "--coordinator", self.members,
             "--host", node.host, "--port", str(node.port),
-            "--payments", f"h2c://{self.load[worker]}:{PROVIDER_PORT + worker}",
+            "--payments", f"h2c://{provider}:{PROVIDER_PORT}",
             *self.options.node_option]
+
+    def hosts_file(self, node: Node) -> str:
+        """Points the provider's one name at this node's share of the load's machines.
+
+        A URL for each would give nodes different settings. A relay whose settings are not the
+        owner's does not apply pushes, and fetches the whole view each second instead.
+        """
+        machines = [self.coordinator, "localhost", *(other.host for other in self.nodes)]
+        names = {name: name for name in machines}
+        names[PROVIDER_NAME] = self.load[self.nodes.index(node) % len(self.load)]
+        return "".join(f"{socket.gethostbyname(host)} {name}\n" for name, host in names.items())
 
     def bench_command(self, worker: int) -> list[str]:
         return [
             str(ROOT / "holdfast"), "bench", *self.options.benchmark,
             "--url", ",".join(f"http://{node.host}:{node.port}" for node in self.nodes),
             "--admin-url", ",".join(f"http://{node.host}:{node.port + 1}" for node in self.nodes),
-            "--provider", f"{self.load[worker]}:{PROVIDER_PORT}",
+            "--provider", f"{self.load[worker]}:{PROVIDER_PORT - worker}",  # It adds its index.
             "--workers", str(len(self.load)), "--worker", str(worker),
             "--first", f"{self.load[0]}:{HUB_PORT}", "--out", str(self.options.out),
             *(["--names", self.announce(self.unlucky_names())] if worker == 0 else [])]
@@ -195,18 +208,20 @@ def play_part(fleet: Fleet) -> int:
     options = fleet.options
     folder = options.dir or Path(".holdfast")
 
-    def start(name: str, command: list[str]) -> bool:
+    def start(name: str, command: list[str], java_options: str = "") -> bool:
         pid_file = options.out / f"{name}.pid"
         if pid_file.exists() and Path("/proc", pid_file.read_text(), "cwd").exists():
             return False
-        pid_file.write_text(str(spawn(command, options.out / f"{name}.log").pid))
+        pid_file.write_text(str(spawn(command, options.out / f"{name}.log", java_options).pid))
         return True
 
     if options.me == fleet.coordinator and start("c1", fleet.coordinator_command(folder)):
         subprocess.run(fleet.init_command(), check=True)
     for node in fleet.nodes:
         if node.host == options.me:
-            start(node.name, fleet.node_command(node, folder))
+            hosts = options.out / f"{node.name}.hosts"
+            hosts.write_text(fleet.hosts_file(node))
+            start(node.name, fleet.node_command(node, folder), f"-Djdk.net.hosts.file={hosts}")
     if options.me not in fleet.load or not options.benchmark:
         return 0
     fleet.await_ready()
