@@ -41,10 +41,14 @@ final class Cohorts<W> {
   /**
    * Returns the interval for a feed that has {@code audience} of this node's {@code all} watchers.
    * Other feeds' watchers count for less, since most of those feeds are quiet.
+   *
+   * <p>A node with fewer {@code threads} has fewer cores, and pushes as much less often. Otherwise
+   * 150 watchers would take from a host of two cores what its buyers need.
    */
-  static long intervalNanos(int audience, int all) {
+  static long intervalNanos(int audience, int all, int threads) {
     double crowd = Math.max(audience, all / 3);
-    return (long) (Math.cbrt(crowd * crowd) * INTERVAL_NANOS_FOR_ONE);
+    double nanos = Math.cbrt(crowd * crowd) * INTERVAL_NANOS_FOR_ONE;
+    return (long) (nanos * FeedLimits.THREADS_MAX / threads);
   }
 
   /** Adds a watcher to the next turn of its cohort, which its {@code number} chooses. */

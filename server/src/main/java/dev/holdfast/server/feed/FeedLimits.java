@@ -7,7 +7,8 @@ import java.time.Duration;
  * What a node spends on watchers.
  *
  * @param threads how many threads write to their sockets
- * @param intervalMax the longest that changes are merged, which is reached with some 9,000 watchers
+ * @param intervalMax the longest that changes are merged, which four threads reach with some 9,000
+ *     watchers
  * @param pinnedBytesMax of messages that watchers have yet to take, for each thread. Above half of
  *     it, {@code stallUnderPressure} replaces {@code stall}. {@link Room} has the rules.
  * @param stall how long a watcher may take nothing of a message
@@ -23,12 +24,13 @@ public record FeedLimits(
     Duration stall,
     Duration stallUnderPressure,
     Duration quiet) {
+  static final int THREADS_MAX = 4;
 
   /** For a port that takes {@code connectionsMax}, of which some are kept for requests. */
   public static FeedLimits within(int connectionsMax, HeapBudget heap) {
     return new FeedLimits(
         connectionsMax - Math.min(connectionsMax / 2, 1000),
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, THREADS_MAX),
         Duration.ofMillis(500),
         Math.clamp(heap.bytes(HeapBudget.Share.VIEWS) / 4, 8 << 20, 32 << 20),
         Duration.ofMinutes(5),

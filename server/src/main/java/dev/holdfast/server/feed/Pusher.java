@@ -152,7 +152,7 @@ final class Pusher implements AutoCloseable {
 
   private void returnToCohort(Watcher watcher, long now) {
     int all = limits.watchersMax() - places.availablePermits();
-    long intervalNanos = Cohorts.intervalNanos(watcher.watch.audience(), all);
+    long intervalNanos = Cohorts.intervalNanos(watcher.watch.audience(), all, limits.threads());
     if (watcher.owesFirstFrame()) {
       // Its first view would otherwise wait for a crowd's whole interval.
       intervalNanos = Math.min(intervalNanos, watcher.nanosSinceLastWrite(now));

@@ -31,8 +31,13 @@ class CohortsTest {
 
   @Test
   void aSmallAudienceWaitsHalfAsLongAsTheCrowdBesideIt() {
-    assertThat(Cohorts.intervalNanos(5, 10_000))
-        .isLessThan(Cohorts.intervalNanos(9_995, 10_000) / 2);
+    assertThat(Cohorts.intervalNanos(5, 10_000, 4))
+        .isLessThan(Cohorts.intervalNanos(9_995, 10_000, 4) / 2);
+  }
+
+  @Test
+  void aNodeWithAQuarterOfTheThreadsPushesAQuarterAsOften() {
+    assertThat(Cohorts.intervalNanos(125, 125, 1)).isEqualTo(4 * Cohorts.intervalNanos(125, 125, 4));
   }
 
   @Test
@@ -46,7 +51,7 @@ class CohortsTest {
   }
 
   private List<Turn> serve(int crowd, int count) {
-    long interval = Cohorts.intervalNanos(crowd, crowd);
+    long interval = Cohorts.intervalNanos(crowd, crowd, 4);
     for (int watcher = 0; watcher < crowd; watcher++) {
       cohorts.add(watcher, watcher, interval, now);
     }
