@@ -182,6 +182,29 @@ class HotMoveStoriesTest extends Stories {
   }
 
   @Test
+  void aStarvedOwnerHandsAQuietShardToTheVoterThatIsNotStarved() {
+    starve(b);
+    pass(millis(300));
+    starve(a);
+
+    assertThat(sellUntil(() -> owner() == c, seconds(1), millis(50))).isTrue();
+    itEndsWell();
+  }
+
+  @Test
+  void aNodeThatWasStarvedIsGivenNoShardUntilItHasLongBeenWell() {
+    starve(b);
+    starve(c);
+    pass(millis(300));
+    starve(a);
+    b.node().orElseThrow().post(node -> node.replicator().setStarved(false));
+
+    long termNanos = settings.probationNanos();
+    assertThat(sellUntil(() -> owner() != a, 2 * termNanos, millis(200))).isFalse();
+    assertThat(sellUntil(() -> owner() == b, 2 * termNanos, millis(200))).isTrue();
+  }
+
+  @Test
   void aSwampedShardStaysIfAllItsVotersAreStarved() {
     assertThat(sellUntil(this::isOnLargeNodes, seconds(2), CROWD_GAP)).isTrue();
     long epoch = record().epoch();

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * as that lasts.
  *
  * <p>Each node judges itself, and tells the others. It is only a preference: such a node still
- * votes, keeps what it owns, and claims what nobody else can.
+ * votes, keeps what it owns unless it is starved, and claims what nobody else can.
  */
 public final class Probation {
   /** The longest term, in first terms. A node that does well for so long starts afresh. */
@@ -24,6 +24,12 @@ public final class Probation {
    */
   private static final int WORDS_PER_TERM = 5;
 
+  /** In first terms. A starved node that has shed shards looks well until it has them again. */
+  private static final int TERMS_AFTER_STARVATION = 3;
+
+  /** A starved node sheds a few shards for each reading of its CPU, so no more than it must. */
+  private static final long SHEDDING_GAP_NANOS = 300_000_000;
+
   private final NodeId self;
   private final LongSupplier clock;
   private final long firstTermNanos;
@@ -31,6 +37,8 @@ public final class Probation {
   private long termNanos;
   private boolean isUnready;
   private boolean isStarved;
+  private long recoversAt;
+  private long shedsAt;
 
   public Probation(NodeId self, LongSupplier clock, long firstTermNanos) {
     this.self = self;
@@ -60,10 +68,23 @@ public final class Probation {
   }
 
   public void setStarved(boolean starved) {
+    if (isStarved) {
+      recoversAt = clock.getAsLong() + TERMS_AFTER_STARVATION * firstTermNanos;
+    }
     isStarved = starved;
+    postponeShedding(); // The same crowd may have starved the heirs, whose word is yet to come.
   }
 
-  /** Whether this node's host has lately withheld most of its CPU. */
+  /** Whether this node is starved, and it is time that it handed another shard over. */
+  public boolean shouldShed() {
+    return isStarved && clock.getAsLong() >= shedsAt;
+  }
+
+  public void postponeShedding() {
+    shedsAt = clock.getAsLong() + SHEDDING_GAP_NANOS;
+  }
+
+  /** Whether this node's host withholds CPU that the node needs. */
   public boolean isStarved() {
     return isStarved;
   }
@@ -85,8 +106,9 @@ public final class Probation {
   }
 
   public long nanosLeft(NodeId node) {
+    boolean isUnfit = isUnready || isStarved || clock.getAsLong() < recoversAt;
     long leastNanos =
-        (isUnready || isStarved) && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
+        isUnfit && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
     return Math.max(leastNanos, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
   }
 

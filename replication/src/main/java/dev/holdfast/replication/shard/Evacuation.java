@@ -15,7 +15,9 @@ import java.util.function.Predicate;
  * <p>The pause begins before the balancer has proposed anything, since by then the owner would have
  * taken on seconds of work. It is short unless a move follows, and bounded even then.
  *
- * <p>For an owner that is starved of CPU, a steady voter of its own size is a larger one.
+ * <p>An owner that is starved of CPU hands a swamped shard to a steady voter of at least its own
+ * size. It also sheds quiet shards, one at a time, until it has time to spare. See
+ * journal/hosts-with-no-time-to-spare.md.
  */
 final class Evacuation {
   /** A tenth of a second's work or more, so a pause in vain adds to waits that are long anyway. */
@@ -57,8 +59,8 @@ final class Evacuation {
     if (step != Step.READY) {
       handOverToBestOf(this::isLarger);
     }
-    if (host.probation.isStarved() && owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE) {
-      handOverToBestOf(node -> isSteady(node) && capacityOf(node) >= capacityOf(host.self.node()));
+    if (mustLeaveStarvedHost() && handOverToBestOf(this::isSteadyAndNoSmaller)) {
+      host.probation.postponeShedding();
     }
     switch (step) {
       case READY -> {
@@ -83,12 +85,18 @@ final class Evacuation {
     }
   }
 
-  private void handOverToBestOf(Predicate<NodeId> isBetter) {
-    replica.record().voters().stream()
+  private boolean mustLeaveStarvedHost() {
+    return owner.hasWorkInHand()
+        ? host.probation.isStarved() && owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE
+        : host.probation.shouldShed();
+  }
+
+  private boolean handOverToBestOf(Predicate<NodeId> isBetter) {
+    return replica.record().voters().stream()
         .map(ReplicaId::node)
         .filter(isBetter)
         .max(Comparator.comparing(this::isSteady).thenComparingInt(this::capacityOf))
-        .ifPresent(owner::handOver);
+        .map(owner::handOver).orElse(false);
   }
 
   private long pauseNanosMax() {
@@ -108,6 +116,10 @@ final class Evacuation {
 
   private boolean isSteady(NodeId node) {
     return !host.probation.includes(node);
+  }
+
+  private boolean isSteadyAndNoSmaller(NodeId node) {
+    return isSteady(node) && capacityOf(node) >= capacityOf(host.self.node());
   }
 
   private boolean isLarger(NodeId node) {

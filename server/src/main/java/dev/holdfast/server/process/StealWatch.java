@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether this virtual machine is <em>starved</em>: its host withholds more CPU time than it
- * grants. Such a node never stalls for long enough to be replaced, but has a fraction of the
+ * grants, or a tenth of a machine that has no time to spare. Such a node never stalls for long enough to be replaced, but has a fraction of the
  * capacity that it registered. Only Linux tells. See journal/leaving-a-swamped-host.md.
  */
 public final class StealWatch {
@@ -22,12 +22,12 @@ public final class StealWatch {
   private static final Pattern NUMBER = Pattern.compile("\\d+");
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  /** A handover costs a crowd more than a few bad seconds do. */
-  private static final int READINGS_TO_CHANGE = 5;
+  /** A handover costs more than a bad second or two do. */
+  private static final int BAD_READINGS_MIN = 3;
 
+  private final boolean hasAllCores;
   private Times last = new Times(0, 0, 0);
-  private boolean isStarved;
-  private int contraryReadings;
+  private int badReadings;
 
   private record Times(long ran, long idle, long stolen) {
     static Times of(String line) {
@@ -40,12 +40,15 @@ public final class StealWatch {
     }
   }
 
-  StealWatch() {}
+  /** A node that is confined to some cores cannot tell from the machine's sum that it is full. */
+  StealWatch(boolean hasAllCores) {
+    this.hasAllCores = hasAllCores;
+  }
 
   /** Tells {@code listener} of each change, on a thread of its own, until the result is closed. */
   public static AutoCloseable start(Consumer<Boolean> listener) {
     Thread thread =
-        Thread.ofPlatform().name("steal").daemon().start(() -> new StealWatch().run(listener));
+        Thread.ofPlatform().name("steal").daemon().start(() -> run(listener));
     return thread::interrupt;
   }
 
@@ -54,24 +57,26 @@ public final class StealWatch {
     Times now = Times.of(line);
     long ran = now.ran - last.ran;
     long stolen = now.stolen - last.stolen;
+    long idle = now.idle - last.idle;
+    long all = ran + stolen + idle;
     // A machine that is nearly idle can wait longer for each wake-up than it then runs.
-    boolean looksStarved = stolen > ran && 4 * stolen > ran + stolen + now.idle - last.idle;
+    boolean losesMost = stolen > ran && 4 * stolen > all;
+    boolean isFull = hasAllCores && 16 * idle < all && 10 * stolen > all;
     last = now;
-    contraryReadings = looksStarved == isStarved ? 0 : contraryReadings + 1;
-    if (contraryReadings == READINGS_TO_CHANGE) {
-      contraryReadings = 0;
-      isStarved = looksStarved;
-    }
-    return isStarved;
+    badReadings = losesMost || isFull ? Math.min(badReadings + 1, BAD_READINGS_MIN) : 0;
+    return badReadings == BAD_READINGS_MIN;
   }
 
-  private void run(Consumer<Boolean> listener) {
+  private static void run(Consumer<Boolean> listener) {
     try {
+      long cores = Files.readAllLines(TIMES).stream().filter(it -> it.matches("cpu\\d.*")).count();
+      var watch = new StealWatch(Runtime.getRuntime().availableProcessors() >= cores);
+      boolean isStarved = false;
       while (true) {
-        boolean wasStarved = isStarved;
-        if (onReading(firstLine()) != wasStarved) {
+        if (watch.onReading(firstLine()) != isStarved) {
+          isStarved = !isStarved;
           log.warn(
-              "The host {} most of this machine's CPU", isStarved ? "withholds" : "again grants");
+              "The host {} the CPU that this machine needs", isStarved ? "withholds" : "again grants");
           listener.accept(isStarved);
         }
         Thread.sleep(PERIOD);

@@ -5,26 +5,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class StealWatchTest {
-  private final StealWatch watch = new StealWatch();
+  private StealWatch watch = new StealWatch(true);
   private long ran;
   private long idle;
   private long stolen;
 
   @Test
-  void aMachineIsStarvedAfterFiveBadSecondsAndUntilFiveGoodOnes() {
+  void aMachineIsStarvedAfterThreeBadSecondsAndUntilAGoodOne() {
     assertThat(pass(60, 300, 490, 10)).isFalse();
-    assertThat(pass(4, 250, 150, 400)).isFalse();
+    assertThat(pass(2, 250, 150, 400)).isFalse();
     assertThat(pass(1, 250, 150, 400)).isTrue();
-    assertThat(pass(4, 300, 490, 10)).isTrue();
+    assertThat(pass(9, 250, 150, 400)).isTrue();
     assertThat(pass(1, 300, 490, 10)).isFalse();
   }
 
   @Test
   void badSecondsMustComeInARow() {
-    pass(4, 250, 150, 400);
+    pass(2, 250, 150, 400);
     pass(1, 300, 490, 10);
 
-    assertThat(pass(4, 250, 150, 400)).isFalse();
+    assertThat(pass(2, 250, 150, 400)).isFalse();
+  }
+
+  @Test
+  void aMachineWithNoIdleTimeIsStarvedOnceItLosesATenth() {
+    assertThat(pass(3, 185, 5, 10)).isFalse();
+    assertThat(pass(3, 165, 5, 30)).isTrue();
+  }
+
+  @Test
+  void aFullMachineSaysNothingOfANodeThatHasOnlySomeOfItsCores() {
+    watch = new StealWatch(false);
+
+    assertThat(pass(3, 165, 5, 30)).isFalse();
   }
 
   @Test
