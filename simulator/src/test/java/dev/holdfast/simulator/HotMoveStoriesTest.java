@@ -200,7 +200,7 @@ class HotMoveStoriesTest extends Stories {
     b.node().orElseThrow().post(node -> node.replicator().setStarved(false));
 
     long termNanos = settings.probationNanos();
-    assertThat(sellUntil(() -> owner() != a, 2 * termNanos, millis(200))).isFalse();
+    assertThat(sellUntil(() -> owner() != a, 15 * termNanos, millis(200))).isFalse();
     assertThat(sellUntil(() -> owner() == b, 2 * termNanos, millis(200))).isTrue();
   }
 

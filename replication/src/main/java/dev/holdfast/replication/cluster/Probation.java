@@ -24,9 +24,6 @@ public final class Probation {
    */
   private static final int WORDS_PER_TERM = 5;
 
-  /** In first terms. A starved node that has shed shards looks well until it has them again. */
-  private static final int TERMS_AFTER_STARVATION = 3;
-
   /** A starved node sheds a few shards for each reading of its CPU, so no more than it must. */
   private static final long SHEDDING_GAP_NANOS = 300_000_000;
 
@@ -69,7 +66,8 @@ public final class Probation {
 
   public void setStarved(boolean starved) {
     if (isStarved) {
-      recoversAt = clock.getAsLong() + TERMS_AFTER_STARVATION * firstTermNanos;
+      // A node that has shed shards looks well only until it has them again.
+      recoversAt = clock.getAsLong() + TERMS_MAX * firstTermNanos;
     }
     isStarved = starved;
     postponeShedding(); // The same crowd may have starved the heirs, whose word is yet to come.

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether this virtual machine is <em>starved</em>: its host withholds more CPU time than it
- * grants, or a tenth of a machine that has no time to spare. Such a node never stalls for long enough to be replaced, but has a fraction of the
+ * grants, or a quarter of a machine that has no time to spare. Such a node never stalls for long enough to be replaced, but has a fraction of the
  * capacity that it registered. Only Linux tells. See journal/leaving-a-swamped-host.md.
  */
 public final class StealWatch {
@@ -25,7 +25,6 @@ public final class StealWatch {
   /** A handover costs more than a bad second or two do. */
   private static final int BAD_READINGS_MIN = 3;
 
-  private final boolean hasAllCores;
   private Times last = new Times(0, 0, 0);
   private int badReadings;
 
@@ -40,10 +39,7 @@ public final class StealWatch {
     }
   }
 
-  /** A node that is confined to some cores cannot tell from the machine's sum that it is full. */
-  StealWatch(boolean hasAllCores) {
-    this.hasAllCores = hasAllCores;
-  }
+  StealWatch() {}
 
   /** Tells {@code listener} of each change, on a thread of its own, until the result is closed. */
   public static AutoCloseable start(Consumer<Boolean> listener) {
@@ -60,17 +56,16 @@ public final class StealWatch {
     long idle = now.idle - last.idle;
     long all = ran + stolen + idle;
     // A machine that is nearly idle can wait longer for each wake-up than it then runs.
-    boolean losesMost = stolen > ran && 4 * stolen > all;
-    boolean isFull = hasAllCores && 16 * idle < all && 10 * stolen > all;
+    // Any full one may lose a sixth, and its neighbours are then no better off.
+    boolean looksStarved = 4 * stolen > all && (stolen > ran || 16 * idle < all);
     last = now;
-    badReadings = losesMost || isFull ? Math.min(badReadings + 1, BAD_READINGS_MIN) : 0;
+    badReadings = looksStarved ? Math.min(badReadings + 1, BAD_READINGS_MIN) : 0;
     return badReadings == BAD_READINGS_MIN;
   }
 
   private static void run(Consumer<Boolean> listener) {
     try {
-      long cores = Files.readAllLines(TIMES).stream().filter(it -> it.matches("cpu\\d.*")).count();
-      var watch = new StealWatch(Runtime.getRuntime().availableProcessors() >= cores);
+      var watch = new StealWatch();
       boolean isStarved = false;
       while (true) {
         if (watch.onReading(firstLine()) != isStarved) {

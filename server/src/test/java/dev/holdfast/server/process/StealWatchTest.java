@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class StealWatchTest {
-  private StealWatch watch = new StealWatch(true);
+  private final StealWatch watch = new StealWatch();
   private long ran;
   private long idle;
   private long stolen;
@@ -28,16 +28,9 @@ class StealWatchTest {
   }
 
   @Test
-  void aMachineWithNoIdleTimeIsStarvedOnceItLosesATenth() {
-    assertThat(pass(3, 185, 5, 10)).isFalse();
-    assertThat(pass(3, 165, 5, 30)).isTrue();
-  }
-
-  @Test
-  void aFullMachineSaysNothingOfANodeThatHasOnlySomeOfItsCores() {
-    watch = new StealWatch(false);
-
+  void aMachineWithNoIdleTimeIsStarvedOnceItLosesAQuarter() {
     assertThat(pass(3, 165, 5, 30)).isFalse();
+    assertThat(pass(3, 135, 5, 60)).isTrue();
   }
 
   @Test
