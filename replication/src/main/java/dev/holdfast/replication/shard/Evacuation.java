@@ -95,7 +95,7 @@ final class Evacuation {
     return replica.record().voters().stream()
         .map(ReplicaId::node)
         .filter(isBetter)
-        .max(Comparator.comparing(this::isSteady).thenComparingInt(this::capacityOf))
+        .max(Comparator.comparing(this::isSteady).thenComparingInt(host::capacityOf))
         .map(owner::handOver).orElse(false);
   }
 
@@ -111,7 +111,7 @@ final class Evacuation {
       return false;
     }
     return !host.hasPassed(SWAMPING_NANOS_MAX, calmAt)
-        && inHand / SWAMPING_REQUESTS_PER_CORE >= capacityOf(host.self.node());
+        && inHand / SWAMPING_REQUESTS_PER_CORE >= host.capacityOf(host.self.node());
   }
 
   private boolean isSteady(NodeId node) {
@@ -119,15 +119,10 @@ final class Evacuation {
   }
 
   private boolean isSteadyAndNoSmaller(NodeId node) {
-    return isSteady(node) && capacityOf(node) >= capacityOf(host.self.node());
+    return isSteady(node) && host.capacityOf(node) >= host.capacityOf(host.self.node());
   }
 
   private boolean isLarger(NodeId node) {
-    return capacityOf(node) > capacityOf(host.self.node());
-  }
-
-  private int capacityOf(NodeId node) {
-    Member member = host.roster().members().get(node);
-    return member == null ? 0 : member.capacity();
+    return host.capacityOf(node) > host.capacityOf(host.self.node());
   }
 }

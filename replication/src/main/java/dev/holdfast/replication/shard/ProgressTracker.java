@@ -155,11 +155,15 @@ final class ProgressTracker {
     }
   }
 
-  /** If this owner is busy, returns the sound follower on which its majorities depend least. */
+  /**
+   * If this owner is busy, returns the sound follower on which its majorities depend least. A
+   * smaller one can barely follow, and would send slowly while the shard waits for it.
+   */
   private Optional<NodeId> donor() {
     return byNode.sequencedKeySet().reversed().stream()
         .filter(node -> isBusy && host.speaks(node, Message.CopyFrom.LINK_VERSION))
         .filter(node -> hasCaughtUp(node) && !host.probation.includes(node))
+        .filter(node -> host.capacityOf(node) >= host.capacityOf(host.self.node()))
         .flatMap(node -> Optional.ofNullable(trustedDisk(node)).stream())
         .filter(this::isInSync)
         .map(ReplicaId::node)
