@@ -21,8 +21,8 @@ final class Gatherers {
   /** Larger frames cost more for their bytes than for their packets, and would fill gatherers. */
   private static final int MEAN_BYTES_MAX = 4 << 10;
 
-  /** So many small hosts can pass on 20,000 requests a second. More would bundle less. */
-  private static final int GATHERERS_MAX = 8;
+  /** Among so many, a sale adds a third to a small host's packets. More would hardly bundle. */
+  private static final int GATHERERS_MAX = 32;
 
   private static final int SENDERS_PER_GATHERER_MIN = 4;
 
@@ -31,6 +31,10 @@ final class Gatherers {
 
   private final NodeId self;
   private final int fanOut;
+
+  /** Fewer senders batch by themselves, and a second host on their way only adds its stalls. */
+  private final int directSendersMax;
+
   private final Predicate<NodeId> isAble;
   private final Map<NodeId, Long> sendersHeardAtNanos = new LinkedHashMap<>();
   private final List<NodeId> chosen = new ArrayList<>();
@@ -40,12 +44,13 @@ final class Gatherers {
   private int turn;
 
   /**
-   * @param fanOut how many senders this node serves directly, however busy they are
+   * @param fanOut scales the thresholds. With the shipped 20, up to 100 senders are served directly
    * @param isAble whether a node knows how to gather and be gathered
    */
   Gatherers(NodeId self, int fanOut, Predicate<NodeId> isAble) {
     this.self = self;
     this.fanOut = fanOut;
+    directSendersMax = Math.max(fanOut, fanOut * fanOut / SENDERS_PER_GATHERER_MIN);
     this.isAble = isAble;
   }
 
@@ -95,7 +100,7 @@ final class Gatherers {
     // Half as much keeps it going, as entry nodes send less once they shed.
     double perFanOut = frames * 1e9 / elapsedNanos / fanOut * (isCrowded() ? 2 : 1);
     boolean pays =
-        senders * (isCrowded() ? 2 : 1) > fanOut
+        senders * (isCrowded() ? 2 : 1) > directSendersMax
             && perFanOut >= FRAMES_PER_SECOND_AND_FAN_OUT
             && bytes <= frames * MEAN_BYTES_MAX;
     frames = 0;
