@@ -20,8 +20,16 @@ class DonorStoriesTest extends Stories {
 
   /** The spare has taken a few parts of its snapshot, and the rest are held up. */
   private Withheld givenASpareInTheMiddleOfItsSnapshot() {
-    settings = Tuning.with(Tuning.with(settings, "windowBytes", 4096L), "batchBytes", 512);
+    givenSmallBatches();
     givenReplicasAndSpares(3, 1);
+    return holdUpTheSparesSnapshot();
+  }
+
+  private void givenSmallBatches() {
+    settings = Tuning.with(Tuning.with(settings, "windowBytes", 4096L), "batchBytes", 512);
+  }
+
+  private Withheld holdUpTheSparesSnapshot() {
     sellUntil(() -> holds.size() == 100);
     Withheld rest =
         withhold(frame ->
@@ -38,6 +46,21 @@ class DonorStoriesTest extends Stories {
 
     rest.release();
 
+    theSpareGetsEveryHoldFromSnapshots(1);
+  }
+
+  @Test
+  void anOwnerThatIsLargerThanItsFollowersSendsThePartsItself() {
+    givenSmallBatches();
+    givenMachines(4, 3, 1);
+    world.cluster.coordinator().setCapacity(a.id(), 4);
+    machines().forEach(Machine::start);
+    givenTheShow();
+
+    Withheld rest = holdUpTheSparesSnapshot();
+    assertThat(donor()).isSameAs(a);
+
+    rest.release();
     theSpareGetsEveryHoldFromSnapshots(1);
   }
 
