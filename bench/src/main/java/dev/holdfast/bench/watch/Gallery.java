@@ -70,7 +70,9 @@ final class Gallery {
       bootstrap
           .option(EpollChannelOption.TCP_KEEPIDLE, 5)
           .option(EpollChannelOption.TCP_KEEPINTVL, 1)
-          .option(EpollChannelOption.TCP_KEEPCNT, 3);
+          .option(EpollChannelOption.TCP_KEEPCNT, 3)
+          // No probe is sent while a handshake is unacknowledged.
+          .option(EpollChannelOption.TCP_USER_TIMEOUT, 8_000);
     }
   }
 
