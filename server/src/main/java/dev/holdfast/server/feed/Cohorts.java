@@ -29,10 +29,13 @@ final class Cohorts<W> {
   private final NavigableMap<Long, List<W>> byTurn = new TreeMap<>();
   private final long intervalNanosMax;
   private final int cohortsMax;
+  private final long cohortGapNanosMin;
   private final long originNanos;
 
   /** Threads whose {@code originNanos} differ serve their cohorts at different times. */
-  Cohorts(long intervalNanosMax, int cohortsMax, long originNanos) {
+  Cohorts(long intervalNanosMax, int cohortsMax, int threads, long originNanos) {
+    // Each cohort costs an encoding, so an interval that is longer to save CPU must not add any.
+    cohortGapNanosMin = GAP_NANOS_MIN * FeedLimits.THREADS_MAX / threads;
     this.cohortsMax = cohortsMax;
     this.intervalNanosMax = intervalNanosMax;
     this.originNanos = originNanos;
@@ -54,7 +57,7 @@ final class Cohorts<W> {
   /** Adds a watcher to the next turn of its cohort, which its {@code number} chooses. */
   void add(W watcher, int number, long wantedIntervalNanos, long nowNanos) {
     long interval = nearestStep(wantedIntervalNanos);
-    int cohorts = Math.clamp(interval / GAP_NANOS_MIN, 1, cohortsMax);
+    int cohorts = Math.clamp(interval / cohortGapNanosMin, 1, cohortsMax);
     long offset = interval * Math.floorMod(number, cohorts) / cohorts;
     long elapsed = nowNanos - originNanos;
     long turn = elapsed + interval - Math.floorMod(elapsed - offset, interval);

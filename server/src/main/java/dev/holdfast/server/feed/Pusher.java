@@ -60,7 +60,7 @@ final class Pusher implements AutoCloseable {
     long intervalNanos = limits.intervalMax().toNanos();
     long originNanos = System.nanoTime() - ThreadLocalRandom.current().nextLong(intervalNanos);
     cohorts =
-        new Cohorts<>(intervalNanos, Math.ceilDiv(COHORTS_MAX, limits.threads()), originNanos);
+        new Cohorts<>(intervalNanos, Math.ceilDiv(COHORTS_MAX, limits.threads()), limits.threads(), originNanos);
     loop.execute(Precedence::workInBulk);
   }
 

@@ -11,7 +11,7 @@ class CohortsTest {
   private static final long INTERVAL_MAX = 500 * MILLI;
 
   private long now = Long.MAX_VALUE - INTERVAL_MAX; // The clock wraps around during each test.
-  private final Cohorts<Integer> cohorts = new Cohorts<>(INTERVAL_MAX, 8, now);
+  private final Cohorts<Integer> cohorts = new Cohorts<>(INTERVAL_MAX, 8, 4, now);
 
   private record Turn(long gapNanos, List<Integer> watchers) {}
 
