@@ -86,7 +86,7 @@ public final class Precedence {
    */
   public static void demoteCompilers() {
     // A small host that is full because its code is cold would only stay so for longer.
-    if (Runtime.getRuntime().availableProcessors() >= 2 * CORNER_CORES_MIN) {
+    if (Boolean.getBoolean("nice") || Runtime.getRuntime().availableProcessors() >= 2 * CORNER_CORES_MIN) {
       forThreadsNamed("C[12] Compiler.*", threadId -> Kernel.setNice(threadId, BULK));
     }
   }
