@@ -53,7 +53,7 @@ Buyers go to any node, so one such host has 3% of them, and the p99. Half of a h
 | **Little inlining** below four cores | Ten hosts had it while ten did not. Since the run before, their idle time rose from 0.21 to 0.39 cores, and the others' went from 0.26 to 0.24. The loop takes a sixth more, and all but the compiler about 4% more, so a fleet that has long been warm loses by it | yes |
 | The first compiler alone | The last ten went from 0.39 to 0.45, but their loop took half as much again, and their feed twice as much | no |
 | Nice compilers on small hosts (29eba255) | Worse. The code stayed cold, and the other shows' typical p99 went from 0.9 s to 2.0 | no |
-| **Pushes a quarter as often** with one feed thread | In turns of four seconds: p50 from 74 ms to 53, and p99 from 1,917 to 799. A watcher's median lag is now 130 ms | yes |
+| **Pushes a quarter as often** with one feed thread | In turns of four seconds (6e77c67d): p50 from 74 ms to 53, and p99 from 1,917 to 799. A watcher's median lag is now 130 ms | yes |
 | **No gathering** among 33 | In turns: p50 from 53 ms to 33 in one run, and from 34 to 26 in another, where the owner paid 0.2 cores. Gatherers were two more chances to meet a full host. That 300 senders get 32 gatherers is arithmetic only | yes |
 | Heaps of 4 GB, and 8 on large hosts | The young collector fell from 0.08 cores to 0.025, and the owner's from 0.41 to 0.10. It is a setting, and we did not dare to change every node's footprint without timing its start and its idle memory | no |
 | **A soft limit of 1.75 GB** in the same heap | Half of that gain on the mean, and none on full hosts, where a collection takes 3 s. Not timed alone | yes |
