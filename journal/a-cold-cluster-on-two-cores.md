@@ -1,6 +1,6 @@
 # A cold cluster on two cores
 
-**Decision.** `holdfast cluster` rehearses for 2 s even with under two cores for each node. It used not to rehearse there at all.
+**Decision.** `holdfast cluster` rehearses for its full 20 s even with under two cores for each node. It used not to rehearse there at all.
 
 ## The problem
 
@@ -21,10 +21,18 @@ Two runs each of that sale, on two cores each of a busy machine. The first two s
 | 2 | only the first compiler | 0; 2,000 | 29; 32 | 11; 3 |
 | 2 | ten times the second compiler's thresholds | 98; 0 | 31; 28 | 5; 14 |
 | 3 | 96563515 | 0; 0 | 19; 20 | 17; 5 |
-| 3 | **a rehearsal of 2 s** | 0; 0 | 11; 13 | 239; 208 |
+| 3 | a rehearsal of 2 s | 0; 0 | 11; 13 | 239; 208 |
 | 3 | of 4 s | 0; 0 | 13; 17 | 164; 90 |
 | 3 | of 7 s | 0; 0 | 14; 17 | 131; 98 |
+| 4 | no rehearsal, the first under a profiler | 3,614; 1,517 | 32; 32 | 3; 2 |
+| 4 | none, and no short time slices | 0; 776 | 25; 32 | 37; 20 |
+| 4 | none, and a nice second compiler | 0; 1,898 | 19; 32 | 29; 7 |
+| 4 | a rehearsal of 2 s | 0; 155 | 25; 31 | 21; 4 |
+| 4 | of 10 s | 0; 0 | 24; 30 | 38; 35 |
+| 4 | **of 20 s** | 0; 0 | 20; 20 | 69; 40 |
 
-Our wrong guess was that one of the newest changes had broken it: the older commit fails as well. It left fewer unanswered, though, so the rationing may make such a backlog worse.
+Our first wrong guess was that one of the newest changes had broken it: the older commit fails as well. It left fewer unanswered, though, so the rationing may make such a backlog worse.
 
-The short rehearsal answers no request there, and only starts and stops its scratch cluster. It delays the start by 20 s on two cores. The test is unchanged.
+Our second was that 2 s would do. CI failed in the same way with that (206ce93e). The third set had probably flattered it: its sales began 20 s later, perhaps on a quieter machine. In the fourth, loops of idle priority kept the cores busy throughout.
+
+In the profile the compilers had 36% of a node's time, and the rest was flat and mostly in interpreted or first-tier code. So the cure only moves that work ahead of the first client. **It costs a small machine half a minute or more at each first start,** and the sale on two slow cores is still 20 s behind. The test and its two cores are unchanged.

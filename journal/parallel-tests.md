@@ -81,5 +81,5 @@ Outside CI, `WorkersTest` once saw three threads where two are allowed. By readi
 
 At 96563515 the whole run took 559 s, where it had taken 389.
 
-- `BenchIT` left buyers unanswered, because [its cluster was cold](a-cold-cluster-on-two-cores.md). The launcher was changed.
+- `BenchIT` left buyers unanswered, because [its cluster was cold](a-cold-cluster-on-two-cores.md). The launcher was changed. The first change was too small, and 206ce93e failed in the same way. Its two longest tests are now jobs of their own, on two cores each as before.
 - `LossAfterRestoreIT` found tickets that it had meant to lose. It chose an account whose replicas were all on three victims, but the first placement of 24 shards on six nodes is uneven. The balancer evened it out 20 s after the founding, a second before the kill, and so a copy survived. The test now waits for an even spread before it chooses. Its assertions are the same.

@@ -27,8 +27,8 @@ import picocli.CommandLine.Option;
     },
     footer = {
       "",
-      "Nodes rehearse for up to 20 s the first time, and briefly with fewer than two"
-          + " cores each. Override that with --node-option=--rehearsal=0s.",
+      "Nodes rehearse for up to 20 s the first time. Override that with"
+          + " --node-option=--rehearsal=0s.",
       "A node that was declared lost is not started again, and an empty coordinator is"
           + " rebuilt. To upgrade one node, give the new release's holdfast node its arguments"
           + " from cluster.json."

@@ -25,7 +25,6 @@ record Recipes(
     List<String> nodeOptions) {
 
   private static final long REHEARSAL_CORE_SECONDS = 120;
-  private static final long REHEARSAL_SECONDS_MIN = 2;
   private static final long REHEARSAL_SECONDS_MAX = 20;
 
   /** With so many cores for each, nodes use their heaps as on a large host. Otherwise, half. */
@@ -42,14 +41,8 @@ record Recipes(
     return node(number, name, List.of("--rehearsal", rehearsalSeconds(shape.nodes(), cores) + "s"));
   }
 
-  /**
-   * With under two cores for each node, a long rehearsal gains no more than a short one. With none,
-   * the first crowd can wait for half a minute (journal/a-cold-cluster-on-two-cores.md).
-   */
+  /** The fewer the cores, the longer a crowd waits for cold code: half a minute on two. */
   static long rehearsalSeconds(int nodes, int cores) {
-    if (cores < 2 * nodes) {
-      return REHEARSAL_SECONDS_MIN;
-    }
     long needed = Math.ceilDiv(REHEARSAL_CORE_SECONDS * nodes, cores);
     return Math.clamp(needed, NodeCommand.REHEARSAL.toSeconds(), REHEARSAL_SECONDS_MAX);
   }

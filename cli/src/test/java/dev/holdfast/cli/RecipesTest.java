@@ -10,6 +10,6 @@ class RecipesTest {
     assertThat(Recipes.rehearsalSeconds(3, 128)).isEqualTo(7);
     assertThat(Recipes.rehearsalSeconds(5, 32)).isEqualTo(19);
     assertThat(Recipes.rehearsalSeconds(12, 32)).isEqualTo(20);
-    assertThat(Recipes.rehearsalSeconds(5, 2)).isEqualTo(2);
+    assertThat(Recipes.rehearsalSeconds(5, 2)).isEqualTo(20);
   }
 }
