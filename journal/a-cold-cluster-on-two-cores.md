@@ -9,7 +9,7 @@ The show answered two requests a second, of 370, for its first ten seconds. The 
 
 ## Options
 
-Two runs each of that sale, on two cores each of a busy machine. The first two sets lack the wiped follower. Compare rows only within a set.
+Two or three runs each of that sale, on two cores each of a busy machine. The first two sets lack the wiped follower. Compare rows only within a set.
 
 | set | | unanswered | p99, s | answers a second in the first ten |
 |---|---|---|---|---|
@@ -29,10 +29,15 @@ Two runs each of that sale, on two cores each of a busy machine. The first two s
 | 4 | none, and a nice second compiler | 0; 1,898 | 19; 32 | 29; 7 |
 | 4 | a rehearsal of 2 s | 0; 155 | 25; 31 | 21; 4 |
 | 4 | of 10 s | 0; 0 | 24; 30 | 38; 35 |
-| 4 | **of 20 s** | 0; 0 | 20; 20 | 69; 40 |
+| 4 | of 20 s | 0; 0 | 20; 20 | 69; 40 |
+| 5 | no rehearsal | 1,788; 440; 973 | 32; 32; 32 | 10; 19; 0 |
+| 5 | none, and no short time slices | 450; 141 | 32; 31 | 15; 8 |
+| 5 | the same, and a nice second compiler | 188; 957 | 32; 32 | 7; 8 |
+| 5 | **a rehearsal of 20 s** | 0; 0; 0 | 19; 22; 22 | 108; 101; 86 |
+| 5 | the same, and no short time slices | 0; 0 | 22; 27 | 43; 55 |
 
 Our first wrong guess was that one of the newest changes had broken it: the older commit fails as well. It left fewer unanswered, though, so the rationing may make such a backlog worse.
 
-Our second was that 2 s would do. CI failed in the same way with that (206ce93e). The third set had probably flattered it: its sales began 20 s later, perhaps on a quieter machine. In the fourth, loops of idle priority kept the cores busy throughout.
+Our second was that 2 s would do. CI failed in the same way with that (206ce93e). The third set had probably flattered it: its sales began 20 s later, perhaps on a quieter machine. The fourth was disturbed by a heavy load that ended half way. Only in the fifth were the cores equally busy throughout, with loops of idle priority.
 
-In the profile the compilers had 36% of a node's time, and the rest was flat and mostly in interpreted or first-tier code. So the cure only moves that work ahead of the first client. **It costs a small machine half a minute or more at each first start,** and the sale on two slow cores is still 20 s behind. The test and its two cores are unchanged.
+In the profile the compilers had 36% of a node's time, and the rest was flat and mostly in interpreted or first-tier code. So the cure only moves that work ahead of the first client. **It costs a small machine up to a minute at each first start,** and the sale on two slow cores is still 20 s behind. The test and its two cores are unchanged.
