@@ -36,7 +36,7 @@ Each row is one profile, of three real nodes on ten cores of a crowded machine. 
 - **An answer still waits for memory.** Finding its hold and its timer in the ring cost about what finding them in the tables had.
 - The same commit fetches the memory of a mailbox's new events together, which took 0.84 µs, [much as before](the-turns-machinery.md), and asks the queues for work only every 0.2 ms while requests wait. Neither was timed alone.
 
-## Built, and not measured: a pipeline (308d51a3)
+## A pipeline (308d51a3)
 
 The loop makes each request's key and digest, and another thread merges and encodes the section, by the batch. Only a hot object does so. By the first profile that can take about 2.5 µs off the thread at most.
 Parsing, replies and call bodies must stay, since they run the author's code and may undo the turn. The tables must stay too, since every turn reads them.
@@ -46,6 +46,8 @@ and 5 starts a batch only every 0.5 ms. 319230f1 has the same meter on the old t
 
 Its one run gave no figures. Both commits, side by side on ten cores each, were offered 15,000 a second, and collapsed alike: 10,233 and 9,967 granted, with a p99 of 25 and 26 s and 910 and 1,320 unanswered.
 **The pipeline's commit also failed its audit, with seven wrong answers.** The four that the result explains are holds still held 1.2 to 1.4 s after their time. [An overloaded sale has shown that before](carrying-the-sale.md#open-questions), but the old tables did not in this run, and we have not ruled out these changes.
+
+[On a quiet machine](timing-the-release.md#a-second-design-of-the-hot-thread) the pipeline later lost, and the ring looked better than it does here.
 
 ## Wrong guess
 

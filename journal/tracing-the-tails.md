@@ -79,7 +79,7 @@ Settings took turns every 1.5 s within the second of the sales above:
 | busy loops too | 4.7 | 15.3 | 47 |
 
 The run that was pinned from outside points the same way. Despite its steal it had the best later seconds of its table and no unexplained stretch, and its connections stayed on the loops, which saved about a core.
-But that is two runs, and the trial on a quiet host was the spoilt one. A thread that a pinned one starts also inherits its one core, which that commit undoes only for the threads that carry requests. **Time this first.**
+But that is two runs, and the trial on a quiet host was the spoilt one. A thread that a pinned one starts also inherits its one core, which that commit undoes only for the threads that carry requests. [Three later pairs of runs](timing-the-release.md#pinning) showed no clear gain.
 
 ## Watchers
 
