@@ -132,3 +132,25 @@ A reviewer who wrote none of it read every change to an existing test, plant, ju
 | all others | New cases, renames, or helpers that were moved |
 
 The reviewer's own four corrections of the outside check were reviewed by others: see [its verdicts](../faults/outside/verdicts.md#at-d8d7fdef-and-just-after).
+
+## The fourth review
+
+A reviewer who wrote none of it read every change to an existing test, plant, judge or benchmark from 6e8c05cd to 206ce93e. Old forms were not run again, and the counts of failing salts are their author's.
+
+| what changed | verdict |
+|---|---|
+| a case of `BalancingTest` was withdrawn (ed5b9592) | Good cause. It tested only the rule of ff314fb3, which went with it. The test and `OwnerMoves` were then exactly as before that rule |
+| `ThriftStoriesTest` left a follower's sync out of a wait (f5eae36e) | **Weaker,** since what it left out had no bound, so a follower could dawdle. It now has one (29e299ab). The whole wait may be 20.4 ms, not 15, but only if that sync is slow |
+| `LogStoriesTest` makes each run's last hold a second later | **Narrower,** with good cause: it failed 82 of 200 salts for a tail that is rightly copied once. The bound is the same, but it no longer covers a kill just after a burst |
+| `StallStoryTest`, `LostAnswerStoriesTest`, `TakeoverStoriesTest` | As strict. Each now makes sure of the setting that it had left to the dice, and asserts the same |
+| `CatchUpStoriesTest`, `ReplicaStoriesTest` | As strict about data. Their setup may now repeat a request for 50 ms |
+| `BacklogStoriesTest`, `PaceStoriesTest` | As strict. Only refusals from before the first show exists are left out, and the second now counts 503 too |
+| `MisbehavingServiceTest` no longer wants doubt after one thread's stall on HTTP/1.1 (4e4b5944) | Good cause. Its successors cover every wire, and also demand that an answer is read. **Reading that change found a gap:** one ping could end the wait for an HTTP/2 socket to drain, so a timer could pass an approval. Mended in 6008aad2 |
+| `ForumJudge`, `ForumSimulation` (7de456a0) | Stricter. Rules were added, and a third of the questions became forms |
+| `StealWatchTest` | It follows a new policy, and pins it as exactly as the old one |
+| the benchmark's watchers give up unacknowledged bytes after 8 s (fdab020a) | No kinder. That is their keep-alive's limit, and the kernel of a paused node still acknowledges |
+| `bench/fleet.py` gives all nodes one name for the provider (02e99f26) | The same load. Relays now apply pushes, so its figures cannot be compared with earlier ones |
+| the plant `early-payment` | The same bug |
+| `LossAfterRestoreIT` waits for an even spread before it picks its victims (66c59e2f) | As strict. It makes sure that the loss which it is about takes place |
+| `RecipesTest`; the benchmark's rate for each second (bffdd255) | The first pins a new policy. The second is stricter, since requests that were given up no longer count |
+| all others | New cases, or new parameters with the old values |
