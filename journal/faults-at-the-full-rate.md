@@ -1,6 +1,7 @@
 # Faults at the full rate
 
 [Failing at peak](failing-at-peak.md) had figures mostly at half the sale's rate. This entry has the causes that were found, and the cures that were tried. **At the full rate [no row is met](#the-table), and the sale could collapse.** That has [its own entry](a-crowd-that-comes-back.md).
+The late holds probably came from [one thread that stalls](one-thread-that-stalls.md#the-cure).
 Waits are those of buyers at the nodes that were not struck. A second's p99 is rounded up to 10, 15, 20, 30, 50, 70, 100 ms and so on.
 Unless a run is called whole, it had three or four nodes and their load on ten cores of a crowded machine, and **was not audited**: answers were checked only as they came.
 
