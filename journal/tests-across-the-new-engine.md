@@ -135,7 +135,7 @@ The reviewer's own four corrections of the outside check were reviewed by others
 
 ## The fourth review
 
-A reviewer who wrote none of it read every change to an existing test, plant, judge or benchmark from 6e8c05cd to 206ce93e. Old forms were not run again, and the counts of failing salts are their author's.
+A reviewer who wrote none of it read every change to an existing test, plant, judge or benchmark from 6e8c05cd to 729f496c. Old forms were not run again, and the counts of failing salts are their author's.
 
 | what changed | verdict |
 |---|---|
