@@ -44,6 +44,46 @@ class CatchUpStoriesTest extends Stories {
   }
 
   @Test
+  void aReplicaGetsAllThatWasArchivedThoughItsShardHasFallenQuiet() {
+    settings = Tuning.with(settings, "windowBytes", 1L << 20);
+    cMissesManyHolds();
+    assertThat(archive(a).blockCount()).isPositive();
+    pass(seconds(5));
+
+    restart(c);
+    pass(seconds(2));
+
+    assertThat(status(c).end()).isEqualTo(status(a).end());
+    assertThat(count(Moment.SNAPSHOT_STARTED)).isZero();
+    cHasEveryHold();
+  }
+
+  @Test
+  void aReplicaThatHasRestartedIsNotInSyncWhileItLacksOneHoldFromBefore() {
+    givenReplicas(3);
+    c.kill();
+    sell(1);
+    withhold(to(c).and(any(Message.Append.class)));
+
+    restart(c);
+
+    assertThat(world.scheduler.runUntil(() -> status(a).isAtFullStrength(), seconds(5))).isFalse();
+    itEndsWell();
+  }
+
+  @Test
+  void aReplicaThatHasLackedOneHoldForSecondsIsNotInSync() {
+    givenReplicas(3);
+    withhold(to(c).and(any(Message.Append.class)));
+
+    sell(1);
+    pass(millis(3100));
+
+    assertThat(status(a).inSync()).containsExactlyInAnyOrder(a.id(), b.id());
+    itEndsWell();
+  }
+
+  @Test
   void aNewOwnerHasArchivedThemToo() {
     cMissesManyHolds();
     a.node().orElseThrow().post(node -> node.replicator().handOver(0, b.id()));

@@ -5,6 +5,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
@@ -115,6 +116,30 @@ class DonorStoriesTest extends Stories {
     pass(settings.repairGraceNanos() + seconds(1));
 
     assertThat(donor.node().orElseThrow().store().openExports()).isZero();
+    theSpareGetsEveryHoldFromSnapshots(2);
+  }
+
+  /**
+   * The spare takes the parts for its donor's, and has no more use for that transfer after them.
+   */
+  @Test
+  void aDonorThatBecomesTheOwnerAndStartsOverGetsPastALostLastReceipt() {
+    settings = settings.withRepair(millis(250), settings.repairBytesPerSecond());
+    Withheld rest = givenASpareInTheMiddleOfItsSnapshot();
+    Machine heir = donor();
+    withhold(any(Message.CopyFrom.class));
+    var run = heir.node().orElseThrow().replicator().self();
+    world.cluster.coordinator().overrule(record().claimedBy(run));
+    pass(seconds(1));
+    Withheld lastReceipt =
+        withhold(any(Message.SnapshotReceipt.class).and(_ -> count(Moment.SNAPSHOT_INSTALLED) > 0));
+
+    rest.stop();
+    await(() -> !lastReceipt.frames.isEmpty());
+    lastReceipt.stop();
+    pass(seconds(2));
+
+    assertThat(status(d).trust()).isEqualTo(Trust.TRUSTED);
     theSpareGetsEveryHoldFromSnapshots(2);
   }
 

@@ -57,6 +57,11 @@ final class AppendStream {
     return sent < log.base().position();
   }
 
+  /** Whether the next entries to send are in memory. Only {@link #ship} sends any others. */
+  boolean isInMemory() {
+    return sent >= log.evicted();
+  }
+
   boolean hasUnsent() {
     return sent < replica.copy.written();
   }
@@ -96,7 +101,7 @@ final class AppendStream {
 
   /** Sends the committed entries that the member lacks. Nobody waits for their acknowledgment. */
   void shipUnawaited() {
-    if (sent >= log.evicted() && sent < committed() && hasWindow()) {
+    if (isInMemory() && sent < committed() && hasWindow()) {
       send(log.slice(sent, committed(), host.settings.batchBytes()), sentRound, false);
     }
   }
@@ -116,7 +121,7 @@ final class AppendStream {
 
   /** Returns no entries while they are being read from the archive, or wait for their turn. */
   private List<Entry> nextBatch() {
-    if (sent >= log.evicted()) {
+    if (isInMemory()) {
       return log.slice(sent, log.end(), host.settings.batchBytes());
     }
     if (archive == null && host.liveness.isUp(node)) {

@@ -15,6 +15,8 @@ final class Contact {
   /** Where the owner's log ended when it first heard from this run (D3). */
   final long trustAt;
 
+  final Recency recency;
+
   /** The member has synced the owner's log up to here. It never goes back. */
   long acknowledged;
 
@@ -29,9 +31,10 @@ final class Contact {
   /** Whether it has proved slower than the shard's writes, and has not caught up since. */
   boolean isLeftBehind;
 
-  Contact(Peer peer, long incarnation, long trustAt) {
+  Contact(Peer peer, long incarnation, long trustAt, long now) {
     this.disk = peer.replica();
     this.addressee = new Message.Addressee(peer.run(), incarnation);
     this.trustAt = trustAt;
+    recency = new Recency(trustAt, now);
   }
 }

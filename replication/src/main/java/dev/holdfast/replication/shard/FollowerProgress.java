@@ -29,6 +29,9 @@ final class FollowerProgress {
   /** Several times what a lingering append, its sync and its acknowledgment may take. */
   private static final long EXCUSED_NANOS = 10 * Piggyback.WAIT_NANOS_MAX;
 
+  /** A member that lacks an entry for so many silences after its commit is not close behind. */
+  private static final int LATE_SILENCES = 5;
+
   private final Replica replica;
   private final Host host;
   private final ShardLog log;
@@ -136,8 +139,12 @@ final class FollowerProgress {
     return contact != null && contact.isLeftBehind;
   }
 
+  /** Whether the member lacks little, and nothing old or from before it was first heard from. */
   boolean isCloseBehind() {
+    long lateNanos = LATE_SILENCES * host.settings.silenceNanos();
     return state instanceof Replicate
+        && contact != null
+        && contact.recency.holdsAllFromBefore(host.now() - lateNanos)
         && host.liveness.isUp(node)
         && retained.weight(acknowledged(), replica.copy.committed()) <= host.settings.windowBytes();
   }
@@ -161,6 +168,7 @@ final class FollowerProgress {
   }
 
   void tick() {
+    observeRecency();
     if (seeding != null) {
       review(seeding);
     }
@@ -187,6 +195,7 @@ final class FollowerProgress {
   boolean isSteady() {
     return state instanceof Replicate(var stream)
         && !stream.wantsAck()
+        && stream.isInMemory()
         && seeding == null
         && !isNewcomer()
         && isCloseBehind();
@@ -274,7 +283,7 @@ final class FollowerProgress {
       return; // It may speak for a copy that was removed and deleted before the node joined again.
     }
     if (contact == null || promise.incarnation() > contact.addressee.incarnation()) {
-      contact = new Contact(from, promise.incarnation(), log.end());
+      contact = new Contact(from, promise.incarnation(), log.end(), host.now());
       seeding = null;
       stop();
     } else if (promise.incarnation() < contact.addressee.incarnation()) {
@@ -289,6 +298,7 @@ final class FollowerProgress {
     if (agreed >= log.base().position()) {
       contact.acknowledged = agreed;
       needsAfter = agreed;
+      observeRecency();
       become(new Replicate(new AppendStream(replica, node, contact, repairPace)));
       replica.flushSoon();
     } else if (!contact.hasTriedDonor && host.speaks(node, Message.CopyFrom.LINK_VERSION)) {
@@ -405,6 +415,7 @@ final class FollowerProgress {
     if (ack.position() > contact.acknowledged) {
       contact.acknowledged = ack.position();
       needsAfter = ack.position();
+      observeRecency();
       if (retained.weight(needsAfter, log.end())
           <= AppendStream.catchUpWindowBytes(host.settings)) {
         excusedUntil = host.now() + EXCUSED_NANOS;
@@ -418,6 +429,12 @@ final class FollowerProgress {
       if (hasUnsent()) {
         replica.flushSoon();
       }
+    }
+  }
+
+  private void observeRecency() {
+    if (contact != null) {
+      contact.recency.observe(contact.acknowledged, replica.copy.committed(), host.now());
     }
   }
 

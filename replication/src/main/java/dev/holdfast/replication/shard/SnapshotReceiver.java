@@ -41,6 +41,10 @@ final class SnapshotReceiver {
       staging = true;
       store.clearStaging(replica.shard());
     }
+    LogPoint last = part.last();
+    if (part.transfer() != transfer && last != null && !replica.copy.lacks(last)) {
+      confirm(sender, receiptOf(part)); // Another receiver installed it, and its receipt was lost.
+    }
     if (part.transfer() != transfer || inHand.contains(part.sequence())) {
       return;
     }
