@@ -12,6 +12,7 @@ groups:
           summary: "No node of the cluster is running, or none can be scraped."
           runbook: docs/runbook.md#holdfastclusterdown
 
+      # An owner keeps a shard sealed until its data is restored and converted.
       - alert: HoldfastShardsShut
         expr: max by (job) (holdfast_shards) - sum by (job) (holdfast_owned_shards - holdfast_sealed_shards) > 0
         for: 1m

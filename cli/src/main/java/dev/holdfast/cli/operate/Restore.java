@@ -7,6 +7,7 @@ import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +43,7 @@ final class Restore {
   private final Map<Integer, Integer> falseStarts = new ConcurrentHashMap<>();
   private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
   private final AtomicInteger timeOuts = new AtomicInteger();
+  private final Map<String, Long> conversionSteps = new HashMap<>();
   private int atOnce = AT_ONCE_MAX;
   private volatile long movedAtNanos;
   private volatile String lastFailure = "No node owns them.";
@@ -101,6 +103,7 @@ final class Restore {
       var survey = RestoreSurvey.take(admin, cluster, this::note);
       requireReaders(survey);
       survey.open.forEach(progress::finished);
+      survey.conversionSteps.forEach(this::noteConversion);
       int left = manifest.shards().size() - survey.open.size();
       if (left == 0) {
         return survey;
@@ -115,6 +118,14 @@ final class Restore {
           survey.sealed.entrySet(), atOnce, it -> load(cluster, it.getKey(), it.getValue()));
       narrowIfCrowded(survey.sealed.size());
       Thread.sleep(PAUSE);
+    }
+  }
+
+  /** A shard that has been loaded may take minutes to convert. */
+  private void noteConversion(String node, long steps) {
+    Long before = conversionSteps.put(node, steps);
+    if (before != null && steps > before) {
+      movedAtNanos = nanos.getAsLong();
     }
   }
 

@@ -28,6 +28,9 @@ final class RestoreSurvey {
   /** The latest format that each node can read, by name, or 0 if its build does not say. */
   final Map<String, Integer> formats = new ConcurrentSkipListMap<>();
 
+  /** By name, a count that rises while the node converts rows of an earlier format. */
+  final Map<String, Long> conversionSteps = new ConcurrentSkipListMap<>();
+
   private final String cluster;
 
   private RestoreSurvey(String cluster) {
@@ -73,6 +76,7 @@ final class RestoreSurvey {
       throw new IOException(node.name() + ": a node of another cluster has its address.");
     }
     formats.put(node.name(), Objects.requireNonNullElse(standing.format(), 0));
+    conversionSteps.put(node.name(), Objects.requireNonNullElse(standing.conversionSteps(), 0L));
     standing.sealed().forEach(shard -> sealed.put(shard, node));
     open.addAll(standing.open());
     emptied.addAll(standing.emptied());

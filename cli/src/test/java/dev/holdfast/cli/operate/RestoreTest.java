@@ -104,7 +104,8 @@ class RestoreTest {
                   open ? none : shard,
                   open ? shard : none,
                   none,
-                  none));
+                  none,
+                  0L));
       default -> load(path);
     };
   }

@@ -36,6 +36,9 @@ class SlowRestoreTest {
   private final AtomicInteger timeOutsLeft = new AtomicInteger();
   private final Set<Integer> open = ConcurrentHashMap.newKeySet();
   private final List<String> steps = new ArrayList<>();
+  private final AtomicLong conversionSteps = new AtomicLong();
+  private final AtomicInteger conversionMinutesLeft = new AtomicInteger();
+  private volatile int stepsPerMinute = 1;
   private FakeAdminPort port;
 
   @BeforeEach
@@ -69,6 +72,30 @@ class SlowRestoreTest {
     assertThatIOException().isThrownBy(this::restore).withMessageContaining("not open yet");
   }
 
+  @Test
+  void aConversionThatGetsOnIsWaitedForHoweverLongItTakes() throws Exception {
+    conversionMinutesLeft.set(10);
+
+    assertThat(restore()).isTrue();
+  }
+
+  @Test
+  void butNotOneThatStandsStill() {
+    conversionMinutesLeft.set(10);
+    stepsPerMinute = 0;
+
+    assertThatIOException().isThrownBy(this::restore).withMessageContaining("not open yet");
+  }
+
+  private List<Integer> converted() {
+    if (open.isEmpty() || conversionMinutesLeft.getAndDecrement() <= 0) {
+      return List.copyOf(open);
+    }
+    nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+    conversionSteps.addAndGet(stepsPerMinute);
+    return List.of();
+  }
+
   private boolean restore() throws IOException, InterruptedException {
     var backup = new BackupFolder(folder.resolve("backup"));
     backup.create();
@@ -91,7 +118,14 @@ class SlowRestoreTest {
       case "/restore" ->
           Optional.of(
               new Imports.Standing(
-                  "new", "backup", Manifest.FORMAT, sealed, List.copyOf(open), none, none));
+                  "new",
+                  "backup",
+                  Manifest.FORMAT,
+                  sealed,
+                  converted(),
+                  none,
+                  none,
+                  conversionSteps.get()));
       default -> load(path.substring("/restore/new/shards/".length()));
     };
   }

@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -77,6 +78,16 @@ public final class Folders {
   public static List<Path> list(Path folder) throws IOException {
     try (var files = Files.list(folder)) {
       return files.sorted().toList();
+    }
+  }
+
+  /** Returns the size of all files in a folder and below it, or 0 if it is not there. */
+  public static long bytesIn(Path folder) throws IOException {
+    if (Files.notExists(folder)) {
+      return 0;
+    }
+    try (var paths = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return paths.filter(Files::isRegularFile).mapToLong(file -> file.toFile().length()).sum();
     }
   }
 

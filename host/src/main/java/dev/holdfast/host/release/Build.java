@@ -18,7 +18,7 @@ import java.util.Properties;
  *     cluster has switched on, and reads every earlier one.
  */
 public record Build(String release, String commit, Versions links, Versions formats) {
-  private static final Versions LINKS = new Versions(8, 10);
+  private static final Versions LINKS = new Versions(8, 11);
   private static final Versions FORMATS = new Versions(6, 6);
 
   public static final Build CURRENT = current();

@@ -7,7 +7,6 @@ import dev.holdfast.runtime.state.Rows;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,22 +23,19 @@ public final class Migration {
   /** A row that would take an entry past this begins the next. */
   private static final int ENTRY_BYTES = Ownership.ENTRY_BYTES_MAX / 4;
 
-  private static final long NO_ENTRY = Long.MAX_VALUE;
-
   private final Ownership ownership;
   private final ShardStore store;
   private final RuntimePorts ports;
   private final ArrayDeque<Converter> converters;
-  private final BooleanSupplier shortOfDisk;
   private final Runnable onDone;
 
   /** Where the first of the converters goes on, or null if it has not begun. */
   private @Nullable Key cursor;
 
-  private long awaitedPosition = NO_ENTRY;
-  private List<byte[]> awaitingRoom = List.of();
+  private boolean isReading;
+  private long lastPosition;
   private long loggedBytes;
-  private boolean fenced;
+  private boolean isStopped;
 
   /** Makes a migration that runs {@code converters} in their order, and then {@code onDone}. */
   public Migration(
@@ -47,18 +43,33 @@ public final class Migration {
       ShardStore store,
       RuntimePorts ports,
       List<Converter> converters,
-      BooleanSupplier shortOfDisk,
       Runnable onDone) {
     this.ownership = ownership;
     this.store = store;
     this.ports = ports;
     this.converters = new ArrayDeque<>(converters);
-    this.shortOfDisk = shortOfDisk;
     this.onDone = onDone;
   }
 
-  /** Looks for former rows. The store must have the whole log. */
-  public void start() {
+  /** On a worker: returns whether a shard has any row for one of these converters. */
+  public static boolean isNeeded(ShardStore store, List<Converter> converters) {
+    return converters.stream()
+        .map(Converter::prefix)
+        .anyMatch(prefix -> store.scan(prefix, prefix.end(), 1).isFull());
+  }
+
+  /** The store must have an entry before the next is made, since a converter may read from it. */
+  boolean isBusy() {
+    return isReading || ownership.applied() < lastPosition;
+  }
+
+  boolean canStep() {
+    return !isBusy() && ownership.hasRoomForNewWrites();
+  }
+
+  /** Makes the next entry and logs it, or finds that all is done. */
+  void step() {
+    isReading = true;
     ports
         .workers()
         .execute(() -> {
@@ -67,32 +78,15 @@ public final class Migration {
         });
   }
 
-  /** Goes on once the store has the last entry, since a converter may read what that wrote. */
-  public void advanced() {
-    if (ownership.applied() >= awaitedPosition) {
-      awaitedPosition = NO_ENTRY;
-      start();
-    }
-  }
-
-  /** Goes on, if it was waiting for room on the disks and they now have some. */
-  public void disksChanged() {
-    if (!awaitingRoom.isEmpty() && !shortOfDisk.getAsBoolean()) {
-      List<byte[]> entries = awaitingRoom;
-      awaitingRoom = List.of();
-      log(entries);
-    }
-  }
-
-  /** Stops for good. */
-  public void fence() {
-    fenced = true;
+  void stop() {
+    isStopped = true;
   }
 
   private void log(List<byte[]> entries) {
-    if (fenced) {
+    if (isStopped) {
       return;
     }
+    isReading = false;
     if (entries.isEmpty()) {
       if (loggedBytes > 0) {
         LOG.info("Shard {} has converted {} bytes to the new layout", store.shard(), loggedBytes);
@@ -100,18 +94,12 @@ public final class Migration {
       onDone.run();
       return;
     }
-    // The store frees the former rows' space only later, and a full disk stops its node.
-    if (shortOfDisk.getAsBoolean()) {
-      LOG.warn("Shard {} stays shut until its disks have room to convert its data", store.shard());
-      awaitingRoom = entries;
-      return;
-    }
     if (loggedBytes == 0) {
       LOG.info("Shard {} converts its data to the new layout before it serves", store.shard());
     }
     for (byte[] entry : entries) {
       loggedBytes += entry.length;
-      awaitedPosition = ownership.append(entry);
+      lastPosition = ownership.append(entry);
     }
   }
 

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One of a {@link Lane}'s tables, which knows how many rows it has and where they begin. So an
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * way. Reading skips those. That is known only in memory, so the next activation reads them again.
  */
 public final class Index {
+  private static final Logger LOG = LoggerFactory.getLogger(Index.class);
+
   /** The empty key, which is below all others. */
   public static final Key START = new Key(new byte[0]);
 
@@ -143,7 +147,10 @@ public final class Index {
     Key floorBefore = floor();
     // Beyond the last untaken row may lie the tombstones of all that has passed a backlog.
     List<Row> rows = rowsIn(cursor, END, Math.clamp(size - taken.size + 2L * skipped, 1, limit));
-    Invariant.check(!rows.isEmpty(), "a table has fewer rows than its wake row says");
+    if (rows.isEmpty()) {
+      believeRows();
+      return;
+    }
     Key next = rows.getLast().key.successor();
     skipped = 0;
     for (Row row : rows) {
@@ -226,6 +233,21 @@ public final class Index {
   /** Makes an ordinary row of one that an earlier turn added unlisted. */
   void list(ItemNumber number, byte[] value) {
     Objects.requireNonNull(unlisted).list(number, value);
+  }
+
+  /**
+   * The wake row only describes the table, so it gives way if it counts rows that are not there.
+   */
+  private void believeRows() {
+    LOG.warn("Correcting a wake row, which counts more {} than its object has", lane.kind());
+    List<Row> passed = rowsIn(START, floor(), 1);
+    if (passed.isEmpty()) {
+      resize(taken.size, cursor);
+      Index entries = lane.table(Lane.Table.ENTRIES);
+      entries.resize(Schedule.countPlaces(lane), entries.cursor);
+    } else {
+      resize(size, passed.getFirst().key);
+    }
   }
 
   private void grow(Key key) {

@@ -97,6 +97,10 @@ public final class Schedule {
   public void remove(Entry entry) {
     entries.remove(entry.name);
     lane.table(entry.state).remove(entry.place());
+    if (entry.isParked()) {
+      // Nothing else reads that table from its start, which is what checks its count.
+      lane.table(entry.state).read(1, _ -> false);
+    }
   }
 
   /** Adds an entry in place of {@code old}, if there is one. */
@@ -137,6 +141,14 @@ public final class Schedule {
   public long firstTakenMillis() {
     Key place = waiting.firstTaken();
     return place == null ? Lane.NEVER : timeOf(place);
+  }
+
+  /** Returns how many entries a lane must have, since each has one place. */
+  static long countPlaces(Lane lane) {
+    return lane.sizeOf(Lane.Table.WAITING)
+        + lane.sizeOf(Lane.Table.PARKED)
+        + lane.sizeOf(Lane.Table.BLOCKED_BY_CALL)
+        + lane.sizeOf(Lane.Table.BLOCKED_BY_TIME);
   }
 
   private static long timeOf(Key place) {

@@ -48,6 +48,10 @@ public final class SealedShard {
    */
   public long load(int chunk, byte[] changes) {
     Invariant.check(hasChunks(chunk), "a chunk of a backup came before an earlier one");
+    if (chunksLogged == 0) {
+      // What an earlier owner loaded is not known to be as the backup has it.
+      append(Origin.deletingAll().toBytes());
+    }
     long position = append(changes);
     chunksLogged = Math.max(chunksLogged, chunk + 1);
     return position;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The runtime's side of one ownership, from its start to its fence. It reads the shard's head, and
  * then opens a {@link ShardEngine}; or first a {@link SealedShard}, if a backup's data is still to
- * come.
+ * come, and a {@link Migration}, if it has rows of an earlier format.
  */
 final class ShardLifecycle implements OwnershipListener {
   private final Ownership ownership;
@@ -27,7 +27,7 @@ final class ShardLifecycle implements OwnershipListener {
   private final Shards node;
   private @Nullable ShardEngine engine;
   private @Nullable SealedShard seal;
-  private @Nullable Migration migration;
+  private boolean isConverted;
   private boolean fenced;
 
   ShardLifecycle(Ownership ownership, ShardStore store, Shards node) {
@@ -36,22 +36,20 @@ final class ShardLifecycle implements OwnershipListener {
     this.node = node;
   }
 
-  /** Opens the shard, once any rows of the former layout have been converted. */
+  /** Looks at what the store has. It must have the whole log. */
   void start() {
-    migration =
-        new Migration(
-            ownership,
-            store,
-            node.ports(),
-            converters(),
-            () -> node.isShortOfDisk(store.shard()),
-            this::readHead);
-    node.onConverting(store.shard(), migration);
-    migration.start();
+    RuntimePorts ports = node.ports();
+    ports
+        .workers()
+        .execute(() -> {
+          Head head = Head.read(store);
+          boolean hasFormerRows = !isConverted && Migration.isNeeded(store, converters());
+          ports.loop().execute(() -> open(head, hasFormerRows));
+        });
   }
 
   /** They run in this order. */
-  private List<Converter> converters() {
+  private static List<Converter> converters() {
     var all =
         new ArrayList<Converter>(
             List.of(new FormerRestrictions(), new FormerRequestKeys(), new FormerObjects()));
@@ -59,26 +57,27 @@ final class ShardLifecycle implements OwnershipListener {
     return all;
   }
 
-  private void readHead() {
-    migration = null;
-    RuntimePorts ports = node.ports();
-    ports
-        .workers()
-        .execute(() -> {
-          Head head = Head.read(store);
+  private void onConverted() {
+    isConverted = true;
+    node.migrations().remove(store.shard());
+    node.migrations().advance();
+    start();
+  }
 
-          ports.loop().execute(() -> open(head));
-        });
+  private void onRestored() {
+    seal = null;
+    node.onUnsealed(store.shard());
+    start();
   }
 
   @Override
   public void advanced() {
     if (engine != null) {
       engine.advanced();
-    } else if (migration != null) {
-      migration.advanced();
     } else if (seal != null) {
       seal.advanced();
+    } else {
+      node.migrations().advance();
     }
   }
 
@@ -99,15 +98,12 @@ final class ShardLifecycle implements OwnershipListener {
     if (seal != null) {
       seal.fence();
     }
-    if (migration != null) {
-      migration.fence();
-    }
     if (engine != null) {
       engine.fence();
     }
   }
 
-  private void open(Head head) {
+  private void open(Head head, boolean hasFormerRows) {
     if (fenced) {
       return;
     }
@@ -120,6 +116,13 @@ final class ShardLifecycle implements OwnershipListener {
       }
       restores.save(store.shard(), origin);
     }
+    // Only a whole shard is converted: the rest of a backup would come with the same rows again.
+    if (hasFormerRows) {
+      var migration =
+          new Migration(ownership, store, node.ports(), converters(), this::onConverted);
+      node.migrations().add(store.shard(), migration);
+      return;
+    }
     engine = new ShardEngine(ownership, store, head, node);
     node.onServing(store.shard(), engine);
   }
@@ -129,7 +132,7 @@ final class ShardLifecycle implements OwnershipListener {
     if (fenced) {
       return;
     }
-    var sealed = new SealedShard(ownership, this::start);
+    var sealed = new SealedShard(ownership, this::onRestored);
     seal = sealed;
     restoredBefore.ifPresentOrElse(sealed::finishEmpty, () -> node.onSealed(store.shard(), sealed));
   }

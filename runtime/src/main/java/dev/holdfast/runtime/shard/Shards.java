@@ -15,7 +15,7 @@ import dev.holdfast.runtime.forward.Reception;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.message.NodeMessages;
-import dev.holdfast.runtime.migration.Migration;
+import dev.holdfast.runtime.migration.Migrations;
 import dev.holdfast.runtime.parking.ParkedEvents;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -65,8 +65,8 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final NodeMessages messages;
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
-  private final Map<Integer, Migration> converting = new LinkedHashMap<>();
   private Set<Integer> shortOfDisk = Set.of();
+  private final Migrations migrations = new Migrations(shard -> shortOfDisk.contains(shard));
   private @Nullable RestoreRegistry restores;
 
   /**
@@ -157,7 +157,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   public void refuseWritesIn(Set<Integer> shards) {
     shortOfDisk = shards;
     served.forEach((shard, engine) -> engine.setShortOfDisk(shards.contains(shard)));
-    converting.values().forEach(Migration::disksChanged);
+    migrations.advance();
   }
 
   /** Does whatever has come due. */
@@ -168,6 +168,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     replyNotifier.tick(now);
     socketSessions.tick(now);
     dispatchers.tick();
+    migrations.advance();
     served.values().forEach(engine -> engine.tick(now));
     activations.supervision().inspect(now, ports.workersSpin().getAsBoolean());
     activations.evict(now);
@@ -244,6 +245,21 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     return Collections.unmodifiableSortedMap(sealed);
   }
 
+  /** Returns how far this node has got with opening a shard. */
+  public Stage stageOf(int shard) {
+    if (served.containsKey(shard)) {
+      return Stage.OPEN;
+    } else if (migrations.has(shard)) {
+      return shortOfDisk.contains(shard) ? Stage.AWAITING_DISK : Stage.CONVERTING;
+    }
+    return sealed.containsKey(shard) ? Stage.SEALED : Stage.CLOSED;
+  }
+
+  /** Returns the conversions of shards that have rows of an earlier format. */
+  public Migrations migrations() {
+    return migrations;
+  }
+
   /** Returns the shards that this node is serving. */
   public List<Integer> served() {
     return List.copyOf(served.keySet());
@@ -308,12 +324,8 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     return restores;
   }
 
-  boolean isShortOfDisk(int shard) {
-    return shortOfDisk.contains(shard);
-  }
-
-  void onConverting(int shard, Migration migration) {
-    converting.put(shard, migration);
+  void onUnsealed(int shard) {
+    sealed.remove(shard);
   }
 
   void onSealed(int shard, SealedShard seal) {
@@ -321,8 +333,6 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   }
 
   void onServing(int shard, ShardEngine engine) {
-    converting.remove(shard);
-    sealed.remove(shard);
     served.put(shard, engine);
     engine.setShortOfDisk(shortOfDisk.contains(shard));
     engine.tick(ports.clock().nanos());
@@ -330,7 +340,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   }
 
   void onFenced(int shard) {
-    converting.remove(shard);
+    migrations.remove(shard);
     sealed.remove(shard);
     served.remove(shard);
   }

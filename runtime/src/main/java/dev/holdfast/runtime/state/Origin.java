@@ -57,8 +57,12 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
 
   /** Returns the log entry that deletes all of a shard's keys, and records that it was emptied. */
   public byte[] toEmptyingEntry(long epoch) {
-    var entry = new Changes().deleteRange(Layout.HEAD.bytes(), Layout.END.bytes());
-    return new Origin(backup, cluster, epochs, epoch).putInto(entry).toBytes();
+    return new Origin(backup, cluster, epochs, epoch).putInto(deletingAll()).toBytes();
+  }
+
+  /** Begins a log entry that deletes all of a shard's keys. */
+  public static Changes deletingAll() {
+    return new Changes().deleteRange(Layout.HEAD.bytes(), Layout.END.bytes());
   }
 
   private Changes putInto(Changes entry) {

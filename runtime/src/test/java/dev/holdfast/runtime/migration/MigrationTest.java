@@ -3,11 +3,17 @@ package dev.holdfast.runtime.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.Ownership;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.rig.FormerRows;
+import dev.holdfast.runtime.rig.HandLog;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
+import dev.holdfast.runtime.shard.Stage;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -79,9 +85,44 @@ class MigrationTest {
     rig.takeOver(rig.b);
     assertThat(rig.log.length()).isZero();
 
+    assertThat(rig.b.shards.stageOf(0)).isEqualTo(Stage.AWAITING_DISK);
     rig.b.shards.refuseWritesIn(Set.of());
     rig.settle();
     assertAllIsThere();
+  }
+
+  @Test
+  void norWhileTheLogHasNone() {
+    rig.beginTakeOver(rig.b);
+    rig.log.room = false;
+    rig.passMillis(100);
+    assertThat(rig.log.length()).isZero();
+    assertThat(rig.b.shards.stageOf(0)).isEqualTo(Stage.CONVERTING);
+
+    rig.log.room = true;
+    rig.passMillis(100);
+
+    assertThat(rig.b.shards.stageOf(0)).isEqualTo(Stage.OPEN);
+    assertAllIsThere();
+  }
+
+  @Test
+  void onlyAFewOfANodesShardsHoldAnEntryAtOnce() {
+    var logs = new ArrayList<HandLog>();
+    var store = rig.storeOfOtherShards();
+    Changes.read(FormerRows.timer("x", "expiry", Long.MAX_VALUE / 2, 0), store);
+    for (int shard = 1; shard <= 100; shard++) {
+      var record =
+          ShardMetadata.initial(shard, List.of(rig.b.self.replica())).claimedBy(rig.b.self);
+      logs.add(new HandLog(record, store, rig.fates, rig.b.shards));
+    }
+
+    rig.passMillis(100);
+    assertThat(logs).filteredOn(log -> log.length() > 0).hasSize(Migrations.AT_ONCE_MAX);
+
+    logs.removeFirst().fence();
+    rig.passMillis(100);
+    assertThat(logs).filteredOn(log -> log.length() > 0).hasSize(Migrations.AT_ONCE_MAX);
   }
 
   @Test

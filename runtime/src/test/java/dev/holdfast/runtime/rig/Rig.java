@@ -207,6 +207,10 @@ public final class Rig implements Clock {
     settle();
   }
 
+  public MemoryStore storeOfOtherShards() {
+    return second.store;
+  }
+
   public int shardOf(String id) {
     return new ObjectAddress("thing", id).shard(a.map);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.rig.FormerRows;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -129,6 +130,33 @@ class RestoreTest implements RestoreRegistry {
     assertThat(rig.owner().shards.served()).isEmpty();
 
     restore(rig, "cluster");
+    assertThat(rig.diary("y")).containsExactly("backed up");
+  }
+
+  @Test
+  void anOldBackupThatChangesHandsIsConvertedOnlyOnceItIsWhole() {
+    chunks.clear();
+    chunks.add(FormerRows.timer("x", "expiry", rig.wallMillis() + 1_000, 0));
+    load(rig, 1);
+    rig.settle();
+
+    rig.takeOver(rig.a);
+    assertThat(rig.store.countWork()).isZero();
+    restore(rig, "cluster");
+    rig.passMillis(2_000);
+
+    assertThat(rig.diary("x")).containsExactly("expiry");
+    assertThat(rig.store.countWork()).isZero();
+  }
+
+  @Test
+  void aShardThatIsSentAgainKeepsNothingOfTheEarlierAttempt() {
+    Key stray = Layout.listingOf(new ObjectAddress("thing", "stray"));
+    rig.store.put(stray.bytes(), new byte[0]);
+
+    restore(rig, "cluster");
+
+    assertThat(rig.store.count(stray)).isZero();
     assertThat(rig.diary("y")).containsExactly("backed up");
   }
 

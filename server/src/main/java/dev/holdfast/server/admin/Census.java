@@ -6,11 +6,12 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.Network;
+import dev.holdfast.runtime.shard.Stage;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Asks every node whether it takes clients, and how its replicas are doing. */
@@ -35,7 +36,7 @@ public final class Census {
       ShardMap map,
       Supplier<List<Member>> members,
       Supplier<List<ShardStatus>> replicas,
-      IntPredicate sealed) {
+      IntFunction<Stage> stages) {
     this.map = map;
     canvass =
         new Canvass<>(
@@ -48,11 +49,11 @@ public final class Census {
                         new Report(
                             takesClients.getAsBoolean(),
                             replicas.get().stream()
-                                .map(it -> ReplicaReport.of(it, sealed))
+                                .map(it -> ReplicaReport.of(it, stages))
                                 .toList())),
                 (report, out) ->
-                    out.flag(report.takesClients()).list(report.replicas(), ReplicaReport::write),
-                in -> new Report(in.flag(), in.list(ReplicaReport::read))));
+                    ReplicaReport.writeAll(report.replicas(), out.flag(report.takesClients())),
+                in -> new Report(in.flag(), ReplicaReport.readAll(in))));
   }
 
   /** Until this is called, the node says that it takes no clients. */

@@ -20,6 +20,11 @@ enum Condition {
       true,
       "The cluster was made for a backup, and their data is not all there.",
       "Run holdfast restore, unless it is running."),
+  NO_ROOM_TO_CONVERT(
+      true,
+      "Their data is of an earlier format, and their disks have too little room to convert it.",
+      "Give the disks more room. Each node's log says how much it should have."),
+  CONVERTING(true, "Their data is of an earlier format, and is being converted.", "Wait."),
   RESEEDING(true, "Their owner is copying them to %s, and has no majority until then.", "Wait."),
   CHANGING_OWNER(
       true,

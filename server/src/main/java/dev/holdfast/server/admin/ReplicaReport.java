@@ -6,7 +6,9 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import java.util.function.IntPredicate;
+import dev.holdfast.runtime.shard.Stage;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /** What one node tells a {@link Census} about one of its replicas. */
 record ReplicaReport(
@@ -16,8 +18,8 @@ record ReplicaReport(
     boolean serving,
     boolean atFullStrength,
     boolean hearsOwner,
-    boolean sealed) {
-  static ReplicaReport of(ShardStatus status, IntPredicate sealed) {
+    Stage stage) {
+  static ReplicaReport of(ShardStatus status, IntFunction<Stage> stages) {
     return new ReplicaReport(
         status.record(),
         status.trust(),
@@ -25,10 +27,23 @@ record ReplicaReport(
         status.serving(),
         status.isAtFullStrength(),
         status.hearsOwner(),
-        sealed.test(status.record().shard()));
+        stages.apply(status.record().shard()));
   }
 
-  static ReplicaReport read(Decoder in) {
+  /** The stages come last, where link versions before 11 neither have them nor look. */
+  static List<ReplicaReport> readAll(Decoder in) {
+    List<ReplicaReport> reports = in.list(ReplicaReport::read);
+    return in.hasMore()
+        ? reports.stream().map(report -> report.at(in.choice(Stage.values()))).toList()
+        : reports;
+  }
+
+  static void writeAll(List<ReplicaReport> reports, Encoder out) {
+    out.list(reports, ReplicaReport::write);
+    reports.forEach(report -> out.choice(report.stage));
+  }
+
+  private static ReplicaReport read(Decoder in) {
     return new ReplicaReport(
         ShardMetadata.read(in),
         in.choice(Trust.values()),
@@ -36,13 +51,17 @@ record ReplicaReport(
         in.flag(),
         in.flag(),
         in.flag(),
-        in.flag());
+        in.flag() ? Stage.SEALED : Stage.OPEN);
   }
 
-  void write(Encoder out) {
+  private void write(Encoder out) {
     record.write(out);
     out.tag(trust.ordinal());
     end.write(out);
-    out.flag(serving).flag(atFullStrength).flag(hearsOwner).flag(sealed);
+    out.flag(serving).flag(atFullStrength).flag(hearsOwner).flag(stage == Stage.SEALED);
+  }
+
+  private ReplicaReport at(Stage exact) {
+    return new ReplicaReport(record, trust, end, serving, atFullStrength, hearsOwner, exact);
   }
 }

@@ -34,6 +34,8 @@ public final class Imports {
    *     Earlier builds leave it out.
    * @param emptied the open shards that have lost all of its data since they were restored
    * @param emptiedByLastLoss those of them that lost it in their latest accepted loss
+   * @param conversionSteps rises while rows of an earlier format are being converted. Earlier
+   *     builds leave it out.
    */
   public record Standing(
       String cluster,
@@ -42,7 +44,8 @@ public final class Imports {
       List<Integer> sealed,
       List<Integer> open,
       List<Integer> emptied,
-      List<Integer> emptiedByLastLoss) {}
+      List<Integer> emptiedByLastLoss,
+      @Nullable Long conversionSteps) {}
 
   public Imports(Loop loop, Shards shards, ClusterSettings settings, IntSupplier format) {
     this.format = format;
@@ -61,7 +64,8 @@ public final class Imports {
             List.copyOf(shards.sealed().keySet()),
             shards.served(),
             shards.emptied(),
-            shards.emptiedByLastLoss()));
+            shards.emptiedByLastLoss(),
+            shards.migrations().steps()));
   }
 
   /** Adds one chunk of keys to a sealed shard. Chunks are numbered from 0. */

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,10 +78,21 @@ public final class DataFolder implements AutoCloseable {
   public static DataFolder open(
       Path folder, String clusterId, NodeId node, Executor loop, Consumer<Throwable> stopNode)
       throws IOException {
+    return open(folder, clusterId, node, Headroom.freeBytesOf(folder), loop, stopNode);
+  }
+
+  static DataFolder open(
+      Path folder,
+      String clusterId,
+      NodeId node,
+      LongSupplier freeBytes,
+      Executor loop,
+      Consumer<Throwable> stopNode)
+      throws IOException {
     Folders.create(folder);
     var lock = FolderLock.acquire(folder);
     try {
-      var catalog = openStore(folder, clusterId, node);
+      var catalog = openStore(folder, clusterId, node, freeBytes.getAsLong());
       return new DataFolder(folder, lock, catalog, loop, stopNode);
     } catch (IOException | RuntimeException e) {
       lock.close();
@@ -240,10 +252,14 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static Catalog openStore(Path folder, String clusterId, NodeId node) throws IOException {
+  private static Catalog openStore(Path folder, String clusterId, NodeId node, long freeBytes)
+      throws IOException {
     Optional<DiskIdentity> identity = readIdentity(folder);
     if (identity.isPresent()) {
       refuseIfForeign(folder, identity.get(), clusterId, node);
+      if (identity.get().format() < ConversionRoom.FIRST_UNCONVERTED_FORMAT) {
+        ConversionRoom.require(folder, freeBytes, STORE, WAL);
+      }
       raiseFormat(folder, identity.get(), Build.CURRENT.formats().oldest());
     }
     loadNativeLibrary(folder.resolve("native"));

@@ -29,7 +29,7 @@ public final class RocksStore implements Store, AutoCloseable {
   /**
    * A compaction writes its new tables before it deletes the old, but never many more than this.
    */
-  static final long COMPACTION_BYTES_MAX = 2L << 30;
+  public static final long COMPACTION_BYTES_MAX = 2L << 30;
 
   /** Replication has a few operations under way for each shard at most. */
   private static final int QUEUED_MAX = 1 << 20;

@@ -14,6 +14,7 @@ import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.shard.Stage;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
 import java.util.Collections;
@@ -141,6 +142,6 @@ class CensusTest {
         new ShardMap(1),
         () -> List.of(member),
         () -> Collections.nCopies(replicas, status),
-        _ -> false);
+        _ -> Stage.OPEN);
   }
 }

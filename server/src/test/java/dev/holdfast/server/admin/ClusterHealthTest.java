@@ -16,6 +16,9 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.shard.Stage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One shard on the nodes a, b and c, which a owns. */
 class ClusterHealthTest {
@@ -36,7 +41,8 @@ class ClusterHealthTest {
   @BeforeEach
   void allIsWell() {
     Stream.of("a", "b", "c").forEach(this::join);
-    reports("a", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, true, true, false, false));
+    reports(
+        "a", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, true, true, false, Stage.OPEN));
     follows("b", TRUSTED);
     follows("c", TRUSTED);
   }
@@ -73,6 +79,37 @@ class ClusterHealthTest {
     assertThat(health(1).troubles()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "CLOSED,changing_owner",
+    "SEALED,awaiting_restore",
+    "CONVERTING,converting",
+    "AWAITING_DISK,no_room_to_convert"
+  })
+  void aShardIsShutUntilItsOwnerHasOpenedIt(Stage stage, String condition) {
+    var out = new Encoder();
+    ReplicaReport.writeAll(
+        List.of(new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, true, true, false, stage)),
+        out);
+
+    reports("a", ReplicaReport.readAll(new Decoder(out.toBytes())).getFirst());
+
+    assertThat(health(1).unservedShards()).isOne();
+    assertThat(trouble()).isEqualTo(condition + " []");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,OPEN", "true,SEALED"})
+  void anOwnerOfLinkVersion10SaysOnlyWhetherItAwaitsABackup(boolean sealed, Stage stage) {
+    var out = new Encoder().number(1);
+    RECORD.write(out);
+    LogPoint.ORIGIN.write(out.choice(TRUSTED));
+    out.flag(true).flag(true).flag(false).flag(sealed);
+
+    assertThat(ReplicaReport.readAll(new Decoder(out.toBytes())).getFirst().stage())
+        .isEqualTo(stage);
+  }
+
   @Test
   void aShardThatNobodyMentionsIsNotWhole() {
     assertThat(health(3).underReplicatedShards()).isEqualTo(2);
@@ -103,7 +140,8 @@ class ClusterHealthTest {
   @Test
   void aDeposedOwnersWordCountsForNothing() {
     ShardMetadata newer = RECORD.claimedBy(new Peer(new NodeId("b"), 1, 1));
-    reports("b", new ReplicaReport(newer, TRUSTED, LogPoint.ORIGIN, false, false, false, false));
+    reports(
+        "b", new ReplicaReport(newer, TRUSTED, LogPoint.ORIGIN, false, false, false, Stage.CLOSED));
 
     assertThat(health(1).underReplicatedShards()).isOne();
     assertThat(health(1).unservedShards()).isOne();
@@ -115,7 +153,8 @@ class ClusterHealthTest {
     silence("a");
     assertThat(health(1).unservedShards()).isOne();
 
-    reports("b", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, false, false, true, false));
+    reports(
+        "b", new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, false, false, true, Stage.CLOSED));
 
     assertThat(health(1).unservedShards()).isZero();
     assertThat(trouble()).isEqualTo("owner_out_of_reach [a]");
@@ -194,7 +233,8 @@ class ClusterHealthTest {
     follows("c", LOST);
     ShardMetadata moving = RECORD.planning(seats("a", "b", "d"));
     reports(
-        "d", new ReplicaReport(moving, TRUSTED, new LogPoint(1, 9), false, false, false, false));
+        "d",
+        new ReplicaReport(moving, TRUSTED, new LogPoint(1, 9), false, false, false, Stage.CLOSED));
 
     assertThat(survivors()).contains(seats("d", "a", "b"));
   }
@@ -204,7 +244,8 @@ class ClusterHealthTest {
     Stream.of("a", "b", "c").forEach(name -> follows(name, LOST));
     join("d");
     reports(
-        "d", new ReplicaReport(RECORD, UNPROVEN, new LogPoint(1, 9), false, false, false, false));
+        "d",
+        new ReplicaReport(RECORD, UNPROVEN, new LogPoint(1, 9), false, false, false, Stage.CLOSED));
 
     assertThat(survivors()).contains(seats("d", "a", "b"));
   }
@@ -214,7 +255,8 @@ class ClusterHealthTest {
     ShardMetadata rebuilt =
         new ShardMetadata(
             0, 0, 9, null, RECORD.voters(), List.of(), List.of(), null, 0, true, List.of());
-    var empty = new ReplicaReport(rebuilt, LOST, LogPoint.ORIGIN, false, false, false, false);
+    var empty =
+        new ReplicaReport(rebuilt, LOST, LogPoint.ORIGIN, false, false, false, Stage.CLOSED);
     Stream.of("a", "b", "c").forEach(name -> reports(name, empty));
     Stream.of("d", "e").forEach(this::join);
     Stream.of("d", "e").forEach(this::silence);
@@ -315,7 +357,7 @@ class ClusterHealthTest {
   }
 
   private void holds(String name, ShardMetadata record, Trust trust, LogPoint end) {
-    reports(name, new ReplicaReport(record, trust, end, false, false, false, false));
+    reports(name, new ReplicaReport(record, trust, end, false, false, false, Stage.CLOSED));
   }
 
   private static List<ReplicaId> seats(String... names) {
@@ -337,7 +379,8 @@ class ClusterHealthTest {
   }
 
   private void follows(String name, Trust trust) {
-    reports(name, new ReplicaReport(RECORD, trust, LogPoint.ORIGIN, false, false, false, false));
+    reports(
+        name, new ReplicaReport(RECORD, trust, LogPoint.ORIGIN, false, false, false, Stage.CLOSED));
   }
 
   private void reports(String name, ReplicaReport... reports) {

@@ -15,6 +15,7 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.recovery.FoundDisk;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,12 +60,44 @@ class DataFolderTest {
   }
 
   @Test
-  void aFolderOfTheFirstFormatIsReadAndThenShutToTheBuildsThatWroteIt() throws IOException {
+  void aFolderThatHasNoRoomToBeConvertedIsRefusedAndKeepsItsFormat() throws IOException {
+    Path identity = revertToFirstFormat();
+    // A size that needs no disk, in a file that the store takes no notice of.
+    try (var filler = new RandomAccessFile(data.resolve("store/filler").toFile(), "rw")) {
+      filler.setLength(
+          (400 << 20)
+              - Folders.bytesIn(data.resolve("store"))
+              - Folders.bytesIn(data.resolve("wal")));
+    }
+
+    assertThatThrownBy(() -> openWithFreeMegabytes(1711))
+        .isInstanceOf(FolderRefusedException.class)
+        .hasMessageContaining("needs 1712 MB free on its disk, which has 1711 MB");
+    assertThat(Files.readString(identity)).startsWith("holdfast data folder, format 1\n");
+
+    openWithFreeMegabytes(1712);
+    // A restart half way through has less room, and no way back.
+    openWithFreeMegabytes(1);
+  }
+
+  private void openWithFreeMegabytes(long free) throws IOException {
+    try (var folder =
+        DataFolder.open(data, Run.CLUSTER, Run.NODE, () -> free << 20, Runnable::run, _ -> {})) {
+      assertThat(folder.disk()).isEqualTo(disk);
+    }
+  }
+
+  private Path revertToFirstFormat() throws IOException {
     Path identity = data.resolve("identity");
     String first =
         "holdfast data folder, format 1\ncluster %s\nnode %s\ndisk %016x\n"
             .formatted(Run.CLUSTER, Run.NODE, disk);
-    Files.writeString(identity, first + DiskIdentity.checksumLine(first.getBytes(UTF_8)));
+    return Files.writeString(identity, first + DiskIdentity.checksumLine(first.getBytes(UTF_8)));
+  }
+
+  @Test
+  void aFolderOfTheFirstFormatIsReadAndThenShutToTheBuildsThatWroteIt() throws IOException {
+    Path identity = revertToFirstFormat();
 
     assertSameDisk();
 

@@ -42,7 +42,8 @@ class WireVersionTest {
           "dcb6fad7",
           "14184814",
           "a6f7f4ce",
-          "cf563ee8");
+          "cf563ee8",
+          "67791827");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
