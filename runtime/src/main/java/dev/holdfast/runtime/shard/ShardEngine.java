@@ -99,7 +99,7 @@ public final class ShardEngine {
     sockets =
         new ShardSockets(
             objects,
-            node.socketSessions()::sendFrame,
+            node.socketSessions(),
             timeline(),
             isShortOfDisk,
             application.router().typesWithSockets());
@@ -183,6 +183,7 @@ public final class ShardEngine {
   void fence() {
     objects.fence();
     clerk.fence();
+    sockets.fence();
     queues.fence();
   }
 

@@ -19,25 +19,27 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
   public void run(Turn turn) {
     var rows = new SocketRows(turn.state());
     SocketRows.Session stored = rows.session(session.id);
-    if (!shard.isLive(batch, stored)) {
-      // What an ended session has missed is gone, so a stream would show its sockets a gap.
+    if (!shard.owesStream(batch, stored)) {
+      // What a session that was given up has missed is gone, so a stream would show its sockets a gap.
       return;
     }
     SocketRows.Summary summary = rows.summary();
     var missed = new ArrayList<Delivery>();
+    long passed = 0;
     if (stored == null) {
       // The batch may be a late one, from before a birth that has since ended.
       missed.add(new Delivery(0, List.of(new Directive.Born(session.id, 0))));
     } else {
-      long passed = Math.max(summary.trimmed(), Math.max(batch.delivered(), stored.birth() - 1));
-      if (!collect(rows, passed, missed)) {
-        rows.put(stored.ended());
+      passed = Math.max(summary.trimmed(), Math.max(batch.delivered(), stored.birth() - 1));
+      if (!collect(rows, stored, passed, missed)) {
+        rows.put(stored.givenUp());
         shard.emit(turn, new Release.Detach(turn.address(), session));
         return;
       }
     }
     shard.emit(
-        turn, new Release.Attach(turn.address(), session, batch.node(), missed, summary.last()));
+        turn, new Release.Attach(turn.address(), session, batch.node(), passed, missed, summary.last()));
+    session.stream.willBegin();
   }
 
   /** The session's next receipt names no stream, so its node asks again. */
@@ -62,8 +64,8 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
     return 256;
   }
 
-  /** Returns whether all that follows {@code passed} has fitted. */
-  private boolean collect(SocketRows rows, long passed, List<Delivery> missed) {
+  /** Returns whether all that the session is owed after {@code passed} is there, and has fitted. */
+  private boolean collect(SocketRows rows, SocketRows.Session stored, long passed, List<Delivery> missed) {
     long bytes = 0;
     List<Delivery> page = rows.deliveriesAfter(passed, PAGE_ROWS);
     while (!page.isEmpty() && bytes <= REPLAY_BYTES_MAX) {
@@ -71,9 +73,12 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
         Delivery part = delivery.partFor(session.id);
         bytes += part.weightBytes();
         missed.add(part);
+        if (part.endsSessions()) {
+          return true;
+        }
       }
       page = rows.deliveriesAfter(page.getLast().number(), PAGE_ROWS);
     }
-    return page.isEmpty();
+    return page.isEmpty() && !stored.hasEnded();
   }
 }

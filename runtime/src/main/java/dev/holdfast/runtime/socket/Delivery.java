@@ -26,6 +26,24 @@ record Delivery(long number, List<Directive> directives) {
     return new Delivery(number, part);
   }
 
+  /**
+   * Returns it in pieces that may go in different frames, if it is large. A stored one stays whole,
+   * since its number says that all of it has come.
+   */
+  List<Delivery> pieces(int largeBytes) {
+    if (directives.isEmpty()) {
+      return List.of();
+    }
+    return number != 0 || weightBytes() < largeBytes
+        ? List.of(this)
+        : directives.stream().map(it -> new Delivery(0, List.of(it))).toList();
+  }
+
+  /** Returns whether its turn deleted the object. */
+  boolean endsSessions() {
+    return !directives.isEmpty() && directives.getLast() instanceof Directive.End;
+  }
+
   int weightBytes() {
     int bytes = 64;
     for (Directive directive : directives) {

@@ -25,6 +25,11 @@ final class EntrySession {
   /** With no receipt for this long, its clients should try another node. */
   private static final long SILENCE_NANOS_MAX = TimeUnit.SECONDS.toNanos(20);
 
+  /** Fewer handshakes than this may wait until their deadline, as for a new owner. */
+  private static final int CROWD = 64;
+
+  private static final long STANDING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   final long id;
   final ObjectAddress object;
   final InputQueue inputs = new InputQueue();
@@ -68,8 +73,9 @@ final class EntrySession {
 
   EntrySocket open(ObjectRequest request, SocketClient client) {
     var socket = new EntrySocket(this, client, node.nanos());
-    if (node.hasRoomFor(this)) {
-      handshakes.put(add(new Input.Open(request), null), socket);
+    if (node.hasRoomFor(this) && !hasStandingCrowd()) {
+      socket.handshake = add(new Input.Open(request), socket);
+      handshakes.put(socket.handshake, socket);
     } else {
       refuse(socket, Problems.OVERLOADED);
     }
@@ -78,7 +84,7 @@ final class EntrySession {
 
   void receive(EntrySocket socket, Input.Data data) {
     if (node.hasRoomFor(this)) {
-      var _ = add(data, socket.client);
+      var _ = add(data, socket);
     } else {
       onClientClosed(socket);
       socket.client.close(TRY_AGAIN_LATER, "The object is too far behind.");
@@ -87,6 +93,7 @@ final class EntrySession {
 
   void onClientClosed(EntrySocket socket) {
     socket.hasEnded = true;
+    handshakes.remove(socket.handshake);
     if (sockets.remove(socket.number) != null) {
       var _ = add(new Input.Close(socket.number), null);
     }
@@ -99,6 +106,7 @@ final class EntrySession {
   }
 
   void flush(long nowNanos) {
+    refuseOverdueHandshakes(nowNanos);
     while (!hasEnded && nowNanos - pausedUntilNanos >= 0 && (owesBatch || inputs.maySend())) {
       owesBatch = false;
       sentAtNanos = nowNanos;
@@ -118,11 +126,8 @@ final class EntrySession {
     }
   }
 
-  void tick(long nowNanos, long handshakeNanosMax) {
-    while (!handshakes.isEmpty()
-        && nowNanos - handshakes.firstEntry().getValue().beganAtNanos >= handshakeNanosMax) {
-      refuse(handshakes.pollFirstEntry().getValue(), Problems.UNAVAILABLE);
-    }
+  void tick(long nowNanos) {
+    refuseOverdueHandshakes(nowNanos);
     if (!sockets.isEmpty() || !handshakes.isEmpty() || !inputs.isEmpty()) {
       usedAtNanos = nowNanos;
     }
@@ -145,7 +150,22 @@ final class EntrySession {
     }
   }
 
-  private long add(Input input, @Nullable SocketClient sender) {
+  private void refuseOverdueHandshakes(long nowNanos) {
+    while (!handshakes.isEmpty() && longestWaitNanos(nowNanos) >= node.handshakeNanosMax()) {
+      refuse(handshakes.pollFirstEntry().getValue(), Problems.UNAVAILABLE);
+    }
+  }
+
+  /** One more would only wait out its deadline, and hold up the sockets that are open. */
+  private boolean hasStandingCrowd() {
+    return handshakes.size() >= CROWD && longestWaitNanos(node.nanos()) >= STANDING_NANOS;
+  }
+
+  private long longestWaitNanos(long nowNanos) {
+    return nowNanos - handshakes.firstEntry().getValue().beganAtNanos;
+  }
+
+  private long add(Input input, @Nullable EntrySocket sender) {
     node.charge(input.weightBytes());
     node.flushSoon(this);
     return inputs.add(input, sender);

@@ -8,6 +8,9 @@ public final class EntrySocket {
   final SocketClient client;
   final long beganAtNanos;
 
+  /** The number of the input that asked for it. */
+  long handshake;
+
   /** What the object calls it, or 0 until it is accepted. */
   long number;
 

@@ -29,7 +29,7 @@ record InputEvent(
 
   @Override
   public void run(Turn turn) {
-    if (!isNext(turn)) {
+    if (!session.stream.keepsUp() || !isNext(turn)) {
       return;
     }
     try {
@@ -87,7 +87,8 @@ record InputEvent(
   private boolean isNext(Turn turn) {
     SocketRows.Session stored = new SocketRows(turn.state()).session(session.id);
     long handled = Math.max(session.committed, batch.acknowledged());
-    return shard.isLive(batch, stored)
+    return shard.owesStream(batch, stored)
+        && (stored == null || !stored.hasEnded())
         && number == Math.max(handled, stored == null ? 0 : stored.handled()) + 1;
   }
 

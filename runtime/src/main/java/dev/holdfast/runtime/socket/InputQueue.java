@@ -10,16 +10,24 @@ final class InputQueue {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int WINDOW_BYTES = 512 << 10;
 
+  /** No socket has this number. */
+  private static final Input NOTHING = new Input.Close(0);
+
   private final ArrayDeque<Item> sent = new ArrayDeque<>();
   private final ArrayDeque<Item> unsent = new ArrayDeque<>();
   private long acknowledged;
   private long sentBytes;
   private long bytes;
 
-  private record Item(Input input, @Nullable SocketClient sender) {}
+  private record Item(Input input, @Nullable EntrySocket sender) {
+    /** S3: a handshake that nobody waits for is sent no more, but must keep its number. */
+    Input toSend() {
+      return input instanceof Input.Open && sender != null && sender.hasEnded ? NOTHING : input;
+    }
+  }
 
   /** Returns the input's number. The sender of a message hears when it has been handled. */
-  long add(Input input, @Nullable SocketClient sender) {
+  long add(Input input, @Nullable EntrySocket sender) {
     unsent.add(new Item(input, sender));
     bytes += input.weightBytes();
     return lastSent() + unsent.size();
@@ -37,7 +45,7 @@ final class InputQueue {
       Item item = unsent.remove();
       sent.add(item);
       sentBytes += item.input.weightBytes();
-      batch.add(item.input);
+      batch.add(item.toSend());
     }
     return batch;
   }
@@ -50,7 +58,7 @@ final class InputQueue {
       bytes -= item.input.weightBytes();
       sentBytes -= wasSent ? item.input.weightBytes() : 0;
       if (item.sender != null && item.input instanceof Input.Data data) {
-        item.sender.handled(data.payload().length);
+        item.sender.client.handled(data.payload().length);
       }
     }
   }

@@ -64,6 +64,6 @@ record ObjectSockets(
           "a socket's message may have " + EntrySocket.MESSAGE_BYTES_MAX + " bytes");
     }
     boolean isText = !(message instanceof byte[]);
-    SocketTurn.of(turn, shard).add(new Directive.Send(session, socket, isText, payload));
+    SocketTurn.of(turn, shard).send(new Directive.Send(session, socket, isText, payload));
   }
 }

@@ -14,7 +14,7 @@ record ReceiptEvent(ShardSockets shard, OwnerSession session, InputBatch batch, 
   @Override
   public void run(Turn turn) {
     SocketRows.Session stored = new SocketRows(turn.state()).session(session.id);
-    if (shard.isLive(batch, stored)) {
+    if (shard.owesStream(batch, stored)) {
       long handled = stored == null ? 0 : stored.handled();
       shard.emit(turn, new Release.Answer(turn.address(), session, handled, done));
     } else {

@@ -17,10 +17,11 @@ sealed interface Release {
       implements Release {}
 
   /**
-   * A new stream, which begins with {@code missed} and so accounts for all up to {@code stored}.
+   * A new stream, which begins with {@code missed} and so accounts for all after {@code passed} and
+   * up to {@code stored}.
    */
   record Attach(
-      ObjectAddress object, OwnerSession session, NodeId node, List<Delivery> missed, long stored)
+      ObjectAddress object, OwnerSession session, NodeId node, long passed, List<Delivery> missed, long stored)
       implements Release {}
 
   /** The end of an ended session's stream, or its closed sockets would still get broadcasts. */

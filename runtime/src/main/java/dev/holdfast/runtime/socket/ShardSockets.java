@@ -3,6 +3,7 @@ package dev.holdfast.runtime.socket;
 import dev.holdfast.api.Socket;
 import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -32,11 +33,14 @@ public final class ShardSockets {
   /** The method of a request that carries a session's inputs. No route has it. */
   public static final String METHOD = "SOCKET";
 
-  /** A session that has sent nothing for this long, not even a heartbeat, is ended. */
-  private static final int SILENCE_SECONDS = 10;
+  /**
+   * A session that has sent nothing for this long is ended. Its node may be away for ten seconds,
+   * its last heartbeat may be two older, and the first second may be counted at once.
+   */
+  private static final int SILENCE_SECONDS = 13;
 
-  /** It is remembered until its node has given up too, so that late repeats are still skipped. */
-  private static final int MEMORY_SECONDS = 30;
+  /** What is added to the time for which a handshake can come again. */
+  private static final int MEMORY_SLACK_SECONDS = 4;
 
   private final ObjectHost host;
   private final FrameSender frames;
@@ -47,10 +51,19 @@ public final class ShardSockets {
   private final ConcurrentMap<ObjectAddress, ConcurrentMap<Long, OwnerSession>> sessions =
       new ConcurrentHashMap<>();
 
+  private final WaitingStreams waiting = new WaitingStreams();
+
+  /**
+   * S3: for how long a silent session is remembered. Only its first handshakes could pass for a new
+   * session's. Its node sends those until their deadline, and the forwarder for one more.
+   */
+  private final long memorySeconds;
+
   private long streams;
+  private long awaitedRound;
   private long countedAtNanos;
 
-  /** The seconds of this ownership. A pause counts as one, or it would end every session. */
+  /** The seconds in which this owner could have heard a heartbeat. An outage counts as one. */
   private volatile long second;
 
   /**
@@ -68,6 +81,8 @@ public final class ShardSockets {
     this.timeline = timeline;
     this.shortOfDisk = shortOfDisk;
     this.types = types;
+    long repeatSeconds = 2 * TimeUnit.NANOSECONDS.toSeconds(host.limits().deadlineNanos());
+    memorySeconds = Math.max(SILENCE_SECONDS, repeatSeconds) + MEMORY_SLACK_SECONDS;
     countedAtNanos = host.ports().clock().nanos();
   }
 
@@ -81,7 +96,7 @@ public final class ShardSockets {
     Consumer<String> onTimer =
         timer -> {
           if (timer.equals(Sweep.TIMER)) {
-            new Sweep(turn, this, ShardTimers.family(turn, name)).run();
+            new Sweep(turn, this, ShardTimers.family(turn, name), true).run();
           } else {
             onClose.accept(new Socket(timer));
           }
@@ -126,10 +141,19 @@ public final class ShardSockets {
 
   /** For the loop: has silent sessions ended, and later forgets them. */
   public void tick(long nowNanos) {
-    if (nowNanos - countedAtNanos < TimeUnit.SECONDS.toNanos(1)) {
+    waiting.tick();
+    Ownership ownership = host.ownership();
+    if (nowNanos - countedAtNanos < TimeUnit.SECONDS.toNanos(1)
+        || ownership.confirmedRound() < awaitedRound
+        || ownership.isAtStandstill()
+        || ownership.isPaused()) {
       return;
     }
     countedAtNanos = nowNanos;
+    if (!sessions.isEmpty()) {
+      // An owner that is cut off and idle would not notice that the silence is its own.
+      awaitedRound = ownership.nextRound();
+    }
     long now = second + 1;
     second = now;
     if (now == 1 && !types.isEmpty()) {
@@ -142,21 +166,38 @@ public final class ShardSockets {
     });
   }
 
+  /** G4: drops all that waits to be sent. */
+  public void fence() {
+    waiting.fence();
+  }
+
   /** For any thread. */
   boolean isSilent(OwnerSession session) {
     return second - session.heardAtSecond >= SILENCE_SECONDS;
   }
 
+  /** For any thread: returns whether none of a session's inputs can come again. */
+  boolean mayForget(OwnerSession session) {
+    return second - session.heardAtSecond >= memorySeconds;
+  }
+
+  /** One sweep ends a silent session, and a later one deletes its row. */
+  private boolean awaitsSweep(OwnerSession session) {
+    long sweptAfter = session.sweptAtSecond - session.heardAtSecond;
+    return isSilent(session) && sweptAfter < (mayForget(session) ? memorySeconds : SILENCE_SECONDS);
+  }
+
   private void onSilence(ObjectAddress object, Collection<OwnerSession> known) {
     long now = second;
-    if (known.stream()
-        .anyMatch(it -> isSilent(it) && it.sweptAtSecond - it.heardAtSecond < SILENCE_SECONDS)) {
+    if (known.stream().anyMatch(this::awaitsSweep)) {
       host.offer(object, new SilenceEvent(this, () -> known.forEach(it -> it.sweptAtSecond = now)));
     } else {
       sessions.computeIfPresent(
           object,
           (_, byId) -> {
-            byId.values().removeIf(it -> now - it.heardAtSecond >= MEMORY_SECONDS);
+            byId.values().stream().filter(this::mayForget).forEach(it -> it.stream.end());
+            // A batch that was sent in time may have waited in a link for longer still.
+            byId.values().removeIf(it -> now - it.heardAtSecond >= memorySeconds + SILENCE_SECONDS);
             return byId.isEmpty() ? null : byId;
           });
     }
@@ -183,10 +224,10 @@ public final class ShardSockets {
   }
 
   /** Returns whether the object still stands by the session that a batch is of. */
-  boolean isLive(InputBatch batch, SocketRows.@Nullable Session stored) {
+  boolean owesStream(InputBatch batch, SocketRows.@Nullable Session stored) {
     return stored == null
         ? batch.birth() == 0
-        : stored.isLiveIn(timeline) && (batch.birth() == 0 || batch.birth() == stored.birth());
+        : stored.isOwedDeliveriesIn(timeline) && (batch.birth() == 0 || batch.birth() == stored.birth());
   }
 
   boolean refusesWrites(Turn turn) {
@@ -202,13 +243,14 @@ public final class ShardSockets {
   }
 
   private void release(List<Release> batch) {
-    Map<Long, OwnerSession> known = sessions.get(batch.getFirst().object());
+    ObjectAddress object = batch.getFirst().object();
+    Map<Long, OwnerSession> known = sessions.get(object);
     List<OwnerSession> all = known == null ? List.of() : List.copyOf(known.values());
     for (Release release : batch) {
       switch (release) {
         case Release.Turned(_, Delivery delivery, OwnerSession from, long input) -> {
           for (int i = 0; i < all.size() && !delivery.directives().isEmpty(); i++) {
-            all.get(i).add(delivery);
+            all.get(i).stream.add(delivery);
           }
           if (from != null) {
             from.onReleased(input);
@@ -217,18 +259,21 @@ public final class ShardSockets {
         case Release.Attach attach ->
             attach
                 .session()
-                .attach(new StreamPosition(host.ownership().epoch(), ++streams, 0), attach);
-        case Release.Detach(_, OwnerSession session) -> session.detach();
+                .stream.begin(new StreamPosition(host.ownership().epoch(), ++streams, 0), attach);
+        case Release.Detach(_, OwnerSession session) -> session.stream.end();
         case Release.Answer(_, OwnerSession session, long handled, Sender done) -> {
           session.onReleased(handled);
+          session.stream.flush();
           done.accept(new Outcome.Answered(session.receipt().toResponse()));
         }
-        case Release.Ended(_, Sender done) -> {
-          all.forEach(OwnerSession::flush);
-          done.accept(new Outcome.Answered(Receipt.ENDED));
-        }
+        case Release.Ended(_, Sender done) -> done.accept(new Outcome.Answered(Receipt.ENDED));
       }
     }
-    all.forEach(OwnerSession::flush);
+    for (OwnerSession session : all) {
+      session.stream.flush();
+      if (session.stream.unsentBytes() > 0) {
+        waiting.add(session.stream, host.heldOutputsOf(object));
+      }
+    }
   }
 }

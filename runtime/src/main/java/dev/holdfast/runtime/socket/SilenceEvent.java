@@ -16,7 +16,7 @@ record SilenceEvent(ShardSockets shard, Output done) implements ExternalEvent {
   public void run(Turn turn) {
     SocketRows.Summary summary = new SocketRows(turn.state()).summary();
     if (summary.sessions() > 0) {
-      new Sweep(turn, shard, ShardTimers.family(turn, summary.family())).run();
+      new Sweep(turn, shard, ShardTimers.family(turn, summary.family()), false).run();
     }
     turn.emit(done);
   }

@@ -34,10 +34,15 @@ record SocketRows(ObjectState state) {
   /**
    * A session that has had a turn which wrote.
    *
-   * @param timeline the object's when it was born. In another, inputs that it took may be lost.
+   * @param timeline the object's when it was born. In another, inputs that it took may be lost. A
+   *     session that has been given up has none.
    * @param handled the last of its inputs whose turn wrote
+   * @param hasEnded whether it takes no more inputs. One that a deletion has ended keeps its
+   *     timeline, and is still owed all that was sent until then.
    */
   record Session(long id, long birth, String timeline, long handled, boolean hasEnded) {
+    private static final String NO_TIMELINE = "none";
+
     Session handling(long input) {
       return new Session(id, birth, timeline, input, hasEnded);
     }
@@ -46,8 +51,16 @@ record SocketRows(ObjectState state) {
       return new Session(id, birth, timeline, handled, true);
     }
 
+    Session givenUp() {
+      return new Session(id, birth, NO_TIMELINE, handled, true);
+    }
+
+    boolean isOwedDeliveriesIn(String presentTimeline) {
+      return timeline.equals(presentTimeline);
+    }
+
     boolean isLiveIn(String presentTimeline) {
-      return !hasEnded && timeline.equals(presentTimeline);
+      return !hasEnded && isOwedDeliveriesIn(presentTimeline);
     }
 
     private static Session decode(long id, byte[] row) {
@@ -135,10 +148,20 @@ record SocketRows(ObjectState state) {
     state.write(DELIVERIES.number(number), null);
   }
 
-  void erase() {
-    Summary before = summary();
-    List.of(SESSIONS, SOCKETS, DELIVERIES).forEach(state::deleteAll);
-    put(new Summary("", 0, before.last, before.last));
+  void removeAllDeliveries() {
+    state.deleteAll(DELIVERIES);
+  }
+
+  /** Ends every session, and forgets its sockets. S2: what the sessions are owed stays. */
+  void endAll() {
+    Summary summary = summary();
+    if (summary.sessions > 0) {
+      sessions().forEach(session -> put(session.ended()));
+      state.deleteAll(SOCKETS);
+    } else if (summary.trimmed < summary.last) {
+      removeAllDeliveries();
+      put(new Summary("", 0, summary.last, summary.last));
+    }
   }
 
   private static Key keyOf(SocketId socket) {

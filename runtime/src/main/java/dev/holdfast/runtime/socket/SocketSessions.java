@@ -21,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The entry node's end of all its clients' sockets. For the loop only. */
-public final class SocketSessions {
+public final class SocketSessions implements FrameSender {
   /** The first byte of a stream's frames, which go only to nodes that have opened a session. */
   public static final int PROTOCOL = 9;
 
@@ -90,16 +90,18 @@ public final class SocketSessions {
     }
   }
 
-  /** As {@link FrameSender#send}, for the shards that this node owns. */
-  public boolean sendFrame(NodeId node, byte[] frame) {
+  @Override
+  public boolean hasRoom(NodeId node) {
+    return node.equals(self) || network.hasRoom(node);
+  }
+
+  @Override
+  public void send(NodeId node, byte[] frame) {
     if (node.equals(self)) {
       onFrame(frame);
-    } else if (network.hasRoom(node)) {
-      network.send(node, Network.Lane.LIVE, frame);
     } else {
-      return false;
+      network.send(node, Network.Lane.LIVE, frame);
     }
-    return true;
   }
 
   /** Hands the inputs of the last burst to the forwarder, as one batch for each session. */
@@ -122,7 +124,7 @@ public final class SocketSessions {
     paused.clear();
     if (nowNanos - tickedAtNanos >= TICK_NANOS) {
       tickedAtNanos = nowNanos;
-      List.copyOf(byObject.values()).forEach(it -> it.tick(nowNanos, handshakeNanosMax));
+      List.copyOf(byObject.values()).forEach(it -> it.tick(nowNanos));
     }
   }
 
@@ -155,6 +157,10 @@ public final class SocketSessions {
     byObject.remove(session.object);
     byId.remove(session.id);
     charge(-session.inputs.bytes());
+  }
+
+  long handshakeNanosMax() {
+    return handshakeNanosMax;
   }
 
   NodeId self() {

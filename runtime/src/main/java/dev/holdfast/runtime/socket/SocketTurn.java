@@ -15,13 +15,20 @@ import org.jspecify.annotations.Nullable;
  * writes, and so whether its input's number and its directives must be stored.
  */
 final class SocketTurn implements Participant {
+  /** A turn that writes has a lower limit, since what it sends is among its writes. */
+  private static final int SENT_BYTES_MAX = 32 << 20;
+
   private final Turn turn;
   private final ShardSockets shard;
   private final SocketRows rows;
   private final List<Directive> directives = new ArrayList<>(2);
   private @Nullable InputEvent input;
   private @Nullable SocketId accepted;
+  private int sentBytes;
   private boolean deletes;
+
+  /** The instance that knows it is gone by the end of a turn that deletes its object. */
+  private @Nullable String familyOfDeleted;
 
   private SocketTurn(Turn turn, ShardSockets shard) {
     this.turn = turn;
@@ -53,6 +60,14 @@ final class SocketTurn implements Participant {
 
   @Nullable SocketId accepted() {
     return accepted;
+  }
+
+  void send(Directive.Send message) {
+    if (message.weightBytes() > SENT_BYTES_MAX - sentBytes) {
+      throw new IllegalStateException("a turn may send " + SENT_BYTES_MAX + " bytes to sockets");
+    }
+    sentBytes += message.weightBytes();
+    add(message);
   }
 
   void add(Directive directive) {
@@ -88,17 +103,23 @@ final class SocketTurn implements Participant {
 
   void delete() {
     deletes = true;
+    if (input != null) {
+      familyOfDeleted = family();
+    }
   }
 
   @Override
   public void prepare() {
     long number = 0;
     if (deletes) {
-      rows.erase();
       add(new Directive.End());
-    } else if (turn.state().hasWrites()) {
+    }
+    if (turn.state().hasWrites()) {
       storeInput();
       number = storeDirectives();
+    }
+    if (deletes) {
+      rows.endAll();
     }
     var delivery = new Delivery(number, directives);
     OwnerSession from = input == null ? null : input.session();
@@ -122,6 +143,10 @@ final class SocketTurn implements Participant {
     if (session == null) {
       Summary summary = rows.summary();
       String family = family();
+      if (summary.trimmed() < summary.last() && rows.sessions().stream().allMatch(Session::hasEnded)) {
+        // A deletion leaves deliveries, but no timer.
+        Sweep.schedule(ShardTimers.family(turn, family));
+      }
       session = new Session(id, summary.last() + 1, shard.timeline(), 0, false);
       addFirst(new Directive.Born(id, session.birth()));
       rows.put(new Summary(family, summary.sessions() + 1, summary.trimmed(), summary.last()));
@@ -146,6 +171,9 @@ final class SocketTurn implements Participant {
 
   /** It is stored, since a turn whose constructor has thrown must still close its socket. */
   private String family() {
+    if (familyOfDeleted != null) {
+      return familyOfDeleted;
+    }
     Summary summary = rows.summary();
     return summary.sessions() > 0 ? summary.family() : ObjectSockets.of(turn).family();
   }

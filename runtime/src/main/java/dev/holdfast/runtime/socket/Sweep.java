@@ -12,8 +12,11 @@ import java.util.stream.LongStream;
  * Closes the sockets of an object's silent sessions, and deletes the deliveries that all the others
  * have acknowledged. A timer runs it while there are deliveries, and a {@link SilenceEvent} when a
  * session falls silent, so an idle object writes next to nothing.
+ *
+ * @param byTimer whether the timer runs it. A deleted object has none, and must get none for its
+ *     ended sessions, or it would be listed again.
  */
-record Sweep(Turn turn, ShardSockets shard, Timers timers) {
+record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
   /** No socket has this id. */
   static final String TIMER = "sweep";
 
@@ -35,9 +38,11 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
     long acknowledged = before.last();
     int sessions = 0;
     int room = ROWS_MAX;
+    boolean needsTimer = byTimer;
     for (Session session : rows.sessions()) {
       OwnerSession known = shard.sessionOf(turn.address(), session.id());
-      if (session.isLiveIn(shard.timeline()) && !shard.isSilent(known)) {
+      needsTimer |= !session.hasEnded();
+      if (session.isOwedDeliveriesIn(shard.timeline()) && !shard.isSilent(known)) {
         acknowledged = Math.min(acknowledged, Math.max(known.delivered, session.birth() - 1));
         sessions++;
         continue;
@@ -46,22 +51,32 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers) {
       List<SocketId> sockets = room == 0 ? List.of() : rows.socketsOf(session.id(), room);
       sockets.forEach(SocketTurn.of(turn, shard)::forget);
       room -= sockets.size();
-      if (room > 0) {
+      if (room > 0 && shard.mayForget(known)) {
         rows.remove(session);
       } else {
-        rows.put(session.ended());
+        rows.put(session.givenUp());
         sessions++;
       }
     }
-    long trimmed = Math.clamp(acknowledged, before.trimmed(), before.trimmed() + ROWS_MAX);
-    LongStream.rangeClosed(before.trimmed() + 1, trimmed).forEach(rows::removeDelivery);
+    long trimmed = trim(rows, before, acknowledged);
     rows.put(new Summary(before.family(), sessions, trimmed, before.last()));
-    if (room == 0 || trimmed < acknowledged) {
+    if (room == 0 || (needsTimer && trimmed < acknowledged)) {
       timers.set(TIMER, Duration.ofMillis(1), List.of());
-    } else if (sessions > 0) {
-      timers.set(TIMER, trimmed < before.last() ? PERIOD : IDLE_PERIOD, List.of());
-    } else {
+    } else if (sessions == 0) {
       timers.cancel(TIMER);
+    } else if (needsTimer) {
+      timers.set(TIMER, trimmed < before.last() ? PERIOD : IDLE_PERIOD, List.of());
     }
+  }
+
+  /** Deletes deliveries that nobody needs, and returns the number of the last that is gone. */
+  private long trim(SocketRows rows, Summary before, long acknowledged) {
+    long trimmed = Math.clamp(acknowledged, before.trimmed(), before.trimmed() + ROWS_MAX);
+    if (!byTimer && trimmed < acknowledged && acknowledged == before.last()) {
+      rows.removeAllDeliveries();
+      return acknowledged;
+    }
+    LongStream.rangeClosed(before.trimmed() + 1, trimmed).forEach(rows::removeDelivery);
+    return trimmed;
   }
 }

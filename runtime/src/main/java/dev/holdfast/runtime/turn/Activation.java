@@ -30,6 +30,7 @@ final class Activation implements Postbox, Supervised {
   private final ObjectAddress address;
   private final RuntimePorts ports;
   private final Admission admission;
+  private final HeldOutputs heldOutputs;
   private final ObjectState state;
   private final Intake intake = new Intake();
   private final Mailbox mailbox;
@@ -64,6 +65,7 @@ final class Activation implements Postbox, Supervised {
     this.address = address;
     usedAtNanos = nowNanos;
     admission = new Admission(host.room());
+    heldOutputs = new HeldOutputs(admission);
     ports = host.ports();
     // The supervisor lies in memory between what the loop writes for each arrival and what the
     // worker uses in each turn, so that those share no cache line.
@@ -182,6 +184,10 @@ final class Activation implements Postbox, Supervised {
     releaseMemoryIfIdle();
   }
 
+  HeldOutputs heldOutputs() {
+    return heldOutputs;
+  }
+
   /** The store has one more of the object's sections. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
   void onApplied() {
@@ -217,7 +223,7 @@ final class Activation implements Postbox, Supervised {
 
   /** Ends the activation if all its work is done and the store has it (E5), and says so. */
   boolean tryEvict() {
-    if (pinned || !isSaved() || !mailbox.closeIfIdleAnd(batcher::isEmpty)) {
+    if (pinned || !isSaved() || !heldOutputs.isEmpty() || !mailbox.closeIfIdleAnd(batcher::isEmpty)) {
       return false;
     }
     leaveMemory();
@@ -390,6 +396,7 @@ final class Activation implements Postbox, Supervised {
     over = true;
     node.remove(this);
     admission.close();
+    heldOutputs.close();
     resize(0);
     runner.releaseBody();
   }

@@ -58,6 +58,7 @@ public final class FakeNetwork {
     long lastRefusal;
     long bytesPerSecond;
     long extraNanos;
+    boolean isFull;
 
     Link(Host to) {
       this.to = to;
@@ -105,6 +106,11 @@ public final class FakeNetwork {
     link(from, to).extraNanos = extraNanos;
   }
 
+  /** Has one direction say that it has no room, though it carries whatever is still sent. */
+  public void setFull(NodeId from, NodeId to, boolean isFull) {
+    link(from, to).isFull = isFull;
+  }
+
   public void heal(NodeId from, NodeId to) {
     Link link = link(from, to);
     link.cut = null;
@@ -139,7 +145,9 @@ public final class FakeNetwork {
 
       @Override
       public boolean hasRoom(NodeId to) {
-        return link(self.node(), to).held.size() < HELD_FRAMES_MAX / 8
+        Link link = link(self.node(), to);
+        return !link.isFull
+            && link.held.size() < HELD_FRAMES_MAX / 8
             && !dice.chance(weather.congestion());
       }
 

@@ -1,0 +1,64 @@
+package dev.holdfast.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A client with one socket to a {@link Hall}, which notes all that it is told. */
+final class HallGuest implements SocketClient {
+  /** Its messages, without their padding. */
+  final List<String> heard = new ArrayList<>();
+
+  int status;
+  int closeCode;
+
+  private final Consumer<Consumer<Node>> connection;
+  private @Nullable EntrySocket socket;
+
+  HallGuest(NodeProcess process, Routed.ToSocket route) {
+    connection = process.connect();
+    connection.accept(node -> socket = node.openSocket(route, this));
+  }
+
+  void say(String text) {
+    connection.accept(_ -> Objects.requireNonNull(socket).receive(true, text.getBytes(UTF_8)));
+  }
+
+  void leave() {
+    connection.accept(_ -> Objects.requireNonNull(socket).close());
+  }
+
+  @Override
+  public void accepted(Headers headers) {
+    status = 101;
+  }
+
+  @Override
+  public void refused(Response response) {
+    status = response.status();
+  }
+
+  @Override
+  public void send(boolean isText, byte[] payload) {
+    heard.add(new String(payload, UTF_8).trim());
+  }
+
+  @Override
+  public void close(int code, String reason) {
+    closeCode = code;
+  }
+
+  @Override
+  public void handled(int payloadBytes) {}
+}

@@ -1,0 +1,267 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.socket.SocketSessions;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.FakeNetwork;
+import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sockets at full links, through deletions, and in outages (S2 to S4). */
+class SocketStoriesTest {
+  private static final Blueprint HALLS = Blueprint.of(Hall::define, Map.of());
+  private static final ObjectAddress HALL = new ObjectAddress("hall", "h");
+  private static final byte[] NO_BODY = {};
+
+  private final Scheduler scheduler = new Scheduler();
+  private final Cluster cluster =
+      new Cluster(
+          dev.holdfast.simulator.world.Layout.ordinary(1).withShape(4, 3, 1),
+          scheduler,
+          new Dice(1),
+          new Story(scheduler, null, false),
+          HALLS,
+          (_, _) -> {});
+
+  private Machine owner;
+
+  /** It holds no copy of the shard, so its faults are no faults of the object's. */
+  private Machine entry;
+
+  @BeforeEach
+  void start() {
+    cluster.machines().forEach(Machine::start);
+    assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(60))).isTrue();
+    var voters = cluster.coordinator().record(0).electors();
+    owner = cluster.candidateOf(0).orElseThrow();
+    entry =
+        cluster.machines().stream().filter(it -> !voters.contains(it.id())).findAny().orElseThrow();
+  }
+
+  @Test
+  void aTurnMaySendMoreThanOneFrameHolds() {
+    HallGuest guest = join(entry);
+
+    guest.say("fetch 200 100000");
+    scheduler.runFor(seconds(2));
+
+    assertThat(guest.heard).isEqualTo(numbersBelow(200));
+  }
+
+  @Test
+  void aTurnThatSendsTooMuchIsUndoneAndClosesOnlyItsOwnSocket() {
+    HallGuest greedy = join(entry);
+    HallGuest other = join(entry);
+
+    greedy.say("fetch 34 1000000");
+    other.say("fetch 1 10");
+    scheduler.runFor(seconds(2));
+
+    assertThat(greedy.heard).isEmpty();
+    assertThat(greedy.closeCode).isEqualTo(1011);
+    assertThat(other.heard).containsExactly("0");
+  }
+
+  @Test
+  void whatAFullLinkHasNoRoomForComesLaterAndInOrder() {
+    HallGuest talker = join(owner);
+    HallGuest listener = join(entry);
+
+    setLinkFull(true);
+    numbersBelow(20).forEach(it -> talker.say((it.endsWith("3") ? "post " : "show ") + it + " 10"));
+    scheduler.runFor(seconds(3));
+    setLinkFull(false);
+    scheduler.runFor(seconds(3));
+
+    assertThat(listener.heard).isEqualTo(numbersBelow(20));
+  }
+
+  @Test
+  void aLinkThatTakesNothingStopsNoOtherNodesSockets() {
+    HallGuest talker = join(owner);
+    HallGuest listener = join(entry);
+
+    setLinkFull(true);
+    numbersBelow(150).forEach(it -> talker.say("show " + it + " 1000000"));
+    talker.say("post 150 10");
+    scheduler.runFor(millis(500));
+    assertThat(talker.heard).as("the sender is held back at first").hasSizeBetween(1, 100);
+    scheduler.runFor(seconds(4));
+    assertThat(talker.heard).isEqualTo(numbersBelow(151));
+
+    setLinkFull(false);
+    scheduler.runFor(seconds(3));
+    assertThat(listener.heard).endsWith("150");
+  }
+
+  @Test
+  void whatWasSentBeforeADeletionOutlivesTheOwner() {
+    HallGuest winner = join(entry);
+    HallGuest other = join(entry);
+
+    loseStreams(true);
+    winner.say("post won 10");
+    winner.say("finish");
+    scheduler.runFor(millis(100));
+    owner.cutPower();
+    loseStreams(false);
+    scheduler.runFor(seconds(10));
+
+    assertThat(List.of(winner.heard, other.heard)).containsOnly(List.of("won", "over"));
+    assertThat(List.of(winner.closeCode, other.closeCode)).containsExactly(4000, 1001);
+  }
+
+  @Test
+  void aDeletedObjectIsNotListedWhileItsSessionsAreSweptAway() {
+    HallGuest guest = join(entry);
+    numbersBelow(600).forEach(it -> guest.say("post " + it + " 10"));
+
+    guest.say("finish");
+    for (int i = 0; i < 30; i++) {
+      scheduler.runFor(seconds(1));
+      assertThat(rowsUnder(Layout.DIRECTORY)).isZero();
+    }
+
+    assertThat(rowsUnder(Layout.qualify(HALL, Layout.SOCKETS))).as("the summary").isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {11, 13, 15, 17})
+  void aHandshakeWhoseAnswerWasLostRunsOnceThoughItsSessionEndsAndTheOwnerChanges(int cutSeconds) {
+    loseStreams(true);
+    var _ = join(entry);
+    isolate(entry);
+    scheduler.runFor(seconds(cutSeconds));
+    owner.cutPower();
+    scheduler.runFor(seconds(1));
+    loseStreams(false);
+    cluster.network().healAll();
+    scheduler.runFor(seconds(30));
+
+    assertThat(visits()).isEqualTo("1 came, 1 left");
+  }
+
+  @Test
+  void aCrowdThatStandsTakesNoMoreAndThoseWhoGaveUpAreNotLetIn() {
+    var _ = join(entry);
+    setLinkFull(true);
+    List<HallGuest> crowd = Stream.generate(() -> knock(entry)).limit(100).toList();
+    scheduler.runFor(seconds(2));
+
+    assertThat(join(entry).status).isEqualTo(429);
+    crowd.forEach(HallGuest::leave);
+    scheduler.runFor(seconds(1));
+    setLinkFull(false);
+    scheduler.runFor(seconds(3));
+
+    assertThat(visits()).isEqualTo("1 came, 0 left");
+    assertThat(join(entry).status).isEqualTo(101);
+  }
+
+  @Test
+  void anOwnerThatWasCutOffDoesNotBlameItsSessionsForTheSilence() {
+    HallGuest guest = join(entry);
+    cluster.machines().stream()
+        .filter(it -> !it.equals(owner) && !it.equals(entry))
+        .findFirst()
+        .orElseThrow()
+        .cutPower();
+
+    isolate(owner);
+    scheduler.runFor(seconds(16));
+    cluster.network().healAll();
+    guest.say("post back 10");
+    scheduler.runFor(seconds(5));
+
+    assertThat(guest.heard).containsExactly("back");
+  }
+
+  @Test
+  void aNodeMayBeCutOffForNineSecondsJustBeforeAHeartbeat() {
+    HallGuest guest = join(entry);
+    scheduler.runFor(millis(1800));
+
+    isolate(entry);
+    scheduler.runFor(seconds(9));
+    cluster.network().healAll();
+    guest.say("post back 10");
+    scheduler.runFor(seconds(5));
+
+    assertThat(guest.heard).containsExactly("back");
+  }
+
+  private HallGuest knock(Machine machine) {
+    var route = (Routed.ToSocket) HALLS.router().route("GET", "/halls/h/live", NO_BODY, null);
+    return new HallGuest(machine.node().orElseThrow(), route);
+  }
+
+  private HallGuest join(Machine machine) {
+    HallGuest guest = knock(machine);
+    scheduler.runFor(millis(100));
+    return guest;
+  }
+
+  private void setLinkFull(boolean isFull) {
+    cluster.network().setFull(owner.id(), entry.id(), isFull);
+  }
+
+  private void loseStreams(boolean loses) {
+    cluster.network().intercept(frame -> loses && frame.bytes()[0] == SocketSessions.PROTOCOL);
+  }
+
+  private void isolate(Machine machine) {
+    for (Machine other : cluster.machines()) {
+      cluster.network().cut(machine.id(), other.id(), FakeNetwork.Cut.DROPS);
+      cluster.network().cut(other.id(), machine.id(), FakeNetwork.Cut.DROPS);
+    }
+  }
+
+  private String visits() {
+    var answers = new ArrayList<Response>();
+    var routed = (Routed.ToObject) HALLS.router().route("GET", "/halls/h", NO_BODY, null);
+    entry.node().orElseThrow().post(node -> node.submit(routed.request(), answers::add));
+    assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(60))).isTrue();
+    return new String(answers.getFirst().body(), UTF_8);
+  }
+
+  private int rowsUnder(Key prefix) {
+    var counts = new ArrayList<Integer>();
+    cluster
+        .candidateOf(0)
+        .flatMap(Machine::node)
+        .orElseThrow()
+        .post(node ->
+            node.shards()
+                .engineOf(HALL)
+                .orElseThrow()
+                .objects()
+                .read(store -> store.scan(prefix, prefix.end(), 1000).list().size(), counts::add));
+    assertThat(scheduler.runUntil(() -> !counts.isEmpty(), seconds(1))).isTrue();
+    return counts.getFirst();
+  }
+
+  private static List<String> numbersBelow(int count) {
+    return IntStream.range(0, count).mapToObj(Integer::toString).toList();
+  }
+}
