@@ -20,7 +20,8 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
     var rows = new SocketRows(turn.state());
     SocketRows.Session stored = rows.session(session.id);
     if (!shard.owesStream(batch, stored)) {
-      // What a session that was given up has missed is gone, so a stream would show its sockets a gap.
+      // What a session that was given up has missed is gone, so a stream would show its sockets a
+      // gap.
       return;
     }
     SocketRows.Summary summary = rows.summary();
@@ -38,7 +39,8 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
       }
     }
     shard.emit(
-        turn, new Release.Attach(turn.address(), session, batch.node(), passed, missed, summary.last()));
+        turn,
+        new Release.Attach(turn.address(), session, batch.node(), passed, missed, summary.last()));
     session.stream.willBegin();
   }
 
@@ -65,7 +67,8 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
   }
 
   /** Returns whether all that the session is owed after {@code passed} is there, and has fitted. */
-  private boolean collect(SocketRows rows, SocketRows.Session stored, long passed, List<Delivery> missed) {
+  private boolean collect(
+      SocketRows rows, SocketRows.Session stored, long passed, List<Delivery> missed) {
     long bytes = 0;
     List<Delivery> page = rows.deliveriesAfter(passed, PAGE_ROWS);
     while (!page.isEmpty() && bytes <= REPLAY_BYTES_MAX) {

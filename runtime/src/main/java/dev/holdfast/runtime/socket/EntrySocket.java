@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.socket;
 
 /** One socket on its entry node, through which its client reaches the object. For the loop only. */
-public final class EntrySocket {
+public final class EntrySocket implements SocketInlet {
   /** No message is larger, in either direction. */
   public static final int MESSAGE_BYTES_MAX = 1 << 20;
 
@@ -24,17 +24,14 @@ public final class EntrySocket {
     beganAtNanos = nowNanos;
   }
 
-  /**
-   * Passes on a message from a client whose socket has been accepted. The caller must bound those
-   * that it has not seen {@linkplain SocketClient#handled handled}.
-   */
+  @Override
   public void receive(boolean isText, byte[] payload) {
     if (!hasEnded && number != 0) {
       session.receive(this, new Input.Data(number, isText, payload));
     }
   }
 
-  /** The client has closed the socket, or has gone. */
+  @Override
   public void close() {
     session.onClientClosed(this);
   }

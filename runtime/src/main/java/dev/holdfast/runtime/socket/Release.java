@@ -21,7 +21,12 @@ sealed interface Release {
    * up to {@code stored}.
    */
   record Attach(
-      ObjectAddress object, OwnerSession session, NodeId node, long passed, List<Delivery> missed, long stored)
+      ObjectAddress object,
+      OwnerSession session,
+      NodeId node,
+      long passed,
+      List<Delivery> missed,
+      long stored)
       implements Release {}
 
   /** The end of an ended session's stream, or its closed sockets would still get broadcasts. */

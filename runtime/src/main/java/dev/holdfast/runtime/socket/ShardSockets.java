@@ -227,7 +227,8 @@ public final class ShardSockets {
   boolean owesStream(InputBatch batch, SocketRows.@Nullable Session stored) {
     return stored == null
         ? batch.birth() == 0
-        : stored.isOwedDeliveriesIn(timeline) && (batch.birth() == 0 || batch.birth() == stored.birth());
+        : stored.isOwedDeliveriesIn(timeline)
+            && (batch.birth() == 0 || batch.birth() == stored.birth());
   }
 
   boolean refusesWrites(Turn turn) {
@@ -259,7 +260,8 @@ public final class ShardSockets {
         case Release.Attach attach ->
             attach
                 .session()
-                .stream.begin(new StreamPosition(host.ownership().epoch(), ++streams, 0), attach);
+                .stream
+                .begin(new StreamPosition(host.ownership().epoch(), ++streams, 0), attach);
         case Release.Detach(_, OwnerSession session) -> session.stream.end();
         case Release.Answer(_, OwnerSession session, long handled, Sender done) -> {
           session.onReleased(handled);

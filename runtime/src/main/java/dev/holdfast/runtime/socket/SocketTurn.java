@@ -143,7 +143,8 @@ final class SocketTurn implements Participant {
     if (session == null) {
       Summary summary = rows.summary();
       String family = family();
-      if (summary.trimmed() < summary.last() && rows.sessions().stream().allMatch(Session::hasEnded)) {
+      if (summary.trimmed() < summary.last()
+          && rows.sessions().stream().allMatch(Session::hasEnded)) {
         // A deletion leaves deliveries, but no timer.
         Sweep.schedule(ShardTimers.family(turn, family));
       }

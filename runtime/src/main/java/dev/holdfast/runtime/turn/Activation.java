@@ -223,7 +223,10 @@ final class Activation implements Postbox, Supervised {
 
   /** Ends the activation if all its work is done and the store has it (E5), and says so. */
   boolean tryEvict() {
-    if (pinned || !isSaved() || !heldOutputs.isEmpty() || !mailbox.closeIfIdleAnd(batcher::isEmpty)) {
+    if (pinned
+        || !isSaved()
+        || !heldOutputs.isEmpty()
+        || !mailbox.closeIfIdleAnd(batcher::isEmpty)) {
       return false;
     }
     leaveMemory();

@@ -2,8 +2,8 @@ package dev.holdfast.server.socket;
 
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.SocketInlet;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.Objects;
 import java.util.function.Function;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeEnd implements SocketClient {
   private final SocketThread thread;
   private final SocketConnection connection;
-  private @Nullable EntrySocket socket;
+  private @Nullable SocketInlet socket;
   private boolean hasOverflowed;
 
   NodeEnd(SocketThread thread, SocketConnection connection) {
@@ -21,7 +21,7 @@ final class NodeEnd implements SocketClient {
     this.connection = connection;
   }
 
-  void open(Function<SocketClient, EntrySocket> opener) {
+  void open(Function<SocketClient, SocketInlet> opener) {
     socket = opener.apply(this);
   }
 
@@ -60,7 +60,7 @@ final class NodeEnd implements SocketClient {
   @Override
   public void handled(int payloadBytes) {
     if (connection.window().onHandled(payloadBytes)) {
-      thread.fromNode(connection::updateReading);
+      thread.fromNode(connection::resume);
     }
   }
 }

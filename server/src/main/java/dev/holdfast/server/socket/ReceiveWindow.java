@@ -9,14 +9,18 @@ final class ReceiveWindow {
 
   private final AtomicLong bytes = new AtomicLong();
 
+  static int weightOf(int payloadBytes) {
+    return MESSAGE_BYTES + payloadBytes;
+  }
+
   void onReceived(int payloadBytes) {
-    bytes.addAndGet(MESSAGE_BYTES + payloadBytes);
+    bytes.addAndGet(weightOf(payloadBytes));
   }
 
   /** Returns whether this has opened a window that was full. */
   boolean onHandled(int payloadBytes) {
-    long before = bytes.getAndAdd(-MESSAGE_BYTES - payloadBytes);
-    return before >= BYTES_MAX && before - MESSAGE_BYTES - payloadBytes < BYTES_MAX;
+    long before = bytes.getAndAdd(-weightOf(payloadBytes));
+    return before >= BYTES_MAX && before - weightOf(payloadBytes) < BYTES_MAX;
   }
 
   boolean isFull() {

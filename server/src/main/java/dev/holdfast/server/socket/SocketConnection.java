@@ -6,12 +6,11 @@ import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.SocketInlet;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.feed.Handshake;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -21,9 +20,7 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.Utf8FrameValidator;
-import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -37,34 +34,19 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** A socket may always hold this much, and more only while its thread has room. */
   private static final int OWN_BYTES = 4 << 10;
 
-  /** What Netty keeps for a write besides its bytes. */
-  private static final int WRITE_BYTES = 160;
-
-  // The thread ticks once a second.
-  private static final int TICKS_BETWEEN_PINGS = 20;
-  private static final int SILENT_TICKS_MAX = 60;
-  private static final int CLOSING_TICKS_MAX = 5;
-
-  private static final WebSocketDecoderConfig INPUT =
-      WebSocketDecoderConfig.newBuilder()
-          .maxFramePayloadLength(EntrySocket.MESSAGE_BYTES_MAX)
-          .closeOnProtocolViolation(false)
-          .build();
-
   private final SocketThread thread;
   private final Channel channel;
   private final Handshake handshake;
   private final NodeEnd node;
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder = new FrameDecoder(this::mayDecode, this::onBytes);
+  private final FrameWriter writer;
+  private final Patience patience = new Patience();
   private final ReceiveWindow window = new ReceiveWindow();
   private State state = State.OPENING;
   private @Nullable ByteArrayOutputStream fragments;
   private boolean isText;
   private boolean awaitsFlush;
-  private long unwrittenBytes;
   private long heldBytes;
-  private int ticks;
-  private int silentTicks;
 
   private enum State {
     OPENING,
@@ -73,20 +55,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     CLOSING
   }
 
-  private static final class FrameDecoder extends WebSocket13FrameDecoder {
-    FrameDecoder() {
-      super(INPUT);
-    }
-
-    int bufferedBytes() {
-      return actualReadableBytes();
-    }
-  }
-
   SocketConnection(SocketThread thread, Channel channel, Handshake handshake) {
     this.thread = thread;
     this.channel = channel;
     this.handshake = handshake;
+    writer = new FrameWriter(channel, patience::onProgress);
     node = new NodeEnd(thread, this);
   }
 
@@ -98,13 +71,19 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     return window;
   }
 
-  void open(Function<SocketClient, EntrySocket> opener) {
+  void open(Function<SocketClient, SocketInlet> opener) {
     thread.toNode(() -> node.open(opener));
-    channel.closeFuture().addListener(_ -> onGone());
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          if (state == State.OPENING) {
+            onGone();
+          }
+        });
   }
 
   void accept(Headers headers) {
-    if (state == State.OPENING) {
+    if (state == State.OPENING && channel.isActive()) {
       state = State.OPEN;
       var lines = new StringBuilder();
       headers.fields().forEach(it -> lines.append(it.name() + ": " + it.value() + "\r\n"));
@@ -122,77 +101,81 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   /** Takes a frame, which leaves with the others of this burst. */
-  void write(ByteBuf frame) {
+  void write(SharedFrame frame) {
     if (state != State.OPEN) {
       frame.release();
       return;
     }
-    int bytes = WRITE_BYTES + frame.readableBytes();
-    unwrittenBytes += bytes;
-    channel.write(frame).addListener(_ -> unwrittenBytes -= bytes);
-    if (!awaitsFlush) {
-      awaitsFlush = true;
-      thread.flushLater(this);
+    boolean needsPing = patience.onWritten(frame.size());
+    enqueue(frame);
+    if (needsPing) {
+      ping();
     }
   }
 
   void flush() {
     awaitsFlush = false;
-    channel.flush();
+    writer.flush();
     keepWithinBounds();
   }
 
   /**
-   * Says why, and waits a moment for the client's own close. Hanging up with bytes unread would
-   * send a reset, which can destroy the last messages before the client has read them.
+   * Says why, after all that was sent, and waits for the client's own close for as long as that
+   * reads on. Hanging up sooner could bring a reset, which destroys what it has yet to read.
    */
   void close(int code, String reason) {
     if (state == State.OPEN) {
-      var _ = sayGoodbye(code, reason);
-      updateReading();
+      byte[] text = reason.getBytes(UTF_8);
+      byte[] payload =
+          ByteBuffer.allocate(2 + text.length).putShort((short) code).put(text).array();
+      enqueue(new SharedFrame(thread, Frames.CLOSE, payload));
+      leave();
+      thread.resumeLater(this);
     }
   }
 
-  void updateReading() {
-    channel
-        .config()
-        .setAutoRead(state == State.CLOSING || (state == State.OPEN && !window.isFull()));
+  /** Decodes what has waited for room, and then reads on. Not for a caller that is decoding. */
+  void resume() {
+    decoder.resume(channel.pipeline());
+    updateReading();
+    keepWithinBounds();
   }
 
-  /** Returns whether a frame has come since the last tick. */
+  /** Returns whether its client has done anything since the last tick. */
   boolean hasJustSpoken() {
-    return silentTicks == 0;
+    return patience.hasProgressedSinceTick();
   }
 
-  /** Pings keep proxies from closing a quiet socket, and find a client that has vanished. */
   void tick() {
     keepWithinBounds();
-    silentTicks = state == State.OPEN && window.isFull() ? 0 : silentTicks + 1;
-    if (silentTicks > (state == State.CLOSING ? CLOSING_TICKS_MAX : SILENT_TICKS_MAX)) {
+    boolean needsPing = patience.tick(state != State.OPEN || channel.config().isAutoRead());
+    if (patience.isOver(state == State.CLOSING)) {
       channel.close();
-    } else if (++ticks % TICKS_BETWEEN_PINGS == 0 && (silentTicks > 1 || window.isFull())) {
-      write(Frames.frame(Frames.PING, new byte[0]));
+    } else if (needsPing && state == State.OPEN) {
+      ping();
     }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof CloseWebSocketFrame goodbye) {
-      int code =
-          goodbye.statusCode() < 0
-              ? WebSocketCloseStatus.NORMAL_CLOSURE.code()
-              : goodbye.statusCode();
-      ChannelFuture answered =
-          state == State.OPEN ? sayGoodbye(code, "") : channel.newSucceededFuture();
-      answered.addListener(_ -> channel.close());
+      int code = goodbye.statusCode();
+      close(code < 0 ? WebSocketCloseStatus.NORMAL_CLOSURE.code() : code, "");
+      writer.hangUp();
+    } else if (frame instanceof PongWebSocketFrame) {
+      patience.onPong();
+    } else if (frame instanceof PingWebSocketFrame) {
+      write(new SharedFrame(thread, Frames.PONG, ByteBufUtil.getBytes(frame.content())));
+      keepWithinBounds();
     } else if (state == State.OPEN) {
-      silentTicks = 0;
-      if (frame instanceof PingWebSocketFrame) {
-        write(Frames.frame(Frames.PONG, ByteBufUtil.getBytes(frame.content())));
-      } else if (!(frame instanceof PongWebSocketFrame)) {
-        onData(frame);
-      }
+      onData(frame);
     }
+  }
+
+  /** This comes after the last frames that the decoder had kept waiting. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    onGone();
   }
 
   @Override
@@ -229,30 +212,62 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void onMessage(boolean text, byte[] payload) {
-    thread.countMessage();
     window.onReceived(payload.length);
-    thread.toNode(() -> node.receive(text, payload));
-    if (window.isFull()) {
+    thread.passOn(ReceiveWindow.weightOf(payload.length), () -> node.receive(text, payload));
+    updateReading();
+  }
+
+  private void onBytes() {
+    if (state == State.OPEN) {
+      patience.onProgress();
       updateReading();
     }
   }
 
-  private ChannelFuture sayGoodbye(int code, String reason) {
-    byte[] text = reason.getBytes(UTF_8);
-    byte[] payload = ByteBuffer.allocate(2 + text.length).putShort((short) code).put(text).array();
-    leave();
-    return channel.writeAndFlush(Frames.frame(Frames.CLOSE, payload));
+  /** A client that has hung up cannot be slowed, and its last messages cannot wait. */
+  private boolean mayDecode() {
+    return state == State.CLOSING
+        || (channel.isActive() ? !window.isFull() && thread.mayPassOn() : thread.mayPassOnLast());
+  }
+
+  /** A full window resumes the socket as it opens, and else the thread must. */
+  private void updateReading() {
+    boolean reads = mayDecode();
+    if (channel.isActive()) {
+      channel.config().setAutoRead(reads);
+      if (!reads && !window.isFull()) {
+        thread.resumeLater(this);
+      }
+    }
+  }
+
+  private void ping() {
+    patience.onPing();
+    enqueue(new SharedFrame(thread, Frames.PING, new byte[0]));
+  }
+
+  private void enqueue(SharedFrame frame) {
+    writer.add(frame);
+    if (!awaitsFlush) {
+      awaitsFlush = true;
+      thread.flushLater(this);
+    }
   }
 
   /** A slow reader could not be told why, since its goodbye would wait behind all the rest. */
   private void keepWithinBounds() {
     long bytes = 0;
     if (channel.isOpen()) {
-      bytes = unwrittenBytes + decoder.bufferedBytes() + (fragments == null ? 0 : fragments.size());
+      bytes =
+          writer.ownBytes() + decoder.bufferedBytes() + (fragments == null ? 0 : fragments.size());
     }
     boolean isCrowded = thread.hold(bytes - heldBytes);
     heldBytes = bytes;
-    if (bytes > OWN_BYTES && (isCrowded || unwrittenBytes > UNWRITTEN_BYTES_MAX)) {
+    long unwrittenBytes = writer.unwrittenBytes();
+    if (unwrittenBytes > UNWRITTEN_BYTES_MAX
+        || (isCrowded && Math.max(bytes, unwrittenBytes) > OWN_BYTES)) {
+      // At once, or the next socket to be measured would be closed for the same bytes.
+      onGone();
       channel.close();
     }
   }
@@ -260,7 +275,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private void leave() {
     if (state != State.CLOSING) {
       state = State.CLOSING;
-      silentTicks = 0;
+      patience.onProgress();
       fragments = null;
       thread.toNode(node::onClientClosed);
     }
@@ -268,7 +283,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private void onGone() {
     leave();
-    keepWithinBounds();
+    writer.clear();
+    var _ = thread.hold(-heldBytes);
+    heldBytes = 0;
     thread.forget(this);
   }
 }

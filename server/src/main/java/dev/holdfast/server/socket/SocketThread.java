@@ -1,16 +1,16 @@
 package dev.holdfast.server.socket;
 
-import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.SocketInlet;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Linger;
 import dev.holdfast.server.loop.Loop;
-import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -29,12 +29,22 @@ final class SocketThread implements AutoCloseable {
   /** So many messages a second count towards the {@link Linger} as one request in hand. */
   private static final int MESSAGES_PER_REQUEST = 500;
 
+  // The parts of its memory that messages may take on their way to the node's loop.
+  private static final int PASSING_PART = 8;
+  private static final int PASSING_LAST_PART = 4;
+
   private final Loop loop = new Loop("socket");
   private final Courier<Runnable> toNode;
   private final Courier<Runnable> fromNode;
   private final long bytesMax;
   private final Set<SocketConnection> connections = new LinkedHashSet<>();
   private final List<SocketConnection> unflushed = new ArrayList<>();
+
+  /** Those that may read on as soon as this thread has room, in turn. */
+  private final SequencedSet<SocketConnection> paused = new LinkedHashSet<>();
+
+  /** Of the messages that this thread has decoded, and the node's loop has yet to come to. */
+  private final AtomicLong passingBytes = new AtomicLong();
 
   /** Of the messages that the node has handed over, and this thread has yet to come to. */
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -52,7 +62,7 @@ final class SocketThread implements AutoCloseable {
 
   private byte @Nullable [] lastFramed;
   private boolean lastWasText;
-  private @Nullable ByteBuf lastFrame;
+  private @Nullable SharedFrame lastFrame;
 
   SocketThread(Loop nodeLoop, long bytesMax) {
     this.bytesMax = bytesMax;
@@ -64,7 +74,7 @@ final class SocketThread implements AutoCloseable {
   }
 
   /** For any thread: takes a channel that no thread has, and asks its object to accept it. */
-  void adopt(SocketConnection connection, Function<SocketClient, EntrySocket> opener) {
+  void adopt(SocketConnection connection, Function<SocketClient, SocketInlet> opener) {
     loop.eventLoop()
         .register(connection.channel())
         .addListener(registered -> {
@@ -77,6 +87,7 @@ final class SocketThread implements AutoCloseable {
 
   void forget(SocketConnection connection) {
     connections.remove(connection);
+    paused.remove(connection);
   }
 
   /** For this thread: runs a task on the node's loop, after those that came before. */
@@ -105,8 +116,30 @@ final class SocketThread implements AutoCloseable {
     return true;
   }
 
-  void countMessage() {
+  /** As {@link #toNode}, for a client's message. */
+  void passOn(int weightBytes, Runnable task) {
     messagesSinceTick++;
+    passingBytes.addAndGet(weightBytes);
+    toNode(() -> {
+      task.run();
+      long roomBytes = bytesMax / PASSING_PART - passingBytes.addAndGet(-weightBytes);
+      if (roomBytes > 0 && roomBytes <= weightBytes) {
+        fromNode(this::resumePaused);
+      }
+    });
+  }
+
+  boolean mayPassOn() {
+    return passingBytes.get() < bytesMax / PASSING_PART;
+  }
+
+  /** As {@link #mayPassOn}, for messages that would otherwise be lost with their connection. */
+  boolean mayPassOnLast() {
+    return passingBytes.get() < bytesMax / PASSING_LAST_PART;
+  }
+
+  void resumeLater(SocketConnection connection) {
+    paused.add(connection);
   }
 
   void flushLater(SocketConnection connection) {
@@ -134,17 +167,24 @@ final class SocketThread implements AutoCloseable {
 
   /** A broadcast is framed once. */
   @SuppressWarnings("ReferenceEquality")
-  private ByteBuf frameOf(boolean isText, byte[] payload) {
+  private SharedFrame frameOf(boolean isText, byte[] payload) {
     if (lastFrame == null || payload != lastFramed || isText != lastWasText) {
       releaseFrame();
       lastFramed = payload;
       lastWasText = isText;
-      lastFrame = Frames.frame(isText ? Frames.TEXT : Frames.BINARY, payload);
+      lastFrame = new SharedFrame(this, isText ? Frames.TEXT : Frames.BINARY, payload);
     }
-    return lastFrame.retainedDuplicate();
+    return lastFrame.retain();
+  }
+
+  private void resumePaused() {
+    for (int left = paused.size(); left > 0 && !paused.isEmpty() && mayPassOn(); left--) {
+      paused.removeFirst().resume();
+    }
   }
 
   private void flush() {
+    resumePaused();
     for (int i = 0; i < unflushed.size(); i++) {
       unflushed.get(i).flush();
     }

@@ -1,0 +1,238 @@
+package dev.holdfast.server.socket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.SocketInlet;
+import dev.holdfast.server.feed.Frames;
+import dev.holdfast.server.feed.Handshake;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.loop.Transport;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Real connections on a socket thread, whose object the test plays, and whose seconds it adds. */
+@Timeout(120)
+class SocketConnectionTest {
+  private static final int THREAD_BYTES = 8 << 20;
+
+  private final Loop node = new Loop("node");
+  private final SocketThread thread = new SocketThread(node, THREAD_BYTES);
+  private final List<Guest> guests = new ArrayList<>();
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Guest guest : guests) {
+      guest.socket.close();
+    }
+    thread.close();
+    node.close();
+  }
+
+  @Test
+  void aCloseWaitsForAClientThatReadsOn() throws IOException {
+    var guest = new Guest();
+
+    node.execute(() -> {
+      guest.beSent(30, new byte[100_000]);
+      guest.client.join().close(4000, "done");
+    });
+    for (int i = 0; i < 30; i++) {
+      assertThat(guest.read(Frames.BINARY).length).isEqualTo(100_000);
+      guest.letSecondsPass(1);
+    }
+
+    assertThat(ByteBuffer.wrap(guest.read(Frames.CLOSE)).getShort()).isEqualTo((short) 4000);
+  }
+
+  @Test
+  void aClientThatOnlyReadsStaysUntilItStops() throws IOException {
+    var guest = new Guest();
+
+    node.execute(() -> guest.beSent(30, new byte[100_000]));
+    for (int i = 0; i < 25; i++) {
+      assertThat(guest.read(Frames.BINARY).length).isEqualTo(100_000);
+      guest.letSecondsPass(10);
+    }
+    assertThat(guest.channel().isOpen()).isTrue();
+
+    await()
+        .until(() -> {
+          guest.letSecondsPass(120);
+          return guest.hasLeft.isDone();
+        });
+  }
+
+  @Test
+  void aBroadcastIsChargedOnceHoweverManyHaveYetToReadIt() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      var _ = new Guest();
+    }
+    var picture = new byte[THREAD_BYTES / 8];
+
+    node.execute(() -> guests.forEach(it -> it.beSent(1, picture)));
+
+    for (Guest guest : guests.reversed()) {
+      assertThat(guest.read(Frames.BINARY).length).isEqualTo(picture.length);
+    }
+  }
+
+  @Test
+  void smallMessagesAreDecodedOnlyAsTheObjectHandlesThem() throws IOException {
+    var guest = new Guest();
+
+    guest.socket.getOutputStream().write(emptyMessages(5000));
+
+    for (int handled = 0; handled < 5000; ) {
+      int before = handled;
+      await().until(() -> guest.received.get() > before);
+      handled = guest.received.get();
+      assertThat(handled - before).isLessThanOrEqualTo(512);
+      for (int i = before; i < handled; i++) {
+        node.execute(() -> guest.client.join().handled(0));
+      }
+    }
+  }
+
+  @Test
+  void aCrowdIsDecodedOnlyAsFastAsTheNodeTakesItsMessages() throws IOException {
+    for (int i = 0; i < 30; i++) {
+      var _ = new Guest();
+    }
+    var busy = new CompletableFuture<Boolean>();
+    node.execute(busy::join);
+
+    try {
+      for (Guest guest : guests) {
+        guest.socket.getOutputStream().write(emptyMessages(500));
+      }
+      await().until(() -> guests.stream().anyMatch(it -> !it.channel().config().isAutoRead()));
+    } finally {
+      busy.complete(true);
+    }
+
+    await().until(() -> guests.stream().allMatch(it -> it.received.get() == 500));
+  }
+
+  @Test
+  void messagesThatWaitedAreStillHandledWhenTheirClientHangsUp() throws IOException {
+    var guest = new Guest();
+
+    guest.socket.getOutputStream().write(emptyMessages(600));
+    await().until(() -> guest.received.get() >= 512);
+    guest.channel().close();
+
+    assertThat(guest.hasLeft.join()).isEqualTo(600);
+  }
+
+  private static byte[] emptyMessages(int count) {
+    var all = ByteBuffer.allocate(6 * count);
+    for (int i = 0; i < count; i++) {
+      all.put(emptyFrame(Frames.BINARY));
+    }
+    return all.array();
+  }
+
+  private static byte[] emptyFrame(int opcode) {
+    return new byte[] {(byte) (0x80 | opcode), (byte) 0x80, 0, 0, 0, 0};
+  }
+
+  /** Both ends of an open socket, with little room in the kernel between them. */
+  private final class Guest implements SocketInlet {
+    final Socket socket = new Socket();
+    final CompletableFuture<SocketConnection> connection = new CompletableFuture<>();
+    final CompletableFuture<SocketClient> client = new CompletableFuture<>();
+    final AtomicInteger received = new AtomicInteger();
+
+    /** How many messages came before its close. */
+    final CompletableFuture<Integer> hasLeft = new CompletableFuture<>();
+
+    private final DataInputStream in;
+
+    Guest() throws IOException {
+      guests.add(this);
+      Channel port =
+          Transport.listen(
+              node,
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              channel -> {
+                channel.config().setAutoRead(false).setSendBufferSize(64 << 10);
+                channel.pipeline().addLast(new ChannelInboundHandlerAdapter());
+                var handshake = new Handshake("", false, false, false, null);
+                connection.complete(new SocketConnection(thread, channel, handshake));
+                thread.adopt(connection.join(), this::accept);
+              });
+      socket.setReceiveBufferSize(64 << 10);
+      socket.setSoTimeout(60_000);
+      socket.connect(port.localAddress());
+      in = new DataInputStream(socket.getInputStream());
+      for (int last = 0; last != 0x0D0A0D0A; ) {
+        last = (last << 8) | in.readUnsignedByte();
+      }
+      port.close();
+    }
+
+    private SocketInlet accept(SocketClient accepted) {
+      accepted.accepted(Headers.NONE);
+      client.complete(accepted);
+      return this;
+    }
+
+    Channel channel() {
+      return connection.join().channel();
+    }
+
+    void beSent(int count, byte[] message) {
+      for (int i = 0; i < count; i++) {
+        client.join().send(false, message);
+      }
+    }
+
+    /** Returns the payload of the next frame that is no ping, and answers those. */
+    byte[] read(int opcode) throws IOException {
+      int kind = in.readUnsignedByte() & 0xF;
+      int length = in.readUnsignedByte();
+      if (length >= 126) {
+        length = length == 126 ? in.readUnsignedShort() : Math.toIntExact(in.readLong());
+      }
+      byte[] payload = in.readNBytes(length);
+      if (kind == Frames.PING) {
+        socket.getOutputStream().write(emptyFrame(Frames.PONG));
+        return read(opcode);
+      }
+      assertThat(kind).isEqualTo(opcode);
+      return payload;
+    }
+
+    void letSecondsPass(int seconds) {
+      for (int i = 0; i < seconds; i++) {
+        channel().eventLoop().submit(connection.join()::tick).syncUninterruptibly();
+      }
+    }
+
+    @Override
+    public void receive(boolean isText, byte[] payload) {
+      received.incrementAndGet();
+    }
+
+    @Override
+    public void close() {
+      hasLeft.complete(received.get());
+    }
+  }
+}
