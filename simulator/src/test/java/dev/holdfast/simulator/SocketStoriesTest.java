@@ -149,13 +149,13 @@ class SocketStoriesTest {
   @ParameterizedTest
   @ValueSource(ints = {11, 13, 15, 17})
   void aHandshakeWhoseAnswerWasLostRunsOnceThoughItsSessionEndsAndTheOwnerChanges(int cutSeconds) {
-    loseStreams(true);
+    assertThat(visits()).isEqualTo("0 came, 0 left");
+    cluster.network().cut(owner.id(), entry.id(), FakeNetwork.Cut.DROPS);
     var _ = join(entry);
     isolate(entry);
     scheduler.runFor(seconds(cutSeconds));
     owner.cutPower();
     scheduler.runFor(seconds(1));
-    loseStreams(false);
     cluster.network().healAll();
     scheduler.runFor(seconds(30));
 

@@ -41,8 +41,9 @@ class DocumentTest {
     List<TestSocket> crowd = Stream.generate(this::connect).limit(5).toList();
 
     crowd.forEach(it -> send(it, STATE, 1));
-    send(connect(), STATE, 1);
+    assertThat(marksSentTo(connect())).containsExactly(1);
 
+    send(connect(), STATE, 1);
     assertThat(marksSentTo(connect())).containsExactly(1);
   }
 
