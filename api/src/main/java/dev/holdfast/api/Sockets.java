@@ -17,11 +17,13 @@ package dev.holdfast.api;
  *   <li>If the handler of a message throws, its turn is undone and its socket is closed with 1011.
  *   <li>A client that sends faster than the object handles is slowed down. One that has 8 MiB left
  *       to read is disconnected.
- *   <li>Deleting the object closes its sockets with 1001, and runs no handler for them.
+ *   <li>Deleting the object closes its sockets with 1001, after all that was sent to them, and runs
+ *       no handler for them.
  * </ul>
  *
- * <p>A message may have 1 MiB. A {@code String} is sent as text, a {@code byte[]} as binary, and
- * any other value as JSON text.
+ * <p>A message may have 1 MiB, and one turn may send 32 MiB. If the turn writes, what it sends
+ * counts among its 4 MiB of writes. A {@code String} is sent as text, a {@code byte[]} as binary,
+ * and any other value as JSON text.
  */
 public interface Sockets {
   /**

@@ -146,6 +146,33 @@ class SocketStoriesTest {
     assertThat(rowsUnder(Layout.qualify(HALL, Layout.SOCKETS))).as("the summary").isOne();
   }
 
+  @Test
+  @KnownBug("a-deleted-objects-socket-rows-stay")
+  void aNewOwnerSweepsAwayTheSessionsOfADeletedObject() {
+    join(entry).say("finish");
+    scheduler.runFor(seconds(1));
+
+    owner.cutPower();
+    scheduler.runFor(seconds(60));
+
+    assertThat(rowsUnder(Layout.qualify(HALL, Layout.SOCKETS))).as("the summary").isOne();
+  }
+
+  @Test
+  @KnownBug("takeovers-put-off-a-dead-sockets-close")
+  void aTakeoverDoesNotPutOffTheCloseOfADeadNodesSocket() {
+    var _ = join(entry);
+    entry.cutPower();
+    scheduler.runFor(seconds(1));
+    entry.start();
+    scheduler.runFor(seconds(8));
+
+    owner.cutPower();
+    scheduler.runFor(seconds(11));
+
+    assertThat(visits()).isEqualTo("1 came, 1 left");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {11, 13, 15, 17})
   void aHandshakeWhoseAnswerWasLostRunsOnceThoughItsSessionEndsAndTheOwnerChanges(int cutSeconds) {
