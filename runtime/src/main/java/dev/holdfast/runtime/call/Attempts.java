@@ -98,7 +98,7 @@ final class Attempts {
     /** For any thread: returns whether its request may still leave. */
     @Override
     public boolean getAsBoolean() {
-      return call.isAwaited() && clock.wallMillis() < call.stored().deadlineMillis();
+      return call.isAwaited() && clock.wallMillis() < call.stored().deadlineMillis() && call.caller().isConfirmed();
     }
 
     void doubt(Doubt cause) {

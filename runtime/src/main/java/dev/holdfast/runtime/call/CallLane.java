@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import dev.holdfast.runtime.turn.Tenure;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Cancellation;
 import dev.holdfast.replication.Ownership;
@@ -61,13 +62,13 @@ final class CallLane implements Runner, Guarded {
   /**
    * A lane whose outlet is not open has no dispatcher, and never has room to hand anything over.
    */
-  CallLane(ObjectQueues queues, Lane lane, Outlet outlet, @Nullable Dispatcher dispatcher) {
+  CallLane(ObjectQueues queues, Lane lane, Outlet outlet, @Nullable Dispatcher dispatcher, Tenure tenure) {
     this.queues = queues;
     this.lane = lane;
     this.outlet = outlet;
     this.dispatcher = dispatcher;
     turn = queues.turn();
-    caller = new Caller(queues, this, lane.name(), outlet);
+    caller = new Caller(queues, this, lane.name(), outlet, tenure);
     outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());

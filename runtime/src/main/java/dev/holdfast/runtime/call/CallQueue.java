@@ -61,11 +61,12 @@ final class CallQueue {
     return true;
   }
 
-  /** Passes over the callers whose windows are full, and returns whether any other has a call. */
+  /** Passes over the callers that must wait, and returns whether any other has a call. */
   boolean hasNext() {
     for (int left = callers.size(); left > 0 && !isEmpty(); left--) {
       var first = callers.firstEntry();
-      if (!isBacklog || !first.getKey().window().isFull()) {
+      Caller caller = first.getKey();
+      if (!(isBacklog && caller.window().isFull()) && caller.isConfirmed()) {
         return true;
       }
       callers.putLast(first.getKey(), first.getValue());

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import dev.holdfast.runtime.turn.Tenure;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Outlet;
@@ -15,11 +16,13 @@ final class Caller {
   private final String lane;
   private final LaneName name;
   private final Outlet outlet;
+  private final Tenure tenure;
   private final BacklogWindow window = new BacklogWindow();
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
 
-  Caller(ObjectQueues queues, CallLane runner, String lane, Outlet outlet) {
+  Caller(ObjectQueues queues, CallLane runner, String lane, Outlet outlet, Tenure tenure) {
+    this.tenure = tenure;
     this.runner = runner;
     this.queues = queues;
     this.lane = lane;
@@ -56,6 +59,11 @@ final class Caller {
 
   boolean isGone() {
     return queues.isClosed();
+  }
+
+  /** A6, for any thread: returns whether a majority has just confirmed that this node owns it. */
+  boolean isConfirmed() {
+    return tenure.isConfirmed();
   }
 
   boolean hasAttemptsUnderWay() {

@@ -128,11 +128,12 @@ public final class ShardCalls implements Runner.Factory {
 
   @Override
   public Runner open(ObjectQueues object, Lane lane, Outlet outlet) {
-    return new CallLane(object, lane, outlet, node.dispatcherOf(outlet.destination()));
+    return new CallLane(object, lane, outlet, node.dispatcherOf(outlet.destination()), host.tenure());
   }
 
-  /** Looks, now and then, for objects whose calls cannot end by themselves. */
+  /** Keeps the ownership confirmed, and looks for objects whose calls cannot end by themselves. */
   public void tick(long nowNanos) {
+    host.tenure().tick(node.areBusy() && size() > 0);
     if (nowNanos - reviewedAtNanos >= host.limits().burstNanos()) {
       reviewedAtNanos = nowNanos;
       node.destinations().forEach(it -> stuckCalls.put(it.name(), stuckCallsTo(it)));

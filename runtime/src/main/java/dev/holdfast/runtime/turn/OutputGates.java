@@ -15,6 +15,7 @@ import java.util.List;
  */
 final class OutputGates {
   private final Ownership ownership;
+  private final Tenure tenure;
 
   // The next entry and round, and the batches that will share them.
   private final List<Staged> staged = new ArrayList<>();
@@ -32,7 +33,8 @@ final class OutputGates {
   /** An activation that waits for a position or a round. */
   private record Waiter(Activation activation, long until) {}
 
-  OutputGates(Ownership ownership) {
+  OutputGates(Ownership ownership, Tenure tenure) {
+    this.tenure = tenure;
     this.ownership = ownership;
   }
 
@@ -60,6 +62,7 @@ final class OutputGates {
     // had taken over, and answered for newer writes, before a turn's event arrived.
     long round = needsRound ? ownership.nextRound() : 0;
     needsRound = false;
+    tenure.onAsked(position, round);
     for (Staged each : staged) {
       hold(each.activation, each.batch, position, round);
       each.activation.onLogged(nowNanos);
@@ -69,6 +72,7 @@ final class OutputGates {
 
   /** Releases what the ownership now allows. */
   void advanced(long nowNanos) {
+    tenure.advanced();
     while (isDue(awaitingCommitted, ownership.committed())) {
       Waiter waiter = awaitingCommitted.remove();
       awaitingStore.add(waiter);

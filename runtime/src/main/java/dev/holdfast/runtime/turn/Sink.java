@@ -12,7 +12,8 @@ public interface Sink<T> {
   void release(List<T> items);
 
   /**
-   * Returns whether its items are stored ones, which any owner would send, so that G2 is enough.
+   * Returns whether its items are stored ones, which reveal no reads, so that G2 is enough. If a
+   * successor can withdraw them, the sink must ask the {@link Tenure} as each one leaves.
    */
   default boolean takesOnlyStoredItems() {
     return false;
