@@ -80,7 +80,7 @@ public final class ShardCalls implements Runner.Factory {
   public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
     register(turn, instance, kind);
     var lane = new LaneOnDemand(turn, kind.name());
-    return (path, request) -> lane.get().start(series, requirePath(path), kind.encode(request));
+    return (path, request) -> lane.get().start(series, CallPaths.require(path), kind.encode(request));
   }
 
   /** For a constructor, on its worker: declares a kind of call with whole requests. */
@@ -91,7 +91,7 @@ public final class ShardCalls implements Runner.Factory {
         lane.get()
             .start(
                 series,
-                requirePath(request.target()),
+                CallPaths.require(request.target()),
                 kind.encode(request, memo, turn.wallMillis()));
   }
 
@@ -234,16 +234,5 @@ public final class ShardCalls implements Runner.Factory {
     }
     return size - stuckCalls.getOrDefault(destination.name(), 0L) >= destination.backlog()
         || host.waitingObjects().contains(caller);
-  }
-
-  private static String requirePath(String path) {
-    boolean isValid = path.startsWith("/");
-    for (int i = 0; i < path.length(); i++) {
-      isValid &= path.charAt(i) > ' ' && path.charAt(i) <= '~';
-    }
-    if (!isValid) {
-      throw new IllegalArgumentException("a path starts with / and is percent-encoded: " + path);
-    }
-    return path;
   }
 }
