@@ -67,18 +67,28 @@ final class Attempts {
   /** A caller's wish for its {@link Watermark}. */
   private static final class Question {
     final Caller caller;
-    final Event reply;
+    final Watermark.Wish wish;
     final long askedAtNanos;
 
     /** Null until the sockets have been read. Then, the responses that had begun and not ended. */
     @Nullable List<UnderWay> unfinished;
 
     long readAtNanos;
+    long unheardMillis;
 
-    Question(Caller caller, Event reply, long askedAtNanos) {
+    Question(Caller caller, Watermark.Wish wish, long askedAtNanos) {
       this.caller = caller;
-      this.reply = reply;
+      this.wish = wish;
       this.askedAtNanos = askedAtNanos;
+    }
+
+    /** Notes how far its caller has heard, and returns whether that is far enough. */
+    boolean hear(long readThroughNanos, long transitNanos) {
+      long heardThroughNanos = readThroughNanos - (wish.awaitsTransit() ? transitNanos : 0);
+      long unheardNanos = caller.hasAttemptsUnderWay() ? askedAtNanos - heardThroughNanos : 0;
+      unheardMillis = Math.max(0, Math.ceilDiv(unheardNanos, 1_000_000));
+      return unheardMillis == 0
+          || (readThroughNanos - askedAtNanos >= 0 && unheardMillis <= wish.agoMillis());
     }
   }
 
@@ -162,8 +172,8 @@ final class Attempts {
     slots.addFirst(call);
   }
 
-  void askForWatermark(Caller caller, Event reply, long askedAtNanos) {
-    questions.add(new Question(caller, reply, askedAtNanos));
+  void askForWatermark(Caller caller, Watermark.Wish wish, long askedAtNanos) {
+    questions.add(new Question(caller, wish, askedAtNanos));
   }
 
   void tick() {
@@ -369,11 +379,12 @@ final class Attempts {
    * end within a moment. To doubt those would let requests pass a late timer for no good cause.
    */
   private void answerQuestions() {
-    long heardThroughNanos = ranAtNanos - transport.unreadNanos(destination);
+    long readThroughNanos = ranAtNanos - transport.unreadNanos(destination);
+    long transitNanos = transport.transitNanos(destination);
     var heard = new HashMap<Caller, List<UnderWay>>();
     for (Question it : questions) {
       if (it.unfinished == null
-          && (!it.caller.hasAttemptsUnderWay() || heardThroughNanos - it.askedAtNanos >= 0)) {
+          && it.hear(readThroughNanos, transitNanos)) {
         it.unfinished = heard.computeIfAbsent(it.caller, _ -> new ArrayList<>());
         it.readAtNanos = ranAtNanos;
       }
@@ -398,7 +409,7 @@ final class Attempts {
       return false;
     }
     unfinished.forEach(attempt -> attempt.doubt(Doubt.UNFINISHED));
-    tell(question.caller, question.reply);
+    tell(question.caller, question.wish.reply().apply(question.unheardMillis));
     return true;
   }
 

@@ -43,7 +43,8 @@ final class CallLane implements Runner, Guarded {
   private final Outbox<PendingCall> outbox;
   private final Schedule schedule;
   private final Doubts doubts;
-  private final Watermark watermark;
+  private final Watermark arrived;
+  private final Watermark written;
   private final UrgentCalls urgent = new UrgentCalls();
   private boolean retriesGoNext;
 
@@ -72,7 +73,8 @@ final class CallLane implements Runner, Guarded {
     outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());
-    watermark = new Watermark(reply -> dispatcher().askForWatermark(caller, reply));
+    arrived = new Watermark(false, wish -> dispatcher().askForWatermark(caller, wish));
+    written = new Watermark(true, wish -> dispatcher().askForWatermark(caller, wish));
   }
 
   /** Returns the lane of this name, of the object whose turn it is. */
@@ -84,7 +86,7 @@ final class CallLane implements Runner, Guarded {
   @Override
   public @Nullable Event next(long dueByMillis) {
     long nowMillis = turn.wallMillis();
-    watermark.observe(nowMillis);
+    observeClock(nowMillis);
     if (!lane.isEmpty() && isRetired() != (lane.get(Lane.Figure.RETIRED) != 0)) {
       return (Chore) _ -> noteRetirement();
     } else if (!lane.isEmpty() && doubts.needsRecount()) {
@@ -118,7 +120,7 @@ final class CallLane implements Runner, Guarded {
 
   @Override
   public void beforeCommit() {
-    watermark.observe(turn.wallMillis());
+    observeClock(turn.wallMillis());
     if (outbox.hasAdded()) {
       // An outage's time-outs go on firing after it. As new calls, theirs would double the load.
       boolean joinsBacklog = queues.isCleaningUp() && destinationHasBacklog();
@@ -127,8 +129,14 @@ final class CallLane implements Runner, Guarded {
   }
 
   @Override
-  public boolean hasHeardThrough(long millis) {
+  public boolean hasHeardThrough(long millis, boolean awaitsTransit) {
+    Watermark watermark = awaitsTransit ? written : arrived;
     return !outbox.hasHandedOver() || watermark.covers(millis, turn.wallMillis());
+  }
+
+  @Override
+  public boolean mayBeUnderWay(ItemNumber call) {
+    return outbox.handedOver(call) != null;
   }
 
   @Override
@@ -341,6 +349,11 @@ final class CallLane implements Runner, Guarded {
 
   boolean isRetired() {
     return outlet.status() == Outlet.Status.RETIRED;
+  }
+
+  private void observeClock(long nowMillis) {
+    arrived.observe(nowMillis);
+    written.observe(nowMillis);
   }
 
   private boolean destinationHasBacklog() {

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.call;
 import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.turn.Event;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * A1: up to what time a lane of calls has had the outcomes of its attempts. It learns that by
@@ -10,13 +11,23 @@ import java.util.function.Consumer;
  * worker.
  */
 final class Watermark {
-  private final Consumer<Event> ask;
+  private final boolean awaitsTransit;
+  private final Consumer<Wish> ask;
   private long heardThroughMillis = Long.MIN_VALUE;
   private long askedAtMillis;
   private boolean isAsking;
 
-  /** {@code ask} has the given event posted, after all outcomes that have come by then. */
-  Watermark(Consumer<Event> ask) {
+  /**
+   * A wish to have heard all up to a time.
+   *
+   * @param agoMillis how long before the wish that time was
+   * @param reply makes the event to post, given how long before the wish all has been heard
+   */
+  record Wish(boolean awaitsTransit, long agoMillis, LongFunction<Event> reply) {}
+
+  /** If it {@code awaitsTransit}, an answer counts from when it was written, not when it came. */
+  Watermark(boolean awaitsTransit, Consumer<Wish> ask) {
+    this.awaitsTransit = awaitsTransit;
     this.ask = ask;
   }
 
@@ -31,13 +42,15 @@ final class Watermark {
     if (millis > heardThroughMillis && !isAsking) {
       isAsking = true;
       askedAtMillis = nowMillis;
-      ask.accept((Chore) _ -> onReply());
+      ask.accept(new Wish(awaitsTransit, Math.max(0, nowMillis - millis), this::reply));
     }
     return millis <= heardThroughMillis;
   }
 
-  private void onReply() {
-    isAsking = false;
-    heardThroughMillis = askedAtMillis;
+  private Chore reply(long unheardMillis) {
+    return _ -> {
+      isAsking = false;
+      heardThroughMillis = askedAtMillis - unheardMillis;
+    };
   }
 }

@@ -40,6 +40,14 @@ public interface CallTransport {
     return 0;
   }
 
+  /**
+   * Returns how long before the sockets were last read a service may have written a response that
+   * was still on its way then. It is well under a second, since time-outs are late by as much.
+   */
+  default long transitNanos(Destination destination) {
+    return 0;
+  }
+
   /** The method and headers that a call's author chose. */
   record Head(String method, Headers headers) {}
 

@@ -14,8 +14,13 @@ public interface Guarded {
   /**
    * A1: returns whether every outcome that had reached this machine by then has had its turn. If
    * not, an event will be posted once that may have changed.
+   *
+   * @param awaitsTransit whether answers that were still on their way then count too
    */
-  boolean hasHeardThrough(long millis);
+  boolean hasHeardThrough(long millis, boolean awaitsTransit);
+
+  /** Returns whether the lane has this call, and awaits the outcome of an attempt at it. */
+  boolean mayBeUnderWay(ItemNumber call);
 
   /** Returns whether the lane has this call, and it is in doubt. */
   boolean isInDoubt(ItemNumber call);

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.timer;
 
+import dev.holdfast.runtime.queue.Guarded;
 import dev.holdfast.api.Call;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -50,6 +51,14 @@ sealed interface Guards {
       calls.add(new ItemNumber(in.number(), in.number()));
     }
     return new Named(calls);
+  }
+
+  /** Returns whether one of these calls may be among a lane's attempts. */
+  default boolean mayAwait(Guarded lane) {
+    return switch (this) {
+      case MadeBy _ -> true;
+      case Named(List<ItemNumber> calls) -> calls.stream().anyMatch(lane::mayBeUnderWay);
+    };
   }
 
   default byte[] encode() {

@@ -75,14 +75,16 @@ final class TimerLane implements Runner, Guarded.Listener {
     } else if (schedule.nextDueMillis() < schedule.firstTakenMillis()) {
       return (Chore) _ -> readDue();
     }
+    Schedule.Entry first = Objects.requireNonNull(schedule.firstTaken());
+    Guards guards = Guards.of(first);
     for (Guarded calls : queues.runners(Guarded.class)) {
-      awaitsWatermark |= !calls.hasHeardThrough(schedule.firstTakenMillis());
+      awaitsWatermark |= !calls.hasHeardThrough(schedule.firstTakenMillis(), guards.mayAwait(calls));
     }
     if (awaitsWatermark) {
       return null;
     }
     window = window == null ? new FiringWindow(queues.postbox()) : window;
-    return window.next(new Firing(Objects.requireNonNull(schedule.firstTaken()), shard));
+    return window.next(new Firing(first, shard));
   }
 
   @Override

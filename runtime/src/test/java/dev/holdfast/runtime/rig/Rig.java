@@ -108,6 +108,9 @@ public final class Rig implements Clock {
   /** Since when the transport's thread has stood still. */
   public OptionalLong unreadSinceNanos = OptionalLong.empty();
 
+  /** How long the transport says that an answer may be on its way. */
+  public Duration transit = Duration.ZERO;
+
   /** While it is set, the calls' thread stands still, and its tasks wait here. */
   private @Nullable List<Runnable> stalledCallTasks;
 
@@ -584,6 +587,11 @@ public final class Rig implements Clock {
     @Override
     public void flush() {
       unflushedCalls = 0;
+    }
+
+    @Override
+    public long transitNanos(Destination destination) {
+      return transit.toNanos();
     }
 
     @Override

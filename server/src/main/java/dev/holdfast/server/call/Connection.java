@@ -22,6 +22,11 @@ interface Connection {
   /** Its thread has stood still. A socket with one call has room for that response's beginning. */
   default void onStall() {}
 
+  /** Returns how long ago the service may have written an answer that has yet to come. */
+  default long transitNanos() {
+    return Transit.NANOS_MIN;
+  }
+
   /** Ends a call whose time is up, at the latest when the last of its other calls ends. */
   default void timeOut(Call call) {
     call.timeOut();

@@ -129,6 +129,13 @@ final class Pool {
     stalls.count();
   }
 
+  /** Returns how long ago its service may have written an answer that has yet to come. */
+  long transitNanos() {
+    return dialer.mayMultiplex()
+        ? open.stream().mapToLong(Connection::transitNanos).max().orElse(Transit.NANOS_MIN)
+        : Transit.NANOS_MIN;
+  }
+
   private void onStall() {
     sent.stream().map(Call::connection).distinct().toList().forEach(Connection::onStall);
   }

@@ -13,6 +13,7 @@ final class Probe {
   private final Pool pool;
   private final Executor loop;
   private long heardThroughNanos = System.nanoTime();
+  private long transitNanos = Transit.NANOS_MIN;
   private boolean underWay;
 
   Probe(EventLoop thread, Looks looks, Pool pool, Executor loop) {
@@ -35,14 +36,21 @@ final class Probe {
       Runnable report =
           () -> {
             pool.noticeStall();
-            loop.execute(() -> onReturn(nowNanos));
+            long transit = pool.transitNanos();
+ loop.execute(() -> onReturn(nowNanos, transit));
           };
       thread.execute(() -> looks.afterNext(report));
     }
     return nowNanos - heardThroughNanos;
   }
 
-  private void onReturn(long sentAtNanos) {
+  /** Returns for how long an answer may have been on its way when the sockets were last read. */
+  long transitNanos() {
+    return transitNanos;
+  }
+
+  private void onReturn(long sentAtNanos, long newTransitNanos) {
+    transitNanos = newTransitNanos;
     underWay = false;
     if (sentAtNanos - heardThroughNanos > 0) {
       heardThroughNanos = sentAtNanos;
