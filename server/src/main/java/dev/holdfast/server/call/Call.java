@@ -60,6 +60,10 @@ final class Call {
     return CallHeaders.toSend(attempt, secrets);
   }
 
+  long sentAtNanos() {
+    return timedFromNanos;
+  }
+
   long nanosSinceSent() {
     return System.nanoTime() - timedFromNanos;
   }

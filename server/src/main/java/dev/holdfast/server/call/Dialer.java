@@ -212,6 +212,8 @@ final class Dialer {
 
   private void speak(
       boolean http2, Channel channel, Consumer<Connection> onRoom, Promise<Connection> opened) {
+    // A call that is overdue on a shared connection may have to wait for the others to end.
+    CallSockets.limitDelivery(channel, http2 ? 2 * timeoutNanos : timeoutNanos);
     if (http2) {
       var _ = new Http2Connection(channel, endpoint, onRoom, opened);
     } else {

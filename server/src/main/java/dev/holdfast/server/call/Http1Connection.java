@@ -127,7 +127,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     retired = true;
     reusable = false;
     if (call == null) {
-      close();
+      CallSockets.closeGently(channel);
     }
   }
 
@@ -156,7 +156,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       if (hasRoom()) {
         onRoom.accept(this);
       } else {
-        close();
+        CallSockets.closeGently(channel);
       }
     }
   }
@@ -212,7 +212,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   /** If the connection is sound, it is this end that gives it up, which is no rejection. */
   private void abort() {
     retired |= reusable && channel.isActive();
-    close();
+    reusable = false;
+    CallSockets.abort(channel);
   }
 
   private void close() {

@@ -228,6 +228,44 @@ class ResponseDecodingTest {
     assertThat(connection.wasRejected()).isTrue();
   }
 
+  @Test
+  void aTimeOutOnASharedConnectionWaitsForProofThatItsRequestHasArrived() {
+    timeOutBesideAnotherCall();
+    assertThat(kinds).containsExactly("200");
+
+    receive(hex("000008 06 01 00000000 0000000000000000"));
+
+    assertThat(kinds).containsExactly("200", "SILENT");
+    assertThat(connection.hasRoom()).isTrue();
+  }
+
+  @Test
+  void withoutThatProofItEndsWithItsConnection() {
+    Call other = timeOutBesideAnotherCall();
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    assertThat(connection.hasRoom()).isFalse();
+    assertThat(kinds).containsExactly("200");
+
+    connection.timeOut(other);
+
+    assertThat(kinds).containsExactly("200", "SILENT", "SILENT");
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private Call timeOutBesideAnotherCall() {
+    openHttp2(1);
+    channel.freezeTime();
+    Call late = call();
+    Call other = call();
+    connection.send(late);
+    connection.send(other);
+    connection.flush();
+    receive(hex(FIRST_GETS_200_OK));
+    connection.timeOut(late);
+    return other;
+  }
+
   private Call sendInFrozenTime() {
     channel = new EmbeddedChannel();
     channel.freezeTime();
