@@ -1,5 +1,8 @@
 package dev.holdfast.server.call;
 
+import dev.holdfast.runtime.app.Json;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.api.Headers;
@@ -25,6 +28,8 @@ final class Call {
   /** Stands for a body that may be only a beginning. It is not JSON, so only Void can be read. */
   private static final byte[] UNPROVEN = "may_have_been_cut_off".getBytes(US_ASCII);
 
+  private static final Predicate<String> JSON_TYPE = Pattern.compile("(?i)[^/;]+/([^;]*\\+)?json\\s*(;.*)?").asMatchPredicate();
+
   private final Attempt attempt;
   private final Headers secrets;
   private final Consumer<Outcome> done;
@@ -41,6 +46,7 @@ final class Call {
   private boolean mayBeStuck;
   private boolean responseBegun;
   private boolean foundNoRoom;
+  private long missingBytes;
   private @Nullable Outcome outcome;
 
   Call(Attempt attempt, Headers secrets, Consumer<Outcome> done, Consumer<Call> onEnd) {
@@ -162,7 +168,14 @@ final class Call {
     coding = contentEncoding;
   }
 
+  /** Follows {@link #receiveStatus}. Netty lets an HTTP/2 stream end with none of its body. */
+  void receiveLength(long bytes) {
+    boolean hasBody = !attempt.method().equals("HEAD") && status != 204 && status != 304;
+    missingBytes = hasBody ? bytes : 0;
+  }
+
   void receiveBody(ByteBuf part) {
+    missingBytes -= part.readableBytes();
     // Once the call has ended, the room is the loop's again.
     if (outcome == null) {
       require(hasRefusal() ? body.addToRefusal(part) : body.add(part));
@@ -241,11 +254,14 @@ final class Call {
     if (!hasStatus()) {
       fail("the response has no status");
       return;
+    } else if (missingBytes > 0) {
+      fail("the response ended short of its length");
+      return;
     }
     if (coding != null && outcome == null && !hasRefusal()) {
       require(body.decode(coding.toString()));
     }
-    if (proven || (isJson() && body.showsItsEnd())) {
+    if (proven || bodyProvesItsEnd()) {
       end(new Answered(status, body.toBytes(), headers));
     } else if (attempt.head() == null) {
       end(new Answered(status, UNPROVEN, headers));
@@ -254,8 +270,10 @@ final class Call {
     }
   }
 
-  private boolean isJson() {
-    return attempt.head() == null || headers.first("content-type").orElse("").contains("json");
+  /** Other types, such as lines of JSON, may go on after a whole value. */
+  private boolean bodyProvesItsEnd() {
+    boolean isJson = attempt.head() == null || headers.first("content-type").filter(JSON_TYPE).isPresent();
+    return isJson && body.showsItsEnd() && Json.isOneValue(body.toBytes());
   }
 
   private void require(ResponseBody.Fit fit) {

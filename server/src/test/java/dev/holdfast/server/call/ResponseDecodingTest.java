@@ -1,5 +1,10 @@
 package dev.holdfast.server.call;
 
+import dev.holdfast.runtime.port.CallTransport.Head;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCountUtil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -167,6 +172,8 @@ class ResponseDecodingTest {
         "000002 00 01 00000003 6f6b",
         "000005 01 05 00000003 08 03 313033",
         "000005 01 05 00000003 08 03 6f6b3f",
+        "000005 01 05 00000003 88 0f0d 01 33",
+        "000005 01 04 00000003 88 0f0d 01 33" + "000000 00 01 00000003",
         "000005 01 04 00000003 88 0f0d 01 33" + "000002 00 01 00000003 6f6b",
         "000008 07 00 00000000 00000000 00000000"
       })
@@ -226,6 +233,46 @@ class ResponseDecodingTest {
     sendInFrozenTime();
     hangUp();
     assertThat(connection.wasRejected()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+          application/json                | {"a": [{"b": 1}]} | 200
+          Application/Problem+JSON; a=b   | {"a": 1}          | 200
+          application/json                | {"a": [{"b": 1}   | BROKEN
+          application/json                | {"a": "b"         | BROKEN
+          application/json                | "one              | BROKEN
+          application/x-ndjson            | {"a": 1}          | BROKEN
+          application/json-seq            | {"a": 1}          | BROKEN
+          """)
+  void anHttpCallersAnswerWithNoLengthIsWholeOnlyAsOneJsonValue(String type, String body, String kind) {
+    channel = new EmbeddedChannel();
+    connection = new Http1Connection(channel, ENDPOINT, _ -> {});
+    var head = new Head("GET", Headers.NONE);
+    connection.send(call(new Attempt(PAYMENTS, "/", "key", new byte[0], null, _ -> true, head, () -> true)));
+
+    receive(("HTTP/1.0 200 OK\r\nContent-Type: " + type + "\r\n\r\n" + body).getBytes(ISO_8859_1));
+    hangUp();
+
+    assertThat(kinds).containsExactly(kind);
+  }
+
+  @Test
+  void anEarlyAnswerIsReadThoughTheRequestCouldNotBeWritten() {
+    channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+      @Override
+      public void write(ChannelHandlerContext context, Object bytes, ChannelPromise done) {
+        ReferenceCountUtil.release(bytes);
+        done.setFailure(new IOException("broken pipe"));
+      }
+    });
+    connection = new Http1Connection(channel, ENDPOINT, _ -> {});
+    connection.send(call());
+
+    receive("HTTP/1.1 413 No\r\nContent-Length: 2\r\n\r\nno".getBytes(ISO_8859_1));
+
+    assertThat(outcomes).containsExactly("413 no");
+    assertThat(connection.hasRoom()).isFalse();
   }
 
   @Test
@@ -307,7 +354,10 @@ class ResponseDecodingTest {
   }
 
   private Call call() {
-    var attempt = new Attempt(PAYMENTS, "/charges", "key", new byte[2], null, _ -> true);
+    return call(new Attempt(PAYMENTS, "/charges", "key", new byte[2], null, _ -> true));
+  }
+
+  private Call call(Attempt attempt) {
     return new Call(attempt, Headers.NONE, this::note, Call::report);
   }
 
