@@ -108,7 +108,9 @@ final class Attempts {
     /** For any thread: returns whether its request may still leave. */
     @Override
     public boolean getAsBoolean() {
-      return call.isAwaited() && clock.wallMillis() < call.stored().deadlineMillis() && call.caller().isConfirmed();
+      return call.isAwaited()
+          && clock.wallMillis() < call.stored().deadlineMillis()
+          && call.caller().isConfirmed();
     }
 
     void doubt(Doubt cause) {
@@ -383,8 +385,7 @@ final class Attempts {
     long transitNanos = transport.transitNanos(destination);
     var heard = new HashMap<Caller, List<UnderWay>>();
     for (Question it : questions) {
-      if (it.unfinished == null
-          && it.hear(readThroughNanos, transitNanos)) {
+      if (it.unfinished == null && it.hear(readThroughNanos, transitNanos)) {
         it.unfinished = heard.computeIfAbsent(it.caller, _ -> new ArrayList<>());
         it.readAtNanos = ranAtNanos;
       }

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.call;
 
-import dev.holdfast.runtime.turn.Tenure;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Cancellation;
 import dev.holdfast.replication.Ownership;
@@ -17,6 +16,7 @@ import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.queue.Runner;
 import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Tenure;
 import dev.holdfast.runtime.turn.Turn;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +63,12 @@ final class CallLane implements Runner, Guarded {
   /**
    * A lane whose outlet is not open has no dispatcher, and never has room to hand anything over.
    */
-  CallLane(ObjectQueues queues, Lane lane, Outlet outlet, @Nullable Dispatcher dispatcher, Tenure tenure) {
+  CallLane(
+      ObjectQueues queues,
+      Lane lane,
+      Outlet outlet,
+      @Nullable Dispatcher dispatcher,
+      Tenure tenure) {
     this.queues = queues;
     this.lane = lane;
     this.outlet = outlet;

@@ -1,10 +1,10 @@
 package dev.holdfast.runtime.call;
 
-import dev.holdfast.runtime.turn.Tenure;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -80,7 +80,8 @@ public final class ShardCalls implements Runner.Factory {
   public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
     register(turn, instance, kind);
     var lane = new LaneOnDemand(turn, kind.name());
-    return (path, request) -> lane.get().start(series, CallPaths.require(path), kind.encode(request));
+    return (path, request) ->
+        lane.get().start(series, CallPaths.require(path), kind.encode(request));
   }
 
   /** For a constructor, on its worker: declares a kind of call with whole requests. */
@@ -128,7 +129,8 @@ public final class ShardCalls implements Runner.Factory {
 
   @Override
   public Runner open(ObjectQueues object, Lane lane, Outlet outlet) {
-    return new CallLane(object, lane, outlet, node.dispatcherOf(outlet.destination()), host.tenure());
+    return new CallLane(
+        object, lane, outlet, node.dispatcherOf(outlet.destination()), host.tenure());
   }
 
   /** Keeps the ownership confirmed, and looks for objects whose calls cannot end by themselves. */

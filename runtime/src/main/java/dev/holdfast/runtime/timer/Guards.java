@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.timer;
 
-import dev.holdfast.runtime.queue.Guarded;
 import dev.holdfast.api.Call;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.queue.Guarded;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Schedule;

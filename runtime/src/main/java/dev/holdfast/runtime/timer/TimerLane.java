@@ -78,7 +78,8 @@ final class TimerLane implements Runner, Guarded.Listener {
     Schedule.Entry first = Objects.requireNonNull(schedule.firstTaken());
     Guards guards = Guards.of(first);
     for (Guarded calls : queues.runners(Guarded.class)) {
-      awaitsWatermark |= !calls.hasHeardThrough(schedule.firstTakenMillis(), guards.mayAwait(calls));
+      awaitsWatermark |=
+          !calls.hasHeardThrough(schedule.firstTakenMillis(), guards.mayAwait(calls));
     }
     if (awaitsWatermark) {
       return null;

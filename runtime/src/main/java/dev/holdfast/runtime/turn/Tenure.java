@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A6: knows whether a majority has just confirmed an ownership. A call passes the gate once, and may
- * leave much later, when a successor of which this node has not heard has cancelled it. For the
+ * A6: knows whether a majority has just confirmed an ownership. A call passes the gate once, and
+ * may leave much later, when a successor of which this node has not heard has cancelled it. For the
  * loop, but where a method says otherwise.
  */
 public final class Tenure {

@@ -28,14 +28,16 @@ class AnswersInTransitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAnswerThatWasOnItsWayComesBeforeItsTimeOut(boolean isNamed) {
-    rig.turn("x", thing -> {
-      Call charge = thing.calls.start("/", "charge");
-      if (isNamed) {
-        thing.timers.set("expiry", HOLD, List.of(charge));
-      } else {
-        thing.timers.set("expiry", HOLD);
-      }
-    });
+    rig.turn(
+        "x",
+        thing -> {
+          Call charge = thing.calls.start("/", "charge");
+          if (isNamed) {
+            thing.timers.set("expiry", HOLD, List.of(charge));
+          } else {
+            thing.timers.set("expiry", HOLD);
+          }
+        });
     rig.passMillis(1690);
 
     rig.calls.removeFirst().answer(200, "approved");
@@ -70,19 +72,23 @@ class AnswersInTransitTest {
 
   @Test
   void aTimerThatGuardsNoCallDoesNotWait() {
-    rig.turn("x", thing -> {
-      thing.calls.post("/", "charge");
-      thing.timers.set("tick", HOLD, List.of());
-    });
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set("tick", HOLD, List.of());
+        });
     rig.passMillis(1020);
 
     assertThat(lines).containsExactly("tick");
   }
 
   private void hold(String timer) {
-    rig.turn("x", thing -> {
-      thing.calls.post("/", "charge");
-      thing.timers.set(timer, HOLD);
-    });
+    rig.turn(
+        "x",
+        thing -> {
+          thing.calls.post("/", "charge");
+          thing.timers.set(timer, HOLD);
+        });
   }
 }

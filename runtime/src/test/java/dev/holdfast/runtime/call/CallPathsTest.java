@@ -10,7 +10,20 @@ class CallPathsTest {
   private final Rig rig = new Rig();
 
   @ParameterizedTest
-  @ValueSource(strings = {"/..", "/../a", "/a/.", "/a/..?b", "/%2e%2E/a", "/.%2e", "/..%2Fa", "/a%2f..", "/..\\a", "/..%5Ca", "/..;b/a"})
+  @ValueSource(
+      strings = {
+        "/..",
+        "/../a",
+        "/a/.",
+        "/a/..?b",
+        "/%2e%2E/a",
+        "/.%2e",
+        "/..%2Fa",
+        "/a%2f..",
+        "/..\\a",
+        "/..%5Ca",
+        "/..;b/a"
+      })
   void aPathThatAServerCouldResolveToAnotherFailsItsTurn(String path) {
     assertThat(rig.turn("x", thing -> thing.calls.post(path, "")).status).isEqualTo(500);
     assertThat(rig.calls).isEmpty();

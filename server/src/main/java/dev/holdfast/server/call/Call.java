@@ -1,11 +1,9 @@
 package dev.holdfast.server.call;
 
-import dev.holdfast.runtime.app.Json;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -19,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt in a pool, and as much of its response as has come. It ends exactly once. */
@@ -28,7 +28,8 @@ final class Call {
   /** Stands for a body that may be only a beginning. It is not JSON, so only Void can be read. */
   private static final byte[] UNPROVEN = "may_have_been_cut_off".getBytes(US_ASCII);
 
-  private static final Predicate<String> JSON_TYPE = Pattern.compile("(?i)[^/;]+/([^;]*\\+)?json\\s*(;.*)?").asMatchPredicate();
+  private static final Predicate<String> JSON_TYPE =
+      Pattern.compile("(?i)[^/;]+/([^;]*\\+)?json\\s*(;.*)?").asMatchPredicate();
 
   private final Attempt attempt;
   private final Headers secrets;
@@ -272,7 +273,8 @@ final class Call {
 
   /** Other types, such as lines of JSON, may go on after a whole value. */
   private boolean bodyProvesItsEnd() {
-    boolean isJson = attempt.head() == null || headers.first("content-type").filter(JSON_TYPE).isPresent();
+    boolean isJson =
+        attempt.head() == null || headers.first("content-type").filter(JSON_TYPE).isPresent();
     return isJson && body.showsItsEnd() && Json.isOneValue(body.toBytes());
   }
 

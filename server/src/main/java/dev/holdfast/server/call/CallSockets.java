@@ -23,7 +23,9 @@ final class CallSockets {
     if (channel.isActive()) {
       long millis = TimeUnit.NANOSECONDS.toMillis(nanos) + MARGIN_MILLIS;
       channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, Math.clamp(millis, 0, Integer.MAX_VALUE));
+      channel
+          .config()
+          .setOption(EpollChannelOption.TCP_USER_TIMEOUT, Math.clamp(millis, 0, Integer.MAX_VALUE));
     }
   }
 
@@ -35,7 +37,9 @@ final class CallSockets {
     channel.close();
   }
 
-  /** Closes a socket at once. TLS and HTTP/2 would first wait until their farewells were written. */
+  /**
+   * Closes a socket at once. TLS and HTTP/2 would first wait until their farewells were written.
+   */
   static void abort(Channel channel) {
     var first = channel.pipeline().firstContext();
     if (first != null) {

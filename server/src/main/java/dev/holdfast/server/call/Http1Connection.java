@@ -49,7 +49,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
     this.endpoint = endpoint;
     this.onRoom = onRoom;
     openedAtNanos = nanos();
-    // A service may answer early and hang up. So a failed write ends nothing, and only reading does.
+    // A service may answer early and hang up. So a failed write ends nothing, and only reading
+    // does.
     channel.config().setAutoClose(false);
     channel.pipeline().addLast(new Decoder(), this);
   }
@@ -97,7 +98,9 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
             + "\r\n\r\n";
     ByteBuf request = channel.alloc().ioBuffer(head.length() + attempt.body().length);
     request.writeBytes(head.getBytes(ISO_8859_1));
-    channel.write(request.writeBytes(attempt.body())).addListener(written -> reusable &= written.isSuccess());
+    channel
+        .write(request.writeBytes(attempt.body()))
+        .addListener(written -> reusable &= written.isSuccess());
   }
 
   private long nanos() {

@@ -37,7 +37,7 @@ final class Probe {
           () -> {
             pool.noticeStall();
             long transit = pool.transitNanos();
- loop.execute(() -> onReturn(nowNanos, transit));
+            loop.execute(() -> onReturn(nowNanos, transit));
           };
       thread.execute(() -> looks.afterNext(report));
     }

@@ -1,10 +1,5 @@
 package dev.holdfast.server.call;
 
-import dev.holdfast.runtime.port.CallTransport.Head;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
-import io.netty.util.ReferenceCountUtil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +7,15 @@ import dev.holdfast.api.Destination;
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
+import dev.holdfast.runtime.port.CallTransport.Head;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.server.Mutations;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.URI;
@@ -236,7 +236,10 @@ class ResponseDecodingTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           application/json                | {"a": [{"b": 1}]} | 200
           Application/Problem+JSON; a=b   | {"a": 1}          | 200
           application/json                | {"a": [{"b": 1}   | BROKEN
@@ -245,11 +248,13 @@ class ResponseDecodingTest {
           application/x-ndjson            | {"a": 1}          | BROKEN
           application/json-seq            | {"a": 1}          | BROKEN
           """)
-  void anHttpCallersAnswerWithNoLengthIsWholeOnlyAsOneJsonValue(String type, String body, String kind) {
+  void anHttpCallersAnswerWithNoLengthIsWholeOnlyAsOneJsonValue(
+      String type, String body, String kind) {
     channel = new EmbeddedChannel();
     connection = new Http1Connection(channel, ENDPOINT, _ -> {});
     var head = new Head("GET", Headers.NONE);
-    connection.send(call(new Attempt(PAYMENTS, "/", "key", new byte[0], null, _ -> true, head, () -> true)));
+    connection.send(
+        call(new Attempt(PAYMENTS, "/", "key", new byte[0], null, _ -> true, head, () -> true)));
 
     receive(("HTTP/1.0 200 OK\r\nContent-Type: " + type + "\r\n\r\n" + body).getBytes(ISO_8859_1));
     hangUp();
@@ -259,13 +264,15 @@ class ResponseDecodingTest {
 
   @Test
   void anEarlyAnswerIsReadThoughTheRequestCouldNotBeWritten() {
-    channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
-      @Override
-      public void write(ChannelHandlerContext context, Object bytes, ChannelPromise done) {
-        ReferenceCountUtil.release(bytes);
-        done.setFailure(new IOException("broken pipe"));
-      }
-    });
+    channel =
+        new EmbeddedChannel(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(ChannelHandlerContext context, Object bytes, ChannelPromise done) {
+                ReferenceCountUtil.release(bytes);
+                done.setFailure(new IOException("broken pipe"));
+              }
+            });
     connection = new Http1Connection(channel, ENDPOINT, _ -> {});
     connection.send(call());
 

@@ -30,7 +30,8 @@ class UnreadRequestsTest {
       try (Socket socket = listener.accept()) {
         socket.setSoTimeout(60_000);
         assertThat(told.join()).isEqualTo("failed: timed out waiting for the response");
-        assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+        assertThatThrownBy(socket.getInputStream()::readAllBytes)
+            .isInstanceOf(SocketException.class);
       }
     }
   }
