@@ -52,6 +52,8 @@ final class OutputGates {
       entryAwaited |= batch.awaited;
     }
     needsRound |= batch.needsRound;
+    // A6: stored items pass the gate without this round, and then wait for it to leave.
+    needsRound |= section == null && batch.outputs.hasStoredItems() && !tenure.isConfirmed();
     staged.add(new Staged(activation, batch));
   }
 

@@ -61,6 +61,10 @@ final class Outputs {
     return mayRevealReads;
   }
 
+  boolean hasStoredItems() {
+    return !lots.isEmpty() && lots.stream().anyMatch(lot -> lot.sink.takesOnlyStoredItems());
+  }
+
   long weightBytes() {
     return weightBytes;
   }
