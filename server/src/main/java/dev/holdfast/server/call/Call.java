@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,11 @@ final class Call {
       Pattern.compile("(?i)[^/;]+/([^;]*\\+)?json\\s*(;.*)?").asMatchPredicate();
 
   private final Attempt attempt;
-  private final Headers secrets;
+  private final Supplier<CredentialFiles.Reading> credentials;
   private final Consumer<Outcome> done;
   private final Consumer<Call> onEnd;
   private final ResponseBody body;
+  private Headers secrets = Headers.NONE;
   private @Nullable Runnable abort;
   private long timedFromNanos = System.nanoTime();
   private @Nullable Connection connection;
@@ -50,9 +52,13 @@ final class Call {
   private long missingBytes;
   private @Nullable Outcome outcome;
 
-  Call(Attempt attempt, Headers secrets, Consumer<Outcome> done, Consumer<Call> onEnd) {
+  Call(
+      Attempt attempt,
+      Supplier<CredentialFiles.Reading> credentials,
+      Consumer<Outcome> done,
+      Consumer<Call> onEnd) {
     this.attempt = attempt;
-    this.secrets = secrets;
+    this.credentials = credentials;
     this.done = done;
     this.onEnd = onEnd;
     body = new ResponseBody(attempt.room());
@@ -200,9 +206,22 @@ final class Call {
     fail(Failure.UNSENT, reason);
   }
 
-  /** Ends a call that no connection has carried, because its caller no longer wants it. */
-  void withdraw() {
-    fail(Failure.WITHDRAWN, "no connection came in time");
+  /** A6: decides, just before the request is written, whether it is. If not, the call ends. */
+  boolean mayLeave() {
+    CredentialFiles.Reading reading = credentials.get();
+    String failure = reading.failure();
+    secrets = reading.headers();
+    if (failure != null) {
+      fail(Failure.UNSENT, failure);
+    } else if (!attempt.isWanted().getAsBoolean()) {
+      withdraw("no connection came in time");
+    }
+    return outcome == null;
+  }
+
+  /** Ends a call that no connection has carried, for a reason that is not the service's. */
+  void withdraw(String reason) {
+    fail(Failure.WITHDRAWN, reason);
   }
 
   /** The socket has been read since the deadline. */

@@ -179,7 +179,6 @@ final class Pool {
       } else {
         call.avoids(failing);
         send(call, connection);
-        flush(connection);
         connection.retire();
       }
       settleSoon();
@@ -231,31 +230,24 @@ final class Pool {
       while (!unsent.isEmpty() && connection.hasRoom()) {
         send(unsent.remove(), connection);
       }
-      flush(connection);
       if (!connection.hasRoom()) {
         withRoom.remove(connection);
       }
     }
   }
 
+  /** A6: each call is written by itself, so a pause finds at most one decided and not yet sent. */
   private void send(Call call, Connection connection) {
-    if (!call.attempt().isWanted().getAsBoolean()) {
-      call.withdraw();
+    noticeStall();
+    if (!call.mayLeave()) {
       return;
     }
-    noticeStall();
-    call.restartTimeout();
     call.goesBy(connection);
     sent.add(call);
     connection.send(call);
-  }
-
-  /** A stall just before the write must not shorten the time that the service is given. */
-  private void flush(Connection connection) {
     connection.flush();
-    if (!sent.isEmpty() && sent.getLast().connection().equals(connection)) {
-      sent.getLast().restartTimeout();
-    }
+    // Last, since a stall just before the write must not shorten the service's time.
+    call.restartTimeout();
   }
 
   private void dial() {

@@ -365,7 +365,8 @@ class ResponseDecodingTest {
   }
 
   private Call call(Attempt attempt) {
-    return new Call(attempt, Headers.NONE, this::note, Call::report);
+    return new Call(
+        attempt, () -> new CredentialFiles.Reading(Headers.NONE, null), this::note, Call::report);
   }
 
   private void note(Outcome outcome) {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -104,6 +105,32 @@ class WholeRequestsTest {
       assertThat(caller.start(attempt, Caller::kindOf).join()).isEqualTo("WITHDRAWN");
       assertThat(caller.call(to, "/next")).isEqualTo("200 POST /v1/next key {}");
       assertThat(provider.accepted).as("connections, of which /drop would end one").hasValue(1);
+    }
+  }
+
+  @Test
+  void anAttemptThatWaitedForAConnectionDoesNotLeaveWithAWithdrawnCredential(@TempDir Path folder)
+      throws Exception {
+    Path file = Files.writeString(folder.resolve("token"), "withdrawn");
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(1, 1, Caller.LOOPBACK, new OutsideTls(null))) {
+      Destination to = provider.destination().withBearerToken(file).withTimeout(PATIENCE);
+      var _ = caller.start(typed(to, "/held"));
+      var waiting = caller.kindOf(to, "/headers");
+      caller.flush();
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+
+      Files.delete(file);
+      var isNoticed = new AtomicBoolean();
+      await()
+          .atMost(PATIENCE)
+          .until(() -> {
+            var _ = caller.kindOf(to, "/").thenRun(() -> isNoticed.set(true));
+            return isNoticed.get();
+          });
+      provider.release();
+
+      assertThat(waiting.join()).isEqualTo("UNSENT");
     }
   }
 
