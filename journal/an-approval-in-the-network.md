@@ -25,5 +25,5 @@ So we take the fleet's three for the network's. **That is not proved.** The audi
 
 | | |
 |---|---|
-| While an attempt is under way, let timers wait a further 300 ms | Not built. It would save an approval from one lost packet, though not from two. But every timer of a busy object would be 300 to 600 ms late, of the second that it may be, and requests wait from 900. |
+| While an attempt is under way, let timers wait a further 300 ms | Not built then, but [later](bugs/approvals-expire-behind-a-full-socket.md), with waits that overlap. It would save an approval from one lost packet, though not from two. But every timer of a busy object would be 300 to 600 ms late, of the second that it may be, and requests wait from 900. |
 | Keep charges from being sent that late | The three charges had probably waited in a backlog for most of their holds' ten seconds. Without one, the network must withhold an answer for over nine. |
