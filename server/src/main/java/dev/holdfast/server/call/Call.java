@@ -253,6 +253,16 @@ final class Call {
     fail(Objects.requireNonNullElseGet(cause.getMessage(), cause::toString));
   }
 
+  /** Once it has ended: whether its status is one of success. */
+  boolean succeeded() {
+    return status / 100 == 2;
+  }
+
+  /** Once it has ended: whether it failed otherwise than by silence. */
+  boolean wasCutOff() {
+    return outcome instanceof Failed failed && failed.kind() != Failure.SILENT;
+  }
+
   boolean wasAnswered() {
     return outcome instanceof Answered;
   }

@@ -55,6 +55,7 @@ final class Pool {
   private final Dialer dialer;
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final Failover failover = new Failover();
+  private final SoloCalls solo;
   private final SocketBudget sockets;
   private final int connectionsMax;
   private final Consumer<List<Call>> onEnded;
@@ -97,6 +98,7 @@ final class Pool {
     this.sockets = sockets;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
+    solo = new SoloCalls(dialer, sockets, this::sendAlone, this::queueAgain);
     stalls = new Stalls(thread, stallLimit, () -> !sent.isEmpty(), this::onStall);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
   }
@@ -144,10 +146,10 @@ final class Pool {
     long now = System.nanoTime();
     for (Call call : calls) {
       InetAddress failing = failover.beginTrial(call.attempt().idempotencyKey(), now);
-      if (failing == null) {
-        unsent.add(call);
-      } else {
+      if (failing != null) {
         tryBeside(failing, call);
+      } else if (!solo.take(call)) {
+        unsent.add(call);
       }
     }
     settleSoon();
@@ -156,6 +158,9 @@ final class Pool {
   void onEnd(Call call) {
     sent.remove(call);
     InetAddress address = call.address();
+    if (address != null) {
+      solo.onEnd(call);
+    }
     if (address != null && call.wasServed()) {
       answerNanos += (call.nanosSinceSent() - answerNanos) / ANSWERS_AVERAGED;
       failover.onAnswer(address);
@@ -174,15 +179,24 @@ final class Pool {
     opening.addListener(_ -> {
       Connection connection = opening.getNow();
       if (connection == null) {
-        call.restartTimeout(); // The queue stays in the order of its deadlines.
-        unsent.add(call);
+        queueAgain(call);
       } else {
         call.avoids(failing);
-        send(call, connection);
-        connection.retire();
+        sendAlone(call, connection);
       }
-      settleSoon();
     });
+  }
+
+  private void sendAlone(Call call, Connection connection) {
+    send(call, connection);
+    connection.retire();
+    settleSoon();
+  }
+
+  private void queueAgain(Call call) {
+    call.restartTimeout(); // The queue stays in the order of its deadlines.
+    unsent.add(call);
+    settleSoon();
   }
 
   private void onRoom(Connection connection) {

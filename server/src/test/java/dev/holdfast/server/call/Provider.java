@@ -59,7 +59,8 @@ import org.assertj.core.api.ThrowingConsumer;
  * A real server. It answers with what it was sent, except that it holds {@code /held} until told,
  * hangs up on {@code /drop}, refuses {@code /busy} and {@code /page}, and answers {@code /size}
  * with that many bytes. It holds {@code /empty-parts} too, and begins its body with empty parts. It
- * stops half way through a body for {@code /begun}, and then hangs up for {@code /cut}.
+ * stops half way through a body for {@code /begun}, and then hangs up for {@code /cut}. For {@code
+ * /break}, it ends a whole HTTP/2 connection.
  */
 final class Provider implements AutoCloseable {
   static final String HOST = "pay.test";
@@ -234,6 +235,8 @@ final class Provider implements AutoCloseable {
                     .toList()
                     .toString());
         case "/v1/drop" -> context.close();
+        case String uri when uri.startsWith("/v1/break") ->
+            context.channel().parent().pipeline().firstContext().close();
         case "/v1/begun/200" -> begin(context, 200);
         case "/v1/begun/503" -> begin(context, 503);
         case "/v1/cut/200" -> begin(context, 200).addListener(_ -> context.close());
