@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.recovery.Progress;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.KeeperException;
@@ -46,7 +47,10 @@ final class RewindGuard {
     var _ = rewound.thenRun(stop);
   }
 
-  /** Throws if the coordinator has a note from this run that this process never sent. */
+  /**
+   * Throws if the coordinator has a note from this run, or a later one, that this process never
+   * sent.
+   */
   void check(Znodes znodes) throws KeeperException, InterruptedException {
     Peer self = registered;
     if (self == null) {
@@ -60,18 +64,25 @@ final class RewindGuard {
     } catch (KeeperException.NoNodeException _) {
       return;
     }
-    if (noted.run().equals(self) && isForgotten(noted)) {
+    if (!isForgotten(noted)) {
+      return;
+    }
+    // A later run's note is left as it is. NamesakeWatch stops this process for that run.
+    if (noted.run().equals(self)) {
       // The log may have grown past the note since the rewind. No log reaches this one, so the
       // next run finds its disk old whatever its length.
       var unreachable = new Progress(noted.run(), Long.MAX_VALUE);
       if (znodes.commit(List.of(Znodes.replace(path, stat.getVersion(), unreachable::write)))) {
         rewound.complete(null);
       }
-      throw new KeeperException.DataInconsistencyException();
     }
+    throw new KeeperException.DataInconsistencyException();
   }
 
-  private synchronized boolean isForgotten(Progress note) {
-    return note.syncedEnd() > confirmedEnd && !unconfirmed.contains(note.syncedEnd());
+  synchronized boolean isForgotten(Progress note) {
+    Peer self = Objects.requireNonNull(registered, "join comes first");
+    return note.run().equals(self)
+        ? note.syncedEnd() > confirmedEnd && !unconfirmed.contains(note.syncedEnd())
+        : note.run().run() > self.run();
   }
 }

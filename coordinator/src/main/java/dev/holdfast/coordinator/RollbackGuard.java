@@ -45,11 +45,12 @@ final class RollbackGuard {
   /**
    * Call it after reading records, and before using them. A second history may have overtaken the
    * true one while this node was cut off, and its records would have the node delete its copies.
-   * The watch in {@link #await} finds that too, but not always first.
+   * The watch in {@link #await} finds that too, but not always first. Nor may a process that was
+   * rewound be shown a record (D11).
    */
   void vouchForReads(Znodes znodes) throws KeeperException, InterruptedException {
     NodeId self = witness;
-    if (self != null && receipt.get() > 0) {
+    if (self != null) {
       vouchedNotes(znodes, self);
     }
   }

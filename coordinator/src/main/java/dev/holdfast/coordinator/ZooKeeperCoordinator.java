@@ -209,6 +209,16 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     progressNotes.offer(progress);
   }
 
+  @Override
+  public void readNote(NodeId node, Consumer<Optional<Progress>> done) {
+    petitions.readNote(node, note -> loop.execute(() -> done.accept(note)));
+  }
+
+  @Override
+  public boolean hasForgotten(Progress note) {
+    return rewinds.isForgotten(note);
+  }
+
   /**
    * D7: has {@link #join} compare the coordinator's count of this node's notes of progress with the
    * {@code last} that was kept, and gives each later count to {@code keep}, off the loop.

@@ -3,6 +3,7 @@ package dev.holdfast.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.host.security.Security;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.recovery.Progress;
 import java.util.List;
 import java.util.Optional;
@@ -52,12 +53,36 @@ class RewindGuardTest extends CoordinatorFixture {
 
   @Test
   void aRewoundNodeIsNotToldThatItOwnsAShard() throws Exception {
+    assertThatAClaimAfterARewindComesToNothing();
+  }
+
+  private void assertThatAClaimAfterARewindComesToNothing() throws Exception {
     writeNote(progress(200));
 
     var claim = node.claim(node.firstRecord());
 
     eventually().until(() -> stopped.isDone() || claim.isDone());
     assertThat(claim).isNotDone();
+    assertThat(node.coordinator.read(0).get().owner()).isNull();
+  }
+
+  @Test
+  void aNodeThatWasRewoundToBeforeItsFirstNoteIsShownNoRecord() throws Exception {
+    node.coordinator.keepReceipts(0, _ -> {});
+    assertThatAClaimAfterARewindComesToNothing();
+  }
+
+  @Test
+  void aNoteThatAPeerReadsShowsWhetherTheNodeWasRewound() throws Exception {
+    TestNode peer = join(ensemble.connectString(), "peer");
+    Peer self = node.registration.self();
+    assertThat(node.coordinator.hasForgotten(readBy(peer))).isFalse();
+
+    writeNote(progress(200));
+    assertThat(node.coordinator.hasForgotten(readBy(peer))).isTrue();
+
+    writeNote(new Progress(new Peer(self.node(), self.disk(), self.run() + 1), 1));
+    assertThat(node.coordinator.hasForgotten(readBy(peer))).isTrue();
   }
 
   @Test
@@ -77,6 +102,12 @@ class RewindGuardTest extends CoordinatorFixture {
 
     assertThat(node.claim(node.firstRecord()).get().owner()).isEqualTo(node.registration.self());
     assertThat(stopped).isNotDone();
+  }
+
+  private Progress readBy(TestNode peer) throws Exception {
+    var note = new CompletableFuture<Optional<Progress>>();
+    peer.coordinator.readNote(node.id(), note::complete);
+    return note.get().orElseThrow();
   }
 
   private Progress progress(long syncedEnd) {

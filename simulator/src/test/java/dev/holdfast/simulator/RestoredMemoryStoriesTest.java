@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.recovery.Trust;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One machine goes back to a snapshot with its memory, so its mark fits its old disk (D2, D9). */
 class RestoredMemoryStoriesTest extends Stories {
@@ -23,6 +25,37 @@ class RestoredMemoryStoriesTest extends Stories {
     loseCoordinator(b);
 
     assertThatAHoldOutlivesTheRestoreOfOneOfItsTwoCopies();
+  }
+
+  /**
+   * No running process can be copied here. A run whose start finds no note stands for one that
+   * never restarted, and the coordinator is then given the note that it has forgotten.
+   */
+  @ParameterizedTest(name = "it reaches the coordinator: {0}")
+  @ValueSource(booleans = {false, true})
+  void aResumedProcessAndAReplicaThatLagsDoNotTakeOver(boolean reachesTheCoordinator) {
+    omniscient = false;
+    givenReplicas(3);
+    loseCoordinator(b);
+    c.kill();
+    Runnable restore = b.snapshotWithMemory();
+    String hold = hold(a, 14);
+    a.kill();
+    restore.run();
+    heal();
+    restart(b);
+    world.cluster.coordinator().addForgottenNote(b.id());
+    if (!reachesTheCoordinator) {
+      loseCoordinator(b);
+    }
+
+    restart(c);
+    pass(seconds(15));
+
+    assertThat(world.cluster.service(0)).as("an owner without the hold").isEmpty();
+    restore.run(); // A real process stops by itself.
+    itEndsWell();
+    assertThat(holder(a, 14)).isEqualTo(hold);
   }
 
   private void assertThatAHoldOutlivesTheRestoreOfOneOfItsTwoCopies() {

@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,15 @@ public sealed interface Message {
   record Promise(
       int shard, long epoch, long version, long incarnation, List<LogPoint> history, Trust trust)
       implements AboutShard {}
+
+  /** D11. The coordinator does not answer the sender, which asks the receiver to read its note. */
+  record ReadNote(int shard, long epoch) implements AboutShard {
+    /** The first that has this message and {@link Note}. */
+    public static final int LINK_VERSION = 11;
+  }
+
+  /** The receiver's note of progress, if it has one, as read after that epoch was claimed. */
+  record Note(int shard, long epoch, @Nullable Progress progress) implements AboutShard {}
 
   /** T3. A candidate whose log ends at {@code end} asks a voter with a better one for the rest. */
   record Fetch(int shard, long epoch, LogPoint end) implements AboutShard {}

@@ -22,15 +22,18 @@ import dev.holdfast.replication.message.Message.Lagging;
 import dev.holdfast.replication.message.Message.Load;
 import dev.holdfast.replication.message.Message.MetadataUpdate;
 import dev.holdfast.replication.message.Message.Move;
+import dev.holdfast.replication.message.Message.Note;
 import dev.holdfast.replication.message.Message.OnProbation;
 import dev.holdfast.replication.message.Message.PreVote;
 import dev.holdfast.replication.message.Message.Promise;
+import dev.holdfast.replication.message.Message.ReadNote;
 import dev.holdfast.replication.message.Message.Serving;
 import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.message.Message.SnapshotPart;
 import dev.holdfast.replication.message.Message.SnapshotReceipt;
 import dev.holdfast.replication.message.Message.Tail;
 import dev.holdfast.replication.message.Message.TimeoutNow;
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -65,6 +68,8 @@ public final class MessageCodec {
   private static final int DONATE = 20;
   private static final int COPY_FROM = 21;
   private static final int COPY_STATUS = 22;
+  private static final int READ_NOTE = 23;
+  private static final int NOTE = 24;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -141,6 +146,14 @@ public final class MessageCodec {
               .number(m.through())
               .number(m.takenBytes())
               .choice(m.stage());
+      case ReadNote m -> writeSubject(m, out.tag(READ_NOTE));
+      case Note m -> {
+        Progress progress = m.progress();
+        writeSubject(m, out.tag(NOTE)).flag(progress != null);
+        if (progress != null) {
+          progress.write(out);
+        }
+      }
       case Lagging m -> writeSubject(m, out.tag(LAGGING));
       case AppendRejected m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
@@ -226,6 +239,8 @@ public final class MessageCodec {
               in.number(),
               in.number(),
               in.choice(CopyStatus.Stage.values()));
+      case READ_NOTE -> new ReadNote(in.count(), in.number());
+      case NOTE -> new Note(in.count(), in.number(), in.flag() ? Progress.read(in) : null);
       case LAGGING -> new Lagging(in.count(), in.number());
       case GAP -> new AppendRejected(in.count(), in.number());
       case SNAPSHOT_PART ->

@@ -1,13 +1,18 @@
 package dev.holdfast.replication.port;
 
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Progress;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * Keeps the shards' records. Besides answering these calls it offers hints, which may be late or
  * missing: records go to {@code ShardMap.learnFromCoordinator}, and the roster to {@code
  * Replicator.onRoster}.
+ *
+ * <p>It shows this process a record, or writes one for it, only after it has read the node's note
+ * of progress, and the process has not {@linkplain #hasForgotten forgotten} that (D11).
  */
 public interface Coordinator {
   /**
@@ -40,4 +45,10 @@ public interface Coordinator {
 
   /** Keeps {@code progress} for the node's next start, if it can. Nothing waits for that. */
   void noteProgress(Progress progress);
+
+  /** Reads any node's last note of progress, as fresh and as patiently as {@link #readFresh}. */
+  void readNote(NodeId node, Consumer<Optional<Progress>> done);
+
+  /** Whether a note of this node's is later than any that this process remembers sending. */
+  boolean hasForgotten(Progress note);
 }

@@ -211,6 +211,9 @@ final class Candidate implements Role {
     if (!synced || replica.copy.isInstalling() || !replica.hasRole(this)) {
       return;
     }
+    if (!replica.rewindCheck.mayReport(this::choose)) {
+      return;
+    }
     ShardMetadata record = replica.record();
     LogPoint end = replica.copy.log().endPoint();
     List<Report> reports = reports();
@@ -256,7 +259,8 @@ final class Candidate implements Role {
   private List<Report> reports() {
     var reports = new ArrayList<Report>();
     reports.add(
-        new Report(host.self.replica(), replica.copy.log().endPoint(), replica.copy.trust()));
+        new Report(
+            host.self.replica(), replica.copy.log().endPoint(), replica.rewindCheck.trust()));
     answers.values().forEach(answer -> reports.add(answer.report()));
     return reports;
   }

@@ -153,7 +153,9 @@ final class FailureDetector {
   void claim() {
     if (!claiming && replica.record().electors().contains(host.self.node())) {
       claiming = true;
-      replica.propose(replica.record().claimedBy(host.self), () -> claiming = false);
+      ShardMetadata claim = replica.record().claimedBy(host.self);
+      replica.rewindCheck.onClaiming(claim.epoch());
+      replica.propose(claim, () -> claiming = false);
     }
   }
 

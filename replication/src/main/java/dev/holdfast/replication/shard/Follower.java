@@ -78,7 +78,7 @@ final class Follower implements Role {
 
   /** T2. The promise was made on learning the record; what is left is to report the log. */
   private void onFence(NodeId candidate) {
-    if (copy.isInstalling()) {
+    if (copy.isInstalling() || !replica.rewindCheck.mayReport(() -> onFence(candidate))) {
       return;
     }
     var promise =
@@ -88,7 +88,7 @@ final class Follower implements Role {
             replica.record().version(),
             replica.incarnation,
             copy.log().history(),
-            copy.trust());
+            replica.rewindCheck.trust());
     // Sync first: the candidate counts what is reported as a copy on this disk.
     copy.afterSync(() -> host.send(candidate, promise));
   }
@@ -118,6 +118,7 @@ final class Follower implements Role {
     copy.advanceCommitted(Math.min(append.committed(), matched));
     copy.retained().retainAfter(append.retainAfter());
     logSource.stop(); // The candidate has become the owner.
+    replica.rewindCheck.stop();
     replica.fetcher.end();
     owner = from;
     round = Math.max(round, append.round());

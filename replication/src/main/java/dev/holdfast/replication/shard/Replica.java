@@ -28,6 +28,7 @@ public final class Replica {
   final ReplicaLog copy;
   final long incarnation;
   final DonorFetcher fetcher;
+  final RewindCheck rewindCheck;
   private final Donor donor;
 
   private ShardMetadata record;
@@ -48,6 +49,7 @@ public final class Replica {
     copy = host.copies.open(record.shard(), recovered, this::onProgress);
     fetcher = new DonorFetcher(this);
     donor = new Donor(this);
+    rewindCheck = new RewindCheck(this);
     role = new Follower(this);
     roleEpoch = record.epoch();
     stir();
@@ -130,6 +132,10 @@ public final class Replica {
         donor.onRequest(from.node(), request);
       } else if (message instanceof Message.SnapshotReceipt receipt) {
         donor.onReceipt(from.node(), receipt);
+      } else if (message instanceof Message.ReadNote request) {
+        rewindCheck.onRequest(from.node(), request);
+      } else if (message instanceof Message.Note note) {
+        rewindCheck.onNote(note);
       }
       role.onMessage(from, message);
     }
@@ -169,6 +175,7 @@ public final class Replica {
   /** Ends this node's part, because it is disowned or a newer record leaves it out. */
   public void retire() {
     retired = true;
+    rewindCheck.stop();
     role.end();
     fetcher.end();
     donor.stop();
@@ -183,6 +190,7 @@ public final class Replica {
   /** Ticks a replica that is awake, and says whether it stays so. */
   boolean tick() {
     if (!retired) {
+      rewindCheck.advance();
       role.tick();
       donor.advance();
       role.checkInvariants();
@@ -225,6 +233,7 @@ public final class Replica {
     roleEpoch = epoch();
     Role previous = role;
     role = next;
+    rewindCheck.stop();
     previous.end();
     next.begin();
   }
@@ -245,6 +254,12 @@ public final class Replica {
       Peer owner = record.owner();
       return owner != null && owner.node().equals(sender);
     }
+    readRecord();
+    return false;
+  }
+
+  /** Has the coordinator show the record, unless it is being asked already. */
+  void readRecord() {
     if (!reading) {
       reading = true;
       host.ports
@@ -254,9 +269,9 @@ public final class Replica {
               fresh -> {
                 reading = false;
                 host.map.learnFromCoordinator(fresh);
+                rewindCheck.advance();
               });
     }
-    return false;
   }
 
   /** The owner's log lacks what is committed here. Only an accepted loss (D4) excuses that. */

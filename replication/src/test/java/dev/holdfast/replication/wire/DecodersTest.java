@@ -12,6 +12,7 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
 import dev.holdfast.replication.recovery.LogRecord;
+import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.Arrays;
 import java.util.List;
@@ -54,6 +55,9 @@ class DecodersTest {
           new Message.Donate(5, 2, TO, 9, true),
           new Message.CopyFrom(null, new Message.Donate(5, 2, TO, 9, false)),
           new Message.CopyFrom(new NodeId("n2"), new Message.Donate(5, 2, TO, 9, false)),
+          new Message.ReadNote(5, 2),
+          new Message.Note(5, 2, null),
+          new Message.Note(5, 2, new Progress(new Peer(new NodeId("a"), 7, 3), 4096)),
           new Message.CopyStatus(5, 2, 1, 9, 4096, Message.CopyStatus.Stage.TAKING),
           new Message.AppendRejected(5, 2),
           new Message.Lagging(5, 2),

@@ -120,6 +120,16 @@ public final class ScratchCoordinator {
     public void noteProgress(Progress progress) {}
 
     @Override
+    public void readNote(NodeId node, Consumer<Optional<Progress>> done) {
+      loop.execute(() -> done.accept(Optional.empty()));
+    }
+
+    @Override
+    public boolean hasForgotten(Progress note) {
+      return false; // None is kept.
+    }
+
+    @Override
     public Registration join(Applicant applicant, LongConsumer beforeCounting) {
       var replica = new ReplicaId(applicant.node(), applicant.disk());
       register(new Member(replica, applicant.zone(), Member.State.ACTIVE));
