@@ -127,10 +127,8 @@ public final class EnsembleMember {
 
   private MarkingPeer startVoting(MemberDisk disk, Position position, PositionMark mark)
       throws IOException {
-    // What is found may so far be only in the page cache (D5).
-    disk.current.sync();
     mark.move(_ -> position);
-    mark.vouch();
+    mark.vouch(disk.current);
     var peer = new MarkingPeer(config, disk.current, mark);
     peer.reportTo(activity);
     peer.start();
@@ -163,7 +161,7 @@ public final class EnsembleMember {
       return null;
     }
     disk.keepCurrent();
-    mark.vouch();
+    mark.vouch(disk.current);
     peer.reportTo(activity);
     return peer;
   }

@@ -3,6 +3,7 @@ package dev.holdfast.coordinator.ensemble;
 import dev.holdfast.host.log.Halt;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -18,14 +19,21 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 final class MarkingLog extends FileTxnSnapLog {
   private static final int SNAPSHOTS_KEPT = 3;
 
+  private final MemberData copy;
   private final File folder;
   private final PositionMark mark;
-  private volatile long appended = -1;
+  private long appended = -1;
   private volatile boolean stopping;
 
-  MarkingLog(File folder, PositionMark mark) throws IOException {
-    super(folder, folder);
-    this.folder = folder;
+  /** Whether the next transaction begins a file. */
+  private boolean isBetweenFiles = true;
+
+  private boolean hasUnsyncedName;
+
+  MarkingLog(MemberData copy, PositionMark mark) throws IOException {
+    super(copy.folder().toFile(), copy.folder().toFile());
+    this.copy = copy;
+    this.folder = copy.folder().toFile();
     this.mark = mark;
   }
 
@@ -35,11 +43,13 @@ final class MarkingLog extends FileTxnSnapLog {
   }
 
   @Override
-  public boolean append(Request request) throws IOException {
+  public synchronized boolean append(Request request) throws IOException {
     try {
       boolean logged = super.append(request);
       if (logged) {
         appended = request.getHdr().getZxid();
+        hasUnsyncedName |= isBetweenFiles;
+        isBetweenFiles = false;
       }
       return logged;
     } catch (IOException e) {
@@ -48,10 +58,14 @@ final class MarkingLog extends FileTxnSnapLog {
   }
 
   @Override
-  public void commit() throws IOException {
+  public synchronized void commit() throws IOException {
     long zxid = appended;
     try {
       super.commit();
+      if (hasUnsyncedName) {
+        copy.syncNames();
+        hasUnsyncedName = false;
+      }
       reach(zxid);
     } catch (IOException e) {
       throw halt(e);
@@ -59,12 +73,25 @@ final class MarkingLog extends FileTxnSnapLog {
   }
 
   @Override
-  public void rollLog() throws IOException {
+  public synchronized void rollLog() throws IOException {
     try {
       super.rollLog();
+      isBetweenFiles = true;
     } catch (IOException e) {
       throw halt(e);
     }
+  }
+
+  @Override
+  public synchronized boolean truncateLog(long zxid) {
+    boolean truncated = super.truncateLog(zxid);
+    isBetweenFiles = true;
+    try {
+      copy.sync(); // Otherwise a power cut could bring back what a leader has discarded.
+    } catch (IOException e) {
+      throw new UncheckedIOException(halt(e));
+    }
+    return truncated;
   }
 
   @Override
@@ -72,6 +99,7 @@ final class MarkingLog extends FileTxnSnapLog {
       throws IOException {
     long zxid = tree.lastProcessedZxid;
     File snapshot = super.save(tree, sessions, true);
+    copy.syncNames();
     reach(zxid);
     PurgeTxnLog.purge(folder, folder, SNAPSHOTS_KEPT);
     return snapshot;
@@ -88,7 +116,7 @@ final class MarkingLog extends FileTxnSnapLog {
     return failure;
   }
 
-  private void reach(long zxid) {
+  private void reach(long zxid) throws IOException {
     mark.move(position -> position.withZxid(Math.max(position.zxid(), zxid)));
   }
 }

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class MarkingPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(MarkingPeer.class);
 
+  private final MemberData copy;
   private final PositionMark mark;
   private final MarkingLog log;
   private Activity activity = new Activity();
@@ -45,8 +46,9 @@ final class MarkingPeer extends QuorumPeer {
   }
 
   MarkingPeer(MemberConfig config, MemberData copy, PositionMark mark) throws IOException {
+    this.copy = copy;
     this.mark = mark;
-    log = new MarkingLog(copy.folder().toFile(), mark);
+    log = new MarkingLog(copy, mark);
     setTxnFactory(log);
     setZKDatabase(new ZKDatabase(log));
     setMyid(config.id());
@@ -105,12 +107,14 @@ final class MarkingPeer extends QuorumPeer {
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
     super.setAcceptedEpoch(epoch);
+    copy.syncNames();
     mark.move(position -> position.withAcceptedEpoch(epoch));
   }
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
     super.setCurrentEpoch(epoch);
+    copy.syncNames();
     mark.move(position -> position.withCurrentEpoch(epoch));
   }
 

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -17,18 +19,23 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A folder that holds one copy of ZooKeeper's data, or nothing. No server is running on it. */
+/**
+ * A folder that holds one copy of ZooKeeper's data, or nothing. While a server runs on it, it may
+ * only be synced.
+ */
 record MemberData(Path folder) {
   private static final Logger LOG = LoggerFactory.getLogger(MemberData.class);
 
-  /** Loads the copy to see how far it reaches. An empty or damaged one reaches nowhere. */
+  /**
+   * Loads the copy to see how far it reaches. An empty or damaged one reaches nowhere. A torn tail
+   * is cut off.
+   */
   Position inspect() throws IOException {
     if (!Files.isDirectory(folder)) {
       return Position.NONE;
     }
-    var log = new FileTxnSnapLog(folder.toFile(), folder.toFile());
     try {
-      long zxid = Replay.of(log);
+      long zxid = replayUpToAnyTear();
       long logEpoch = ZxidUtils.getEpochFromZxid(zxid);
       long current = epochIn(QuorumPeer.CURRENT_EPOCH_FILENAME, logEpoch);
       long accepted = epochIn(QuorumPeer.ACCEPTED_EPOCH_FILENAME, logEpoch);
@@ -38,8 +45,6 @@ record MemberData(Path folder) {
     } catch (IOException | RuntimeException e) {
       LOG.warn("{} is damaged: {}", folder, e.toString());
       return Position.NONE;
-    } finally {
-      log.close();
     }
   }
 
@@ -63,10 +68,24 @@ record MemberData(Path folder) {
 
   void sync() throws IOException {
     for (Path file : files()) {
-      Folders.sync(file);
+      try {
+        Folders.sync(file);
+      } catch (NoSuchFileException e) {
+        LOG.debug("A running server has just purged {}", file, e);
+      }
     }
-    Folders.sync(dataFolder());
+    syncNames();
     Folders.sync(folder);
+    Folders.sync(folder.resolveSibling("."));
+  }
+
+  SyncedFile synced() {
+    return new SyncedFile(file("synced"));
+  }
+
+  /** ZooKeeper syncs the files that it makes or renames, but never their folder. */
+  void syncNames() throws IOException {
+    Folders.sync(dataFolder());
   }
 
   void moveTo(MemberData target) throws IOException {
@@ -100,6 +119,35 @@ record MemberData(Path folder) {
         }
         Files.copy(zip, file(entry.getName()));
       }
+    }
+  }
+
+  private long replayUpToAnyTear() throws IOException {
+    try {
+      return replay();
+    } catch (IOException | RuntimeException failure) {
+      // In a later epoch, a release that keeps no such file may have acknowledged more.
+      long epoch = epochIn(QuorumPeer.CURRENT_EPOCH_FILENAME, 0);
+      Optional<Position> synced = synced().read().filter(it -> it.currentEpoch() == epoch);
+      if (synced.isEmpty()) {
+        throw failure;
+      }
+      TornTail.cutAfter(synced.get().zxid(), files());
+      long zxid = replay();
+      if (zxid < synced.get().zxid()) {
+        throw failure;
+      }
+      LOG.warn("{} ended in a torn write, which is cut off: {}", folder, failure.toString());
+      return zxid;
+    }
+  }
+
+  private long replay() throws IOException {
+    var log = new FileTxnSnapLog(folder.toFile(), folder.toFile());
+    try {
+      return Replay.of(log);
+    } finally {
+      log.close();
     }
   }
 

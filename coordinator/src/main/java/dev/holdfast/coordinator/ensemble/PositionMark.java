@@ -23,6 +23,7 @@ final class PositionMark {
   private final boolean vouches;
   private Position position = Position.NONE;
   private @Nullable MappedMark kept;
+  private @Nullable SyncedFile synced;
 
   PositionMark(Path runFolder, String name) throws IOException {
     this.name = name;
@@ -51,14 +52,21 @@ final class PositionMark {
     Files.deleteIfExists(path);
   }
 
-  /** From now on the disk is known to be current, and every move is written down. */
-  synchronized void vouch() throws IOException {
+  /** From now on the disk is known to be current, and every move is written down, there too. */
+  synchronized void vouch(MemberData copy) throws IOException {
+    // What is found may so far be only in the page cache (D5).
+    copy.sync();
     kept = map(); // The file that was found may have been erased.
+    synced = copy.synced();
     move(UnaryOperator.identity());
+    copy.syncNames();
   }
 
-  synchronized void move(UnaryOperator<Position> change) {
+  synchronized void move(UnaryOperator<Position> change) throws IOException {
     position = change.apply(position);
+    if (synced != null) {
+      synced.write(position);
+    }
     if (kept != null) {
       kept.write(position.acceptedEpoch(), position.currentEpoch(), position.zxid());
     }

@@ -1,5 +1,6 @@
 package dev.holdfast.coordinator.ensemble;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,9 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryUntilElapsed;
@@ -260,8 +265,97 @@ class EnsembleMemberTest {
     assertThat(copy.inspect()).isEqualTo(Position.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aWriteThatAPowerCutToreOnEveryMemberIsCutOff(int size) throws Exception {
+    ensemble = new TestEnsemble(folder, size);
+    write("claim");
+    ensemble.close();
+
+    for (int id = 1; id <= size; id++) {
+      ensemble.reboot(id);
+      if (!logs(id).isEmpty()) { // One of three may lag.
+        appendTornRecord(logs(id).getLast());
+      }
+      ensemble.start(id);
+    }
+
+    ensemble.awaitServing();
+    assertThat(written()).containsExactly("claim");
+  }
+
+  @Test
+  void soIsANewFileOfTheLogWhoseFirstPageMissedTheDisk() throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    write("claim");
+    ensemble.stop(1);
+    ensemble.reboot(1);
+    long next = new MemberData(ensemble.data(1).resolve("current")).inspect().zxid() + 1;
+    Files.write(logs().getLast().resolveSibling("log." + Long.toHexString(next)), new byte[8192]);
+
+    ensemble.start(1);
+
+    ensemble.awaitServing();
+    assertThat(written()).containsExactly("claim");
+  }
+
+  @Test
+  void damageToAWriteThatWasSyncedIsNotTakenForATearAfterAReboot() throws Exception {
+    ensemble = new TestEnsemble(folder, 1);
+    write("claim");
+    ensemble.stop(1);
+    ensemble.reboot(1);
+    Path log = logs().getLast();
+    String damaged = Files.readString(log, ISO_8859_1).replace("claim", "\0".repeat(5));
+    Files.writeString(log, damaged, ISO_8859_1);
+
+    ensemble.start(1);
+
+    assertThat(ensemble.failureOf(1)).hasMessageContaining("undamaged copy");
+    assertThat(log).hasSize(damaged.length());
+  }
+
+  @Test
+  void theNameOfEachNewFileIsSyncedBeforeTheMarkMoves() throws Exception {
+    Path recorded = folder.resolve("syncs.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      ensemble = new TestEnsemble(folder, 1);
+      write("claim");
+      ensemble.stop(1);
+      recording.dump(recorded);
+    }
+
+    List<String> synced =
+        RecordingFile.readAllEvents(recorded).stream()
+            .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+            .map(event -> Path.of(event.getString("path")))
+            .filter(path -> path.startsWith(folder))
+            .map(path -> path.getFileName().toString())
+            .toList();
+    // Two files of epochs come first, whose own syncs the recorder does not see.
+    assertThat(String.join(" ", synced))
+        .contains("version-2 synced version-2 synced log.100000001 version-2 synced");
+  }
+
+  /** Its checksum, its length and its end mark have reached the disk, and nothing between them. */
+  private static void appendTornRecord(Path log) throws IOException {
+    var bytes = ByteBuffer.wrap(Files.readAllBytes(log));
+    int at = 16;
+    while (bytes.getInt(at + Long.BYTES) > 0) {
+      at += Long.BYTES + Integer.BYTES + bytes.getInt(at + Long.BYTES) + 1;
+    }
+    bytes.position(at).putLong(12345).putInt(8192).put(new byte[8192]).put((byte) 'B');
+    Files.write(log, bytes.array());
+  }
+
   private List<Path> logs() throws IOException {
-    try (var files = Files.list(ensemble.data(1).resolve("current/version-2"))) {
+    return logs(1);
+  }
+
+  private List<Path> logs(int id) throws IOException {
+    try (var files = Files.list(ensemble.data(id).resolve("current/version-2"))) {
       return files.filter(it -> it.getFileName().toString().startsWith("log.")).sorted().toList();
     }
   }
