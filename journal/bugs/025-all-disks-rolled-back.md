@@ -23,4 +23,4 @@ the newer disk counts as old too, since the copy may have acknowledged writes me
 **What would not do.** The shard's record names only its owner's run, so it convicts one disk of three, and the shard reopens. A later run alone proves nothing either: the node may have died while it started.
 
 **Review.** We ran the case that first showed it again, and it held. We read the rules for a sound disk that is taken for old. That can happen if a killed process's registration lands just after its successor has read the count, and the successor dies before its first checkpoint. That is [mended](a-late-registration-condemned-a-disk.md). Three of the stories fail without the fix.
-The coordinator keeps only a node's last run and progress, so a run on another disk wipes out its evidence against an old copy of the first. That too we found by reading.
+Reading also showed that [a run on another disk wiped out the evidence](a-run-on-another-disk-erased-the-evidence.md), which is mended too.

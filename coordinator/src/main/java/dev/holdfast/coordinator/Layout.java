@@ -1,6 +1,7 @@
 package dev.holdfast.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
 import java.util.List;
 
 /**
@@ -12,6 +13,8 @@ import java.util.List;
  * /holdfast/ID/barrier       written only to make the next read fresh
  *             /nodes/NAME    each node's registration
  *             /progress-NAME how far each node's log was lately synced (D9)
+ *             /last-run-NAME@DISK, /last-progress-NAME@DISK
+ *                            the same two, as they were when the node went on to another disk (D9)
  *             /start-NAME    the mark under which each node's last run began (D2)
  *             /founders      the nodes that the shards were first placed on
  *             /schemas       what the application's jars have declared
@@ -57,6 +60,14 @@ record Layout(ClusterSettings settings) {
 
   String progress(NodeId node) {
     return base() + "/progress-" + node;
+  }
+
+  String lastRun(ReplicaId disk) {
+    return base() + "/last-run-" + disk.node() + "@" + Long.toHexString(disk.disk());
+  }
+
+  String lastProgress(ReplicaId disk) {
+    return base() + "/last-progress-" + disk.node() + "@" + Long.toHexString(disk.disk());
   }
 
   String start(NodeId node) {

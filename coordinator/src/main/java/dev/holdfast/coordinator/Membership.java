@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Coordinator;
@@ -22,11 +23,11 @@ public interface Membership extends Coordinator {
 
   Generation generation();
 
-  /** The last run of a node that has been counted, read fresh. */
-  Optional<Peer> lastRunOf(NodeId node) throws InterruptedException;
+  /** The last run that has been counted on a disk, read fresh. */
+  Optional<Peer> lastRunOn(ReplicaId disk) throws InterruptedException;
 
-  /** What a node last gave to {@link #noteProgress}, read fresh. */
-  Optional<Progress> progressOf(NodeId node) throws InterruptedException;
+  /** What a run on that disk last gave to {@link #noteProgress}, read fresh. */
+  Optional<Progress> progressOn(ReplicaId disk) throws InterruptedException;
 
   /**
    * Registers one more run of a node, and waits until the cluster's shards have been placed.

@@ -3,7 +3,6 @@ package dev.holdfast.coordinator;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.Progress;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.apache.zookeeper.KeeperException;
@@ -38,13 +37,6 @@ final class ProgressNotes {
   /** Gives {@code keep} the {@link #count} after each write. */
   void onWritten(LongConsumer keep) {
     keepReceipt = keep;
-  }
-
-  Optional<Progress> read(NodeId node) throws InterruptedException {
-    return connection.retry(znodes -> {
-      znodes.barrier(layout);
-      return znodes.find(layout.progress(node), Progress::read);
-    });
   }
 
   /** A failure is not repeated, since the node offers its progress again before long. */

@@ -27,12 +27,6 @@ record Registry(Layout layout) {
   /** The coordinator has forgotten a run that it counted (D7). */
   record Forgotten(Rollback rollback) implements Verdict {}
 
-  Optional<Peer> lastRunOf(Znodes znodes, NodeId node)
-      throws KeeperException, InterruptedException {
-    znodes.barrier(layout);
-    return znodes.find(layout.node(node), Registrant::read).map(Registrant::peer);
-  }
-
   /** Another process had the name a moment ago. If that has died, its session ends in seconds. */
   record Taken(Registrant holder) implements Verdict {}
 
@@ -82,6 +76,9 @@ record Registry(Layout layout) {
       writes.add(startNoteOf(znodes, applicant, lastRun, run));
       if (found.isEmpty()) {
         writes.add(Znodes.createEmpty(layout.unstarted(applicant.node())));
+      }
+      if (found.isPresent() && found.get().peer().disk() != applicant.disk()) {
+        new DiskEvidence(layout).setAside(znodes, found.get().peer());
       }
       beforeCounting.accept(run);
       if (znodes.commit(writes)) {

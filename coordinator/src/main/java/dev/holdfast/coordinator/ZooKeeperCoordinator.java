@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Progress;
@@ -195,13 +196,13 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
-  public Optional<Peer> lastRunOf(NodeId node) throws InterruptedException {
-    return connection.retry(znodes -> registry.lastRunOf(znodes, node));
+  public Optional<Peer> lastRunOn(ReplicaId disk) throws InterruptedException {
+    return connection.retry(znodes -> new DiskEvidence(layout).lastRunOn(znodes, disk));
   }
 
   @Override
-  public Optional<Progress> progressOf(NodeId node) throws InterruptedException {
-    return progressNotes.read(node);
+  public Optional<Progress> progressOn(ReplicaId disk) throws InterruptedException {
+    return connection.retry(znodes -> new DiskEvidence(layout).progressOn(znodes, disk));
   }
 
   @Override

@@ -115,7 +115,7 @@ class RewindGuardTest extends CoordinatorFixture {
   }
 
   private Optional<Progress> noted() throws InterruptedException {
-    return node.coordinator.progressOf(node.id());
+    return node.coordinator.progressOn(node.registration.self().replica());
   }
 
   /** Stands for the same process, between the snapshot and its restore. */

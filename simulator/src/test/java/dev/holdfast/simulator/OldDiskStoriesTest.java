@@ -9,6 +9,8 @@ import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of the disks that come back are taken for old, and which are not (D2, D9). */
 class OldDiskStoriesTest extends Stories {
@@ -41,6 +43,27 @@ class OldDiskStoriesTest extends Stories {
     machines().forEach(Machine::start);
     await(() -> world.cluster.service(0).isPresent());
     hold(a, 14);
+
+    rebootOn(snapshots);
+
+    assertStaysShut();
+  }
+
+  @ParameterizedTest(name = "from an earlier run: {0}")
+  @ValueSource(booleans = {false, true})
+  void oldDisksAreStillKnownAfterARunOnOthers(boolean fromAnEarlierRun) {
+    omniscient = false;
+    givenReplicas(3);
+    List<DataFolder> snapshots = images();
+    if (fromAnEarlierRun) {
+      machines().forEach(this::restart);
+      await(() -> world.cluster.service(0).isPresent());
+    }
+    hold(a, 14);
+    pass(seconds(fromAnEarlierRun ? 0 : 6));
+    machines().forEach(Machine::wipeDisk);
+    machines().forEach(Machine::start);
+    pass(seconds(6));
 
     rebootOn(snapshots);
 

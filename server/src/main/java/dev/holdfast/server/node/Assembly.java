@@ -255,8 +255,9 @@ final class Assembly {
 
   private boolean isOldCopy(DataFolder folder, FoundDisk found, Membership membership)
       throws IOException, InterruptedException {
-    Optional<Peer> lastCounted = membership.lastRunOf(config.name());
-    Optional<Progress> progress = membership.progressOf(config.name());
+    var disk = new ReplicaId(config.name(), folder.runNote().disk());
+    Optional<Peer> lastCounted = membership.lastRunOn(disk);
+    Optional<Progress> progress = membership.progressOn(disk);
     if (folder.runNote().showsRollback(found, lastCounted, progress)) {
       LOG.warn("{} is an old copy: this node has run on a later state of it", config.data());
       return true;

@@ -107,12 +107,12 @@ public final class ScratchCoordinator {
     }
 
     @Override
-    public Optional<Peer> lastRunOf(NodeId node) {
+    public Optional<Peer> lastRunOn(ReplicaId disk) {
       return Optional.empty();
     }
 
     @Override
-    public Optional<Progress> progressOf(NodeId node) {
+    public Optional<Progress> progressOn(ReplicaId disk) {
       return Optional.empty();
     }
 

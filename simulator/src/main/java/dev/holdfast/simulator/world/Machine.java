@@ -148,10 +148,10 @@ public final class Machine {
   }
 
   private FoundDisk noteRun(FoundDisk found) {
-    Optional<Peer> lastCounted = cluster.coordinator().lastRunOf(id);
+    Optional<Peer> lastCounted = cluster.coordinator().lastRunOn(replica());
     if (folder()
         .runNote()
-        .showsRollback(found, lastCounted, cluster.coordinator().progressOf(id))) {
+        .showsRollback(found, lastCounted, cluster.coordinator().progressOn(replica()))) {
       return found.rolledBack();
     }
     folder().noteRun(cluster.coordinator().nextRunOf(id));
