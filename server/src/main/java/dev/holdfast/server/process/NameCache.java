@@ -1,20 +1,59 @@
 package dev.holdfast.server.process;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.net.spi.InetAddressResolver;
+import java.net.spi.InetAddressResolverProvider;
 import java.security.Security;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How long the JDK remembers what a host name stands for. Its default of 30 s would leave a peer
  * that came back at a new address, as a pod does, out of reach for so long. See
  * journal/ordinary-hosting.md.
+ *
+ * <p>So short a memory would have votes, links and calls wait for every slow look-up. The JDK
+ * therefore loads this class as the whole process's resolver, which keeps {@link LastAnswers}.
  */
-public final class NameCache {
-  private NameCache() {}
+public final class NameCache extends InetAddressResolverProvider {
+  /** A sound name server answers within this, so an idle name's old address is seldom used. */
+  private static final Duration PATIENCE = Duration.ofMillis(50);
+
+  private record Question(String host, int characteristics) {}
+
+  @Override
+  public String name() {
+    return "holdfast";
+  }
+
+  @Override
+  public InetAddressResolver get(Configuration configuration) {
+    InetAddressResolver system = configuration.builtinResolver();
+    var addresses = new LastAnswers<Question, List<InetAddress>>(PATIENCE);
+    var hosts = new LastAnswers<InetAddress, String>(PATIENCE);
+    return new InetAddressResolver() {
+      @Override
+      public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
+          throws UnknownHostException {
+        var question = new Question(host, policy.characteristics());
+        return addresses.get(question, () -> system.lookupByName(host, policy).toList()).stream();
+      }
+
+      @Override
+      public String lookupByAddress(byte[] bytes) throws UnknownHostException {
+        InetAddress address = InetAddress.getByAddress(bytes);
+        return hosts.get(address, () -> system.lookupByAddress(address.getAddress()));
+      }
+    };
+  }
 
   /** The JDK reads these settings once, so call this before the first look-up. */
   public static void shorten() {
     set("ttl", 1);
     set("negative.ttl", 1);
-    // While look-ups fail the last address is used, so a name server's hiccup cuts nobody off.
+    // With jdk.net.hosts.file the JDK loads no resolver, and must keep the last address itself.
     set("stale.ttl", 30);
   }
 
