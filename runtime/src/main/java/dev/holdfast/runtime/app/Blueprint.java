@@ -6,6 +6,7 @@ import dev.holdfast.api.Context;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Rehearsal;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.runtime.state.FormerNames;
 import java.util.List;
 import java.util.Map;
@@ -81,10 +82,12 @@ public final class Blueprint {
 
   /** The same, for an application whose {@code code} is named so that two builds differ. */
   public static Blueprint of(Application application, Map<String, String> settings, String code) {
-    var declared = new Declarations(application.getClass(), settings);
-    application.define(declared);
-    return new Blueprint(
-        declared, application.getClass().getClassLoader(), fingerprint(code, settings));
+    try (var _ = ContextLoader.enter(application.getClass().getClassLoader())) {
+      var declared = new Declarations(application.getClass(), settings);
+      application.define(declared);
+      return new Blueprint(
+          declared, application.getClass().getClassLoader(), fingerprint(code, settings));
+    }
   }
 
   private static long fingerprint(String code, Map<String, String> settings) {

@@ -77,6 +77,7 @@ final class WarmUpRunner {
   /** All the rehearsal's threads descend from this one, and inherit what it sets first. */
   private void run(Blueprint application) {
     Halt.confine(this::fail);
+    Thread.currentThread().setContextClassLoader(application.classLoader());
     // The real node is a replica already, and live writes wait for it.
     Precedence.yieldToRequests();
     try {

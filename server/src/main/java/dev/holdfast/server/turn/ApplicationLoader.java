@@ -3,6 +3,7 @@ package dev.holdfast.server.turn;
 import dev.holdfast.host.log.Halt;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -11,11 +12,14 @@ import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Enumeration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,14 +44,15 @@ public final class ApplicationLoader extends URLClassLoader {
 
   private static final AtomicInteger RETIREMENTS = new AtomicInteger();
 
-  /** All loads share it, so they read the same open jars even if an upgrade replaces the files. */
+  /** All loads share it, so that each jar is opened once. */
   private final URLClassLoader files;
 
   private final CountDownLatch stopWanted = new CountDownLatch(1);
   private final CountDownLatch retired = new CountDownLatch(1);
 
-  public ApplicationLoader(URL jar, ClassLoader parent) {
-    this(new URLClassLoader(new URL[] {jar}, null), parent);
+  /** Reads only these jars and folders, whatever else their manifests name. */
+  public ApplicationLoader(List<URL> classPath, ClassLoader parent) {
+    this(new URLClassLoader(classPath.toArray(URL[]::new), null), parent);
   }
 
   private ApplicationLoader(URLClassLoader files, ClassLoader parent) {
@@ -105,12 +110,25 @@ public final class ApplicationLoader extends URLClassLoader {
 
   @Override
   public @Nullable URL findResource(String name) {
-    return files.findResource(name);
+    try {
+      Enumeration<URL> found = findResources(name);
+      return found.hasMoreElements() ? found.nextElement() : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
   public Enumeration<URL> findResources(String name) throws IOException {
-    return files.findResources(name);
+    return Collections.enumeration(
+        Collections.list(files.findResources(name)).stream().filter(this::isOnClassPath).toList());
+  }
+
+  private boolean isOnClassPath(URL resource) {
+    String address = resource.toString();
+    return Stream.of(getURLs())
+        .map(URL::toString)
+        .anyMatch(it -> address.startsWith(it.endsWith("/") ? it : "jar:" + it + "!/"));
   }
 
   @Override

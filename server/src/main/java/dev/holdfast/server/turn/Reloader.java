@@ -6,6 +6,7 @@ import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.runtime.guard.Guard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -242,7 +243,7 @@ public final class Reloader implements AutoCloseable {
   }
 
   private static void closeUnchecked(AutoCloseable application) {
-    try {
+    try (var _ = ContextLoader.enter(application.getClass().getClassLoader())) {
       application.close();
     } catch (Exception failure) {
       throw new IllegalStateException(failure);

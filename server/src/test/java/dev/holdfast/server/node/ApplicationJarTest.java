@@ -1,75 +1,67 @@
 package dev.holdfast.server.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Application;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationJarTest {
+  private static final String SOURCE =
+      """
+      import dev.holdfast.api.*;
+      public class NAME implements Application {
+        public NAME() { lookUp(); }
+        public void define(Definition app) { lookUp(); app.type("order", self -> lookUp()); }
+        static Object lookUp() {
+          return java.util.ServiceLoader.load(Runnable.class).findFirst().orElseThrow();
+        }
+        public static class Tax implements Runnable { public void run() {} }
+        static class Unused {}
+      }
+      """;
+
   private @TempDir Path folder;
 
   @Test
-  void aDigestDependsOnTheCodeAndNotOnWhenItWasPacked() throws IOException {
-    String digest = digestOf("code", 1_000_000_000_000L);
+  void aJarThatIsCopiedOverTheRunningOneChangesNothing() throws Exception {
+    Path jar = jarOf("Old");
+    try (var copy = ApplicationJar.copyOf(jar);
+        var loaded = copy.load(Map.of())) {
+      Files.write(jar, Files.readAllBytes(jarOf("Successor")));
 
-    assertThat(digestOf("code", 2_000_000_000_000L)).isEqualTo(digest);
-    assertThat(digestOf("edoc", 1_000_000_000_000L)).isNotEqualTo(digest);
+      ClassLoader loader = loaded.blueprint().classLoader();
+      assertThat(loader.loadClass("Old$Unused").getClassLoader()).isSameAs(loader);
+      assertThat(ServiceLoader.load(Runnable.class, loader).stream().map(it -> it.type().getName()))
+          .containsExactly("Old$Tax");
+    }
   }
 
   @Test
-  void aDigestCoversTheLibrariesThatManifestsName() throws IOException {
-    Path app = jarNaming("thin.jar", "missing.jar my%20lib.jar");
-    jarNaming("my lib.jar", "thin.jar app.jar");
-    digestOf("code", 0);
-    String digest = ApplicationJar.digest(app);
-
-    digestOf("edoc", 0);
-
-    assertThat(ApplicationJar.digest(app)).isNotEqualTo(digest);
+  void anApplicationFindsItsOwnServicesWhileItDeclaresItself() throws IOException {
+    assertThat(ApplicationJar.declarations(jarOf("Shop"), Map.of()).unfinishedTypes()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"link/", "holdsLink/", "release[1]/"})
-  void aDigestCoversAllThatTheClassLoaderFindsInAFolder(String classPath) throws IOException {
-    Path release = Files.createDirectory(folder.resolve("release[1]"));
-    Files.createSymbolicLink(release.resolve("loop"), release);
-    Files.createSymbolicLink(folder.resolve("link"), release);
-    Files.createSymbolicLink(
-        Files.createDirectory(folder.resolve("holdsLink")).resolve("com"), release);
-    Path app = jarNaming("thin.jar", classPath);
-    Files.writeString(release.resolve("App.class"), "code");
-    String digest = ApplicationJar.digest(app);
-
-    Files.writeString(release.resolve("App.class"), "edoc");
-
-    assertThat(ApplicationJar.digest(app)).isNotEqualTo(digest);
-  }
-
-  private Path jarNaming(String name, String classPath) throws IOException {
-    Path jar = folder.resolve(name);
-    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
-      out.putNextEntry(new ZipEntry("META-INF/MANIFEST.MF"));
-      out.write(("Class-Path: " + classPath + "\n").getBytes(UTF_8));
-    }
+  private Path jarOf(String name) throws IOException {
+    Path root = folder.resolve(name);
+    Path services = Files.createDirectories(root.resolve("META-INF/services"));
+    Files.writeString(services.resolve(Application.class.getName()), name);
+    Files.writeString(services.resolve(Runnable.class.getName()), name + "$Tax");
+    Path source = Files.writeString(root.resolve(name + ".java"), SOURCE.replace("NAME", name));
+    Path jar = folder.resolve(name + ".jar");
+    run("javac", "-cp", System.getProperty("java.class.path"), source.toString());
+    run("jar", "cf", jar.toString(), "-C", root.toString(), ".");
     return jar;
   }
 
-  private String digestOf(String code, long packedAtMillis) throws IOException {
-    Path jar = folder.resolve("app.jar");
-    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
-      var entry = new ZipEntry("com/example/App.class");
-      entry.setTime(packedAtMillis);
-      out.putNextEntry(entry);
-      out.write(code.getBytes(UTF_8));
-    }
-    return ApplicationJar.digest(jar);
+  private static void run(String tool, String... arguments) {
+    assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
   }
 }

@@ -322,7 +322,7 @@ class ApplicationLoaderTest {
             return super.loadClass(name, resolve);
           }
         };
-    return new ApplicationLoader(location, parent);
+    return new ApplicationLoader(List.of(location), parent);
   }
 
   public static final class Greedy implements Consumer<String> {

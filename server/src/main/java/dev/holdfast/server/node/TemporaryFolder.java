@@ -1,0 +1,116 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.host.folder.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.UserPrincipal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A private folder that lasts until it is closed. If its process dies, the next one deletes it. */
+final class TemporaryFolder implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(TemporaryFolder.class);
+  private static final String PREFIX = "holdfast-application-";
+  private static final String LOCK = "lock";
+
+  /** A process must not try its own locks, since closing any channel to a file releases them. */
+  private static final String OWN_PREFIX = PREFIX + UUID.randomUUID() + "-";
+
+  private final Path path;
+  private final FileChannel lock;
+  private final Thread keeper;
+
+  private TemporaryFolder(Path parent) throws IOException {
+    Folders.create(parent);
+    path = Files.createTempDirectory(parent.toRealPath(), OWN_PREFIX);
+    // It gets its name only once it is held, or another process could take it for abandoned.
+    Path draft = path.resolve(LOCK + ".draft");
+    lock = FileChannel.open(draft, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    var _ = lock.lock();
+    Files.move(draft, path.resolve(LOCK));
+    deleteAbandonedIn(parent, Files.getOwner(path));
+    keeper = Thread.ofVirtual().name("temporary-folder").start(this::keepFresh);
+  }
+
+  /** Makes one in the first of these folders that can be written to. */
+  static TemporaryFolder inFirstOf(List<Path> parents) throws IOException {
+    var failures = new ArrayList<IOException>();
+    for (Path parent : parents) {
+      try {
+        return new TemporaryFolder(parent);
+      } catch (IOException e) {
+        failures.add(e);
+      }
+    }
+    throw new IOException(
+        "there is nowhere to copy the application: %s. Name a folder in HOLDFAST_JAVA_OPTS=-Djava.io.tmpdir=DIR"
+            .formatted(failures));
+  }
+
+  Path path() {
+    return path;
+  }
+
+  @Override
+  public void close() throws IOException {
+    keeper.interrupt();
+    try (lock) {
+      Folders.deleteTree(path);
+    }
+  }
+
+  private static void deleteAbandonedIn(Path parent, UserPrincipal user) throws IOException {
+    try (var folders = Files.newDirectoryStream(parent, PREFIX + "*")) {
+      for (Path folder : folders) {
+        if (!folder.getFileName().toString().startsWith(OWN_PREFIX)) {
+          deleteIfAbandoned(folder, user);
+        }
+      }
+    }
+  }
+
+  private static void deleteIfAbandoned(Path folder, UserPrincipal user) {
+    try {
+      if (Files.getOwner(folder, LinkOption.NOFOLLOW_LINKS).equals(user)) {
+        try (var file = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.WRITE)) {
+          if (file.tryLock() != null) {
+            Folders.deleteTree(folder);
+          }
+        }
+      }
+    } catch (IOException | UncheckedIOException | OverlappingFileLockException _) {
+      // Somebody else is making or deleting it just now.
+    }
+  }
+
+  /** Systems delete temporary files that have not been touched for some days. */
+  private void keepFresh() {
+    try {
+      while (true) {
+        Thread.sleep(Duration.ofHours(1));
+        try (Stream<Path> files = Files.walk(path)) {
+          for (Path file : files.toList()) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+          }
+        } catch (IOException | UncheckedIOException e) {
+          log.error("The copy of the application in {} is damaged. Restart this node", path, e);
+        }
+      }
+    } catch (InterruptedException _) {
+      // It is closed.
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.holdfast.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClassPathTest {
+  private @TempDir Path folder;
+
+  @Test
+  void aDigestDependsOnTheCodeAndNotOnWhenItWasPacked() throws IOException {
+    String digest = digestOf("code", 1_000_000_000_000L);
+
+    assertThat(digestOf("code", 2_000_000_000_000L)).isEqualTo(digest);
+    assertThat(digestOf("edoc", 1_000_000_000_000L)).isNotEqualTo(digest);
+  }
+
+  @Test
+  void aDigestCoversTheLibrariesThatManifestsName() throws IOException {
+    Path app = jarNaming("thin.jar", "missing.jar my%20lib.jar");
+    jarNaming("my lib.jar", "thin.jar app.jar");
+    digestOf("code", 0);
+    String digest = ClassPath.of(app).digest();
+
+    digestOf("edoc", 0);
+
+    assertThat(ClassPath.of(app).digest()).isNotEqualTo(digest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"link/", "holdsLink/", "release[1]/"})
+  void aDigestCoversAllThatTheClassLoaderFindsInAFolder(String classPath) throws IOException {
+    Path release = Files.createDirectory(folder.resolve("release[1]"));
+    Files.createSymbolicLink(release.resolve("loop"), release);
+    Files.createSymbolicLink(folder.resolve("link"), release);
+    Files.createSymbolicLink(
+        Files.createDirectory(folder.resolve("holdsLink")).resolve("com"), release);
+    Path app = jarNaming("thin.jar", classPath);
+    Files.writeString(release.resolve("App.class"), "code");
+    String digest = ClassPath.of(app).digest();
+
+    Files.writeString(release.resolve("App.class"), "edoc");
+
+    assertThat(ClassPath.of(app).digest()).isNotEqualTo(digest);
+  }
+
+  private Path jarNaming(String name, String classPath) throws IOException {
+    Path jar = folder.resolve(name);
+    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
+      out.putNextEntry(new ZipEntry("META-INF/MANIFEST.MF"));
+      out.write(("Class-Path: " + classPath + "\n").getBytes(UTF_8));
+    }
+    return jar;
+  }
+
+  private String digestOf(String code, long packedAtMillis) throws IOException {
+    Path jar = folder.resolve("app.jar");
+    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
+      var entry = new ZipEntry("com/example/App.class");
+      entry.setTime(packedAtMillis);
+      out.putNextEntry(entry);
+      out.write(code.getBytes(UTF_8));
+    }
+    return ClassPath.of(jar).digest();
+  }
+}
