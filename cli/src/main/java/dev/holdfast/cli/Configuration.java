@@ -1,7 +1,7 @@
 package dev.holdfast.cli;
 
+import dev.holdfast.host.security.TextFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,6 +37,9 @@ final class Configuration implements IParameterPreprocessor {
   /** Not settings: they choose the sources, or are safe for one start only. */
   private static final Set<String> FLAGS_ONLY =
       Set.of("--help", CONFIG, IGNORE_ENVIRONMENT, "--presume-lost");
+
+  /** Outer quotes or a trailing comment, which may or may not be meant as part of a value. */
+  private static final Pattern AMBIGUOUS = Pattern.compile("^([\"']).*\\1$|\\s#|^#\\s");
 
   private final CommandSpec command;
   private final Map<String, String> environment;
@@ -105,9 +108,9 @@ final class Configuration implements IParameterPreprocessor {
   private void readFile(Path file) {
     List<String> lines;
     try {
-      lines = Files.readAllLines(file);
-    } catch (IOException _) {
-      throw refusal("cannot read the configuration in " + file + " as text; see " + CONFIG);
+      lines = TextFile.read(file).lines().toList();
+    } catch (IOException e) {
+      throw refusal("the configuration in " + e.getMessage() + "; see " + CONFIG);
     }
     for (int number = 1; number <= lines.size(); number++) {
       String line = lines.get(number - 1).strip();
@@ -132,6 +135,12 @@ final class Configuration implements IParameterPreprocessor {
       throw refusal(
           "%s: there is no setting '%s'; there are %s"
               .formatted(source, sides[0], String.join(", ", known)));
+    }
+    if (AMBIGUOUS.matcher(sides[1]).find()) {
+      throw refusal(
+          source
+              + ": write the value without quotes, and a comment on a line of its own. If they are"
+              + " part of the value, give it as a flag or a variable");
     }
     Setting earlier = put(option, isMap(option) ? name[1] + "=" : "", sides[1], source);
     if (earlier != null) {

@@ -32,9 +32,11 @@ final class DevCluster implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("dev").factory());
 
   private final Future<ClusterSettings> founded;
+  private Map<String, String> settings;
 
   /** Begins to start the coordinator, which takes about as long as loading the nodes' libraries. */
-  DevCluster(ClusterFolder folder, Shape shape) {
+  DevCluster(ClusterFolder folder, Shape shape, Map<String, String> settings) {
+    this.settings = settings;
     this.folder = folder;
     this.shape = shape;
     var _ = LoggerFactory.getILoggerFactory(); // SLF4J complains if two threads race to set it up.
@@ -71,8 +73,7 @@ final class DevCluster implements AutoCloseable {
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, and then stops
    *     none
    */
-  synchronized void run(Path jar, Map<String, String> settings)
-      throws IOException, InterruptedException {
+  synchronized void run(Path jar) throws IOException, InterruptedException {
     if (!nodes.isEmpty()) {
       try (var coordinator = ZooKeeperCoordinator.connect(servers(), Security.OFF, Runnable::run)) {
         Schemas.with(
@@ -82,13 +83,19 @@ final class DevCluster implements AutoCloseable {
     }
     var starts = new ArrayList<Future<NodeServer>>();
     for (int number = 1; number <= shape.nodes(); number++) {
-      NodeConfig config = configOf(number, jar, settings);
+      NodeConfig config = configOf(number, jar);
       var _ = resultOf(founded);
       starts.add(threads.submit(() -> NodeServer.start(config)));
     }
     for (Future<NodeServer> start : starts) {
       nodes.add(resultOf(start));
     }
+  }
+
+  /** Has the nodes reload the application, and keeps the settings for later jars. */
+  synchronized void changeSettings(Map<String, String> changed) {
+    settings = changed;
+    nodes.forEach(node -> node.changeSettings(changed));
   }
 
   synchronized boolean isRunning() {
@@ -104,8 +111,7 @@ final class DevCluster implements AutoCloseable {
     nodes.clear();
   }
 
-  private NodeConfig configOf(int number, Path jar, Map<String, String> settings)
-      throws IOException {
+  private NodeConfig configOf(int number, Path jar) throws IOException {
     String name = "n" + number;
     var words =
         new ArrayList<>(List.of("node", "--rehearsal=0s", "--name=" + name, "--app=" + jar));

@@ -44,12 +44,14 @@ final class DevCommand implements Callable<Integer> {
     }
     var shape = new Shape(NODES, NODES, NODES, 1, 1, basePort, "");
     shape.check();
+    var atStart = settings.settingsWithSecrets();
     Ports.checkFreeOnLoopback(basePort, shape.portCount());
     try (var folder = new ClusterFolder(dir)) {
       if (folder.savedShape() == null) {
         folder.save(shape);
       }
-      try (var cluster = new DevCluster(folder, shape)) {
+      try (var cluster = new DevCluster(folder, shape, atStart)) {
+        settings.watchSecrets(atStart, cluster::changeSettings);
         for (String built = stamp(); ; built = awaitBuildAfter(built)) {
           deploy(cluster);
         }
@@ -65,9 +67,7 @@ final class DevCommand implements Callable<Integer> {
       Path copy =
           Files.createTempFile(jar.toAbsolutePath().resolveSibling("."), ".holdfast-dev-", ".jar");
       copy.toFile().deleteOnExit();
-      cluster.run(
-          Files.copy(jar, copy, StandardCopyOption.REPLACE_EXISTING),
-          settings.settingsWithSecrets());
+      cluster.run(Files.copy(jar, copy, StandardCopyOption.REPLACE_EXISTING));
       System.out.printf(
           "Running %s at http://%s:%d, with its console at http://%2$s:%d%n",
           jar.getFileName(), Ports.LOOPBACK, basePort, basePort + 1);

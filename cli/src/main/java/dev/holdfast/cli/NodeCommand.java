@@ -4,7 +4,6 @@ import dev.holdfast.cli.operate.ApplicationOptions;
 import dev.holdfast.coordinator.Applicant;
 import dev.holdfast.host.folder.Boot;
 import dev.holdfast.host.log.Logs;
-import dev.holdfast.host.security.SecretWatcher;
 import dev.holdfast.host.security.Security;
 import dev.holdfast.host.security.WebNames;
 import dev.holdfast.replication.Settings;
@@ -190,10 +189,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeConfig config = config();
     MemoryKeeper.start();
     NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
-    if (application.hasSecrets()) {
-      new SecretWatcher(config.settings(), application::settingsWithSecrets, node::changeSettings)
-          .start();
-    }
+    application.watchSecrets(config.settings(), node::changeSettings);
     node.awaitStopped();
     return 0;
   }

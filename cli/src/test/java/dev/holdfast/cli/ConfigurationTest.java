@@ -1,10 +1,12 @@
 package dev.holdfast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -60,6 +62,27 @@ class ConfigurationTest {
   }
 
   @Test
+  void aByteOrderMarkIsNoPartOfASettingOrASecret() throws IOException {
+    Path key = Files.writeString(folder.resolve("key"), "\uFEFFabc\r\n");
+
+    NodeCommand node =
+        parse(Map.of(), "node", "--config", file("\uFEFF# A note;secret.a = " + key));
+
+    assertThat(node.application.settingsWithSecrets()).isEqualTo(Map.of("a", "abc"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"' ', UTF-8, is empty", "abc, UTF-16, is not text in UTF-8"})
+  void anUnusableSecretIsABadSetting(String text, Charset charset, String why) throws IOException {
+    Path key = Files.writeString(folder.resolve("key"), text, charset);
+    NodeCommand node = parse(Map.of(), "node", "--secret", "a=" + key);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(node.application::settingsWithSecrets)
+        .withMessage("--secret a: " + key + " " + why);
+  }
+
+  @Test
   void aListIsReplacedAndNotAddedTo() {
     CoordinatorCommand member =
         parse(Map.of("HOLDFAST_MEMBERS", "a:1,b:1,c:1"), "coordinator", "--members=d:1");
@@ -96,6 +119,8 @@ class ConfigurationTest {
           set.a = hush;set.a = hush | line 2: 'set.a' is already set
           zone = a;port = many  | node.conf, line 2)
           zone = a;repair-rate = 0 | --repair-rate is from
+          set.a = hush # note   | line 1: write the value without
+          set.a = "hush"        | line 1: write the value without
           host = 0.0.0.0        | give --tls
           """)
   void aMistakeInTheFileIsPlaced(String lines, String explanation) throws IOException {

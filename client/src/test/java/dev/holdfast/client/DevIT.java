@@ -29,6 +29,7 @@ class DevIT {
             Documents.ROOT.resolve("examples/quickstart/target/auctions.jar"),
             folder.resolve("app.jar"));
     output = folder.resolve("output");
+    Path secret = Files.writeString(folder.resolve("key"), "old");
     try (var ports = PortBlock.reserve();
         var holdfast = Holdfast.at("http://127.0.0.1:" + ports.base()).build()) {
       Process dev =
@@ -36,6 +37,7 @@ class DevIT {
                   Documents.ROOT + "/holdfast",
                   "dev",
                   jar.toString(),
+                  "--secret=key=" + secret,
                   "--dir=" + folder.resolve("data"),
                   "--base-port=" + ports.base())
               .redirectErrorStream(true)
@@ -45,6 +47,8 @@ class DevIT {
         awaitOutput("Running");
         holdfast.send(AuthorsIT.BID.at("lamp").with(new AuthorsIT.Bid("first", 30)));
 
+        Files.writeString(secret, "new");
+        awaitOutput("because a secret has changed");
         rebuild("Nobody has bid yet.", "Be the first.");
         awaitOutput("Running.*Running");
         rebuild("String bidder", "String name");

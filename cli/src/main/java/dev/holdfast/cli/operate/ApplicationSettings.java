@@ -1,10 +1,13 @@
 package dev.holdfast.cli.operate;
 
+import dev.holdfast.host.security.SecretWatcher;
+import dev.holdfast.host.security.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -41,16 +44,24 @@ public sealed class ApplicationSettings permits ApplicationOptions {
     Map<String, String> all = settings();
     for (var secret : secrets.entrySet()) {
       if (!Files.isReadable(secret.getValue())) {
+        // It may yet appear. Its name is left out, as it may be the secret itself, given by
+        // mistake.
         throw new IOException(
             "--secret " + secret.getKey() + " must name a file that this user can read");
       }
-      all.put(secret.getKey(), Files.readString(secret.getValue()).strip());
+      try {
+        all.put(secret.getKey(), TextFile.secretIn(secret.getValue()));
+      } catch (IOException e) {
+        throw new IllegalArgumentException(
+            "--secret " + secret.getKey() + ": " + e.getMessage(), e);
+      }
     }
     return all;
   }
 
-  public boolean hasSecrets() {
-    return !secrets.isEmpty();
+  /** Gives {@code onChange} all the settings whenever a secret differs from those in force. */
+  public void watchSecrets(Map<String, String> inForce, Consumer<Map<String, String>> onChange) {
+    new SecretWatcher(inForce, secrets, onChange).start();
   }
 
   /** The flags with which another process finds the same secrets. */

@@ -49,7 +49,7 @@ public record Credentials(Path folder) {
   public List<String> tokens() throws IOException {
     Path file = existing(folder.resolve(TOKEN));
     List<String> tokens =
-        Files.readString(file).lines().map(String::strip).filter(it -> !it.isEmpty()).toList();
+        TextFile.read(file).lines().map(String::strip).filter(it -> !it.isEmpty()).toList();
     if (tokens.isEmpty()
         || !tokens.stream()
             .allMatch(it -> it.length() >= TOKEN_LENGTH_MIN && it.matches("[\\w.~+/=-]+"))) {

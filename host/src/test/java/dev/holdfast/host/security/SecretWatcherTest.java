@@ -3,37 +3,59 @@ package dev.holdfast.host.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SecretWatcherTest {
+  @TempDir Path folder;
+
   @Test
-  void aNewValueIsPassedOnOnceWhenItHasBeenReadTwice() {
+  void aNewValueIsPassedOnOnceWhenItHasBeenReadTwice() throws IOException {
     assertThat(passedOn("old", "ne", "new", "new", "new", "old", "old"))
         .containsExactly("new", "old");
   }
 
   @Test
-  void aFileThatIsEmptyOrMissingChangesNothing() {
+  void aFileThatIsEmptyOrMissingChangesNothing() throws IOException {
     assertThat(passedOn("", "", "", "missing", "missing", "old", "old")).isEmpty();
   }
 
-  private static List<String> passedOn(String... reads) {
-    var left = new ArrayDeque<>(List.of(reads));
+  @Test
+  void anEmptyOrMissingFileHoldsBackNoOtherSecret() throws IOException {
+    var files =
+        Map.of(
+            "empty",
+            Files.writeString(folder.resolve("empty"), ""),
+            "missing",
+            folder.resolve("missing"),
+            "key",
+            Files.writeString(folder.resolve("key"), "new"));
+    var passed = new ArrayList<Map<String, String>>();
+    var watcher =
+        new SecretWatcher(Map.of("empty", "a", "missing", "b", "key", "old"), files, passed::add);
+
+    watcher.poll();
+    watcher.poll();
+
+    assertThat(passed).containsExactly(Map.of("empty", "a", "missing", "b", "key", "new"));
+  }
+
+  private List<String> passedOn(String... reads) throws IOException {
+    Path file = folder.resolve("key");
     var passed = new ArrayList<String>();
-    SecretWatcher.Source source =
-        () -> {
-          String value = left.remove();
-          if (value.equals("missing")) {
-            throw new IOException(value);
-          }
-          return Map.of("key", value);
-        };
-    var watcher = new SecretWatcher(Map.of("key", "old"), source, it -> passed.add(it.get("key")));
-    while (!left.isEmpty()) {
+    var watcher =
+        new SecretWatcher(
+            Map.of("key", "old"), Map.of("key", file), it -> passed.add(it.get("key")));
+    for (String read : reads) {
+      Files.deleteIfExists(file);
+      if (!read.equals("missing")) {
+        Files.writeString(file, read);
+      }
       watcher.poll();
     }
     return passed;

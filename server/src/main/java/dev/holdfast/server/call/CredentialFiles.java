@@ -1,12 +1,9 @@
 package dev.holdfast.server.call;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.holdfast.api.Destination.Credential;
 import dev.holdfast.api.Headers;
+import dev.holdfast.host.security.TextFile;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -50,22 +47,26 @@ final class CredentialFiles {
   private Reading read() {
     Headers headers = Headers.NONE;
     for (Credential credential : credentials) {
-      try (InputStream in = Files.newInputStream(credential.file())) {
-        String secret = new String(in.readNBytes(Call.HEADER_BYTES_MAX), ISO_8859_1).strip();
-        if (secret.isEmpty()) {
-          return failed(credential, "is empty");
+      try {
+        if (credential.file().toFile().length() >= Call.HEADER_BYTES_MAX) {
+          return unfit(credential);
         }
+        String secret = TextFile.secretIn(credential.file());
         headers = headers.with(credential.header(), credential.prefix() + secret);
       } catch (IOException e) {
-        return failed(credential, "cannot be read (" + e.getClass().getSimpleName() + ")");
+        return failed(e.getMessage());
       } catch (IllegalArgumentException _) {
-        return failed(credential, "is not one line of printable ASCII, of under 16 KiB");
+        return unfit(credential);
       }
     }
     return new Reading(headers, null);
   }
 
-  private static Reading failed(Credential credential, String why) {
-    return new Reading(Headers.NONE, "the credential file " + credential.file() + " " + why);
+  private static Reading unfit(Credential credential) {
+    return failed(credential.file() + " is not one line of printable ASCII, of under 16 KiB");
+  }
+
+  private static Reading failed(@Nullable String why) {
+    return new Reading(Headers.NONE, "the credential file " + why);
   }
 }
