@@ -55,6 +55,13 @@ describe("behind a proxy", { skip: missing && `${missing.name} is not installed`
   after(() => (proxies.forEach((it) => it.process?.kill()), cluster?.stop()));
 
   for (const proxy of proxies) {
+    test(`${proxy.name} carries a head as long as a node allows`, async () => {
+      const filler = "x".repeat(15_000);
+      const answer = await fetch(`http://${proxy.address}/.holdfast/map?a=${filler}`, { headers: { filler } });
+      await answer.text();
+      assert.equal(answer.status, 200);
+    });
+
     test(`${proxy.name} passes on a refusal, messages, pings and both kinds of close`, async (t) => {
       const [, refusal] = await once(new WebSocket(`ws://${proxy.address}/rooms/door/live?name=`), "unexpected-response");
       assert.equal(refusal.resume().statusCode, 400);
