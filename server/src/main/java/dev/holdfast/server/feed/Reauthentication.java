@@ -85,7 +85,7 @@ final class Reauthentication {
             .map(it -> Objects.requireNonNull(it.request));
     List<Routed> verdicts = Verdicts.onFirstOf(due, request -> request.showTo(doorkeeper));
     for (Routed verdict : verdicts) {
-      if (verdict instanceof Routed.Upgrade) {
+      if (Objects.requireNonNull(leases.first().request).isUpheldBy(verdict)) {
         add(leases.removeFirst(), nowNanos);
       } else {
         end(leases.first());

@@ -5,7 +5,6 @@ import dev.holdfast.server.feed.Reauthentication.Lease;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.time.Duration;
 
 /**
@@ -52,11 +51,11 @@ final class Rechecker implements AutoCloseable {
     channel
         .newSucceededFuture()
         .addListener(_ -> {
-          Watcher watcher = channel.pipeline().get(Watcher.class);
-          if (watcher == null) {
+          Revocable socket = channel.pipeline().get(Revocable.class);
+          if (socket == null) {
             channel.close();
           } else {
-            watcher.close(WebSocketCloseStatus.POLICY_VIOLATION);
+            socket.revoke();
           }
         });
   }

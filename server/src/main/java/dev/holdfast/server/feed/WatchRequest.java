@@ -2,9 +2,10 @@ package dev.holdfast.server.feed;
 
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.server.http.Exchange;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param headers each as "name:value" between line feeds, which takes far less memory than a map
  */
-record WatchRequest(Routed.Upgrade feed, String target, String headers) {
-  static WatchRequest of(Routed.Upgrade feed, HttpRequest head) {
+public record WatchRequest(Routed.Upgrade feed, String target, String headers) {
+  /** Call it while the exchange is being served. */
+  public static WatchRequest of(Routed.Upgrade feed, Exchange exchange) {
     var lines = new StringBuilder("\n");
-    for (var header : head.headers()) {
-      lines.append(header.getKey().toLowerCase(Locale.ROOT));
-      lines.append(':').append(header.getValue()).append('\n');
-    }
-    return new WatchRequest(feed, head.uri(), lines.toString());
+    exchange.head().headers().names().stream()
+        .map(it -> it.toLowerCase(Locale.ROOT))
+        .distinct()
+        .forEach(it -> lines.append(it).append(':').append(exchange.joinedHeader(it)).append('\n'));
+    return new WatchRequest(feed, exchange.target(), lines.toString());
+  }
+
+  /** A socket acts in its first caller's name, so no other caller may keep it open. */
+  boolean isUpheldBy(Routed verdict) {
+    return verdict instanceof Routed.Upgrade again
+        && Objects.equals(callerOf(again), callerOf(feed));
   }
 
   Routed showTo(Doorkeeper doorkeeper) {
@@ -34,6 +42,10 @@ record WatchRequest(Routed.Upgrade feed, String target, String headers) {
   @Override
   public String toString() {
     return "a watch of " + feed.object();
+  }
+
+  private static @Nullable String callerOf(Routed.Upgrade route) {
+    return route instanceof Routed.ToSocket socket ? socket.handshake().caller() : null;
   }
 
   private @Nullable String header(String name) {

@@ -28,7 +28,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket. At most one frame is ever waiting to be written to it. */
-final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
+final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implements Revocable {
   /** Left alone, the kernel would keep megabytes of stale messages for each slow reader. */
   static final int SEND_BUFFER_BYTES = 128 << 10;
 
@@ -241,6 +241,11 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> {
       channel.writeAndFlush(Frames.frame(Frames.CLOSE, code));
     }
     channel.close();
+  }
+
+  @Override
+  public void revoke() {
+    close(WebSocketCloseStatus.POLICY_VIOLATION);
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -89,10 +88,10 @@ public final class Watchers implements AutoCloseable {
 
   /** Answers a request to watch a feed. Call it on the exchange's thread. */
   public void accept(Exchange exchange, Routed.ToFeed feed) {
-    HttpRequest head = exchange.head();
+    var request = WatchRequest.of(feed, exchange);
     Handshake.of(exchange)
         .ifPresentOrElse(
-            handshake -> exchange.upgrade(channel -> take(channel, handshake, feed, head)),
+            handshake -> exchange.upgrade(channel -> take(channel, handshake, feed, request)),
             () -> exchange.respond(Handshake.REQUIRED));
   }
 
@@ -127,8 +126,7 @@ public final class Watchers implements AutoCloseable {
    * Gives a WebSocket of either kind a place, and has its credentials checked from time to time. If
    * there is no place, this refuses it and returns false.
    */
-  public boolean admit(
-      Channel channel, Handshake handshake, Routed.Upgrade route, HttpRequest head) {
+  public boolean admit(Channel channel, Handshake handshake, WatchRequest request) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
     if (!clients.hasRoomForWatcher(clients.taken() - connected()) || !places.tryAcquire()) {
       pushers.forEach(Pusher::onCrowded);
@@ -136,7 +134,7 @@ public final class Watchers implements AutoCloseable {
       return false;
     }
     if (rechecker != null) {
-      rechecker.add(channel, WatchRequest.of(route, head));
+      rechecker.add(channel, request);
     }
     return true;
   }
@@ -146,8 +144,9 @@ public final class Watchers implements AutoCloseable {
     places.release();
   }
 
-  private void take(Channel channel, Handshake handshake, Routed.ToFeed feed, HttpRequest head) {
-    if (!admit(channel, handshake, feed, head)) {
+  private void take(
+      Channel channel, Handshake handshake, Routed.ToFeed feed, WatchRequest request) {
+    if (!admit(channel, handshake, request)) {
       return;
     }
     Pusher pusher = pushers.get(Math.floorMod(dealt.getAndIncrement(), pushers.size()));

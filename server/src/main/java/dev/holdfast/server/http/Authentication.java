@@ -94,6 +94,7 @@ final class Authentication {
 
   private Routed ask(Caller caller) {
     Exchange request = caller.exchange;
-    return doorkeeper.admit(caller.routed, request.method(), request.target(), request::header);
+    return doorkeeper.admit(
+        caller.routed, request.method(), request.target(), request::joinedHeader);
   }
 }

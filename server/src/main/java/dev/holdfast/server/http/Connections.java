@@ -19,6 +19,14 @@ final class Connections {
 
   private final SequencedSet<HttpConnection> idlestFirst = new LinkedHashSet<>();
 
+  /** Beyond that, so that idle connections are found behind a crowd of waiting ones. */
+  private int spareVisits;
+
+  /** Allows for one more search through all the connections. */
+  void tick() {
+    spareVisits = idlestFirst.size();
+  }
+
   /** Notes a connection that is new to this thread, or has just been sent an answer. */
   void touch(HttpConnection connection) {
     idlestFirst.addLast(connection);
@@ -39,7 +47,10 @@ final class Connections {
 
   /** Closes the connection that has been idle longest, and returns false if none is idle. */
   boolean evictIdlest() {
-    for (int left = Math.min(idlestFirst.size(), VISITS_MAX); left > 0; left--) {
+    for (int visits = 0; visits < idlestFirst.size(); visits++) {
+      if (visits >= VISITS_MAX && --spareVisits < 0) {
+        break;
+      }
       HttpConnection idlest = idlestFirst.getFirst();
       if (idlest.isIdle()) {
         idlest.evict();

@@ -5,6 +5,8 @@ import dev.holdfast.runtime.port.Response;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
@@ -33,6 +35,7 @@ public final class Exchange implements RequestHead {
   private @Nullable HttpConnection connection;
   private HttpRequest head;
   private byte[] body;
+  private boolean hasClientClosed;
   private @Nullable Answer answer;
   private @Nullable String signer;
   private @Nullable Runnable onClientClosed;
@@ -117,12 +120,19 @@ public final class Exchange implements RequestHead {
     }
   }
 
-  /** Runs {@code action} if the client closes its connection, or half of it, before the answer. */
+  /**
+   * Runs {@code action} if the client has closed its connection, or half of it, or does so before
+   * the answer.
+   */
   void whenClientCloses(Runnable action) {
     onClientClosed = action;
+    if (hasClientClosed) {
+      clientClosed();
+    }
   }
 
   void clientClosed() {
+    hasClientClosed = true;
     Runnable action = onClientClosed;
     onClientClosed = null;
     if (action != null && answer == null) {
@@ -146,6 +156,10 @@ public final class Exchange implements RequestHead {
   /** Roughly how much memory the request takes. */
   int weightBytes() {
     return weightBytes;
+  }
+
+  boolean isHandshake() {
+    return head.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true);
   }
 
   boolean isHead() {

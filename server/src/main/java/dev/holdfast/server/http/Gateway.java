@@ -4,6 +4,7 @@ import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.Trace;
@@ -12,6 +13,8 @@ import dev.holdfast.server.loop.Loop;
 import io.netty.util.AsciiString;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -35,6 +38,10 @@ public final class Gateway implements Service {
    */
   private static final long GIVING_UP_NANOS_MIN = Duration.ofMillis(250).toNanos();
 
+  /** Its request gets as long as any other to run. It does not wait longer for a deferred reply. */
+  private static final long PATIENCE_NANOS = Limits.DEFAULTS.deadlineNanos();
+
+  private final Loop httpLoop;
   private final Loop nodeLoop;
   private final Router router;
   private final @Nullable Authentication authentication;
@@ -64,6 +71,7 @@ public final class Gateway implements Service {
       BiFunction<ObjectRequest, Consumer<Response>, Runnable> node,
       BiConsumer<Exchange, Routed.Upgrade> watchers,
       long tripBytesMax) {
+    this.httpLoop = httpLoop;
     this.nodeLoop = nodeLoop;
     budget = new TripBudget(tripBytesMax);
     router = application.router();
@@ -166,6 +174,7 @@ public final class Gateway implements Service {
     private final Exchange exchange;
     private final ObjectRequest request;
     private final long beganAtNanos = System.nanoTime();
+    private @Nullable Future<?> patience;
     private Runnable cancel = () -> {};
     private Response response = Problems.UNAVAILABLE;
 
@@ -182,12 +191,22 @@ public final class Gateway implements Service {
 
     void onClientClosed() {
       if (System.nanoTime() - beganAtNanos >= GIVING_UP_NANOS_MIN) {
-        nodeLoop.execute(() -> cancel.run());
+        giveUp();
+      } else {
+        patience =
+            httpLoop.eventLoop().schedule(this::giveUp, PATIENCE_NANOS, TimeUnit.NANOSECONDS);
       }
+    }
+
+    private void giveUp() {
+      nodeLoop.execute(() -> cancel.run());
     }
 
     void end() {
       trips--;
+      if (patience != null) {
+        patience.cancel(false);
+      }
       budget.giveBack(request, response);
       exchange.respond(Answer.fromOwner(response));
     }

@@ -8,8 +8,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -72,11 +70,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     waitedNanos = 0;
     hold(weightBytes);
-    line.add(new Exchange(this, head, body, weightBytes));
+    var exchange = new Exchange(this, head, body, weightBytes);
+    line.add(exchange);
     if (!HttpUtil.isKeepAlive(head) || thread.isDraining()) {
       readNoMore();
-    } else if (head.headers()
-        .containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)) {
+    } else if (exchange.isHandshake()) {
       handshakeRead = true;
       reader.stop();
     }
@@ -358,7 +356,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     }
     if (!finished) {
-      socket.setReading(!line.hasWaiting() && !valve.isShut());
+      // Nothing is kept of what follows a handshake, and only reading shows that its client has
+      // left.
+      socket.setReading((handshakeRead || !line.hasWaiting()) && !valve.isShut());
     }
   }
 

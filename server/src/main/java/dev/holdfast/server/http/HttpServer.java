@@ -180,23 +180,24 @@ public final class HttpServer implements AutoCloseable {
     HttpThread home = ownThreadFor(serial);
     connections.incrementAndGet();
     if (excess > 0) {
-      findRoom(channel, serial, threads.indexOf(home), threads.size());
+      findRoom(channel, serial, home, threadsAndShared.indexOf(home), threadsAndShared.size());
     } else {
       home.loop().execute(() -> open(channel, serial, home, true));
     }
   }
 
   /** Asks one thread after another to close an idle connection in favour of a new one. */
-  private void findRoom(SocketChannel channel, int serial, int index, int threadsLeft) {
-    HttpThread thread = threads.get(index % threads.size());
+  private void findRoom(
+      SocketChannel channel, int serial, HttpThread home, int index, int threadsLeft) {
+    HttpThread thread = threadsAndShared.get(index % threadsAndShared.size());
     thread
         .loop()
         .execute(() -> {
           boolean hasRoom = thread.makeRoom() || sockets.excess() <= 0;
           if (hasRoom || threadsLeft == 1) {
-            open(channel, serial, thread, hasRoom);
+            home.loop().execute(() -> open(channel, serial, home, hasRoom));
           } else {
-            findRoom(channel, serial, index + 1, threadsLeft - 1);
+            findRoom(channel, serial, home, index + 1, threadsLeft - 1);
           }
         });
   }

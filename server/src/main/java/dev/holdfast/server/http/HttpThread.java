@@ -202,6 +202,7 @@ final class HttpThread {
       boolean hoards = pressed && connection.chargedBytes() > 0;
       connection.tick(TICK_NANOS, hoards ? TIMEOUT_UNDER_PRESSURE : limits.timeout());
     }
+    connections.tick();
     makeRoom();
   }
 }

@@ -42,9 +42,14 @@ final class Line {
     }
   }
 
-  /** Whether a request waits, and there is room to serve it beside those that are under way. */
+  /**
+   * Whether a request waits, and there is room to serve it beside those that are under way. A
+   * handshake waits for all earlier answers, so that its caller is checked when its WebSocket
+   * opens.
+   */
   boolean canAdmit(MemoryBudget budget) {
-    return waiting > 0 && serving < (budget.isSpent() ? 1 : depthMax);
+    return firstWaiting != null
+        && serving < (budget.isSpent() || firstWaiting.isHandshake() ? 1 : depthMax);
   }
 
   /** Returns the request that has waited longest, which now counts as under way. */

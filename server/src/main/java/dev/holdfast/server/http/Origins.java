@@ -13,7 +13,7 @@ import java.util.Set;
  * @param allowed further origins that count as its own, in lower case
  */
 public record Origins(boolean encrypted, Set<String> allowed) {
-  /** A request that names no origin is not a page's, or is a read whose answer it cannot see. */
+  /** Whether it names an origin, and that is not one of the port's own. */
   public boolean isForeign(HttpHeaders headers) {
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     if (origin == null || allowed.contains(origin.toLowerCase(Locale.ROOT))) {
@@ -31,11 +31,25 @@ public record Origins(boolean encrypted, Set<String> allowed) {
 
   /** Whether another site's page sent it with credentials that the browser added by itself. */
   boolean isForged(HttpHeaders headers) {
-    if (!isForeign(headers)) {
+    return (isForeign(headers) || isEmbeddedElsewhere(headers))
+        && (headers.contains(HttpHeaderNames.COOKIE)
+            || headers.getAll(HttpHeaderNames.AUTHORIZATION).stream()
+                .anyMatch(it -> !it.toLowerCase(Locale.ROOT).startsWith("bearer ")));
+  }
+
+  /**
+   * A script, an image or a frame is asked for with no origin, and yet its page learns of the
+   * answer. A link that the visitor follows leaves that page behind.
+   */
+  private boolean isEmbeddedElsewhere(HttpHeaders headers) {
+    String site = headers.get("sec-fetch-site", "none");
+    if (site.equals("none")
+        || site.equals("same-origin")
+        || headers.contains(HttpHeaderNames.ORIGIN)
+        || headers.contains("sec-fetch-dest", "document", false)) {
       return false;
     }
-    String login = headers.get(HttpHeaderNames.AUTHORIZATION);
-    return headers.contains(HttpHeaderNames.COOKIE)
-        || (login != null && !login.toLowerCase(Locale.ROOT).startsWith("bearer "));
+    String page = headers.get(HttpHeaderNames.REFERER, "").toLowerCase(Locale.ROOT);
+    return allowed.stream().noneMatch(it -> page.startsWith(it + "/"));
   }
 }

@@ -9,6 +9,7 @@ import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.runtime.socket.SocketInlet;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.feed.Handshake;
+import dev.holdfast.server.feed.Revocable;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,7 +29,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One two-way WebSocket (RFC 6455). For its {@link SocketThread} only. */
-final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame> {
+final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
+    implements Revocable {
   private static final int UNWRITTEN_BYTES_MAX = 8 << 20;
 
   /** A socket may always hold this much, and more only while its thread has room. */
@@ -154,6 +156,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     } else if (needsPing && state == State.OPEN) {
       ping();
     }
+  }
+
+  @Override
+  public void revoke() {
+    close(WebSocketCloseStatus.POLICY_VIOLATION.code(), "");
   }
 
   @Override

@@ -4,12 +4,12 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.server.feed.Handshake;
+import dev.holdfast.server.feed.WatchRequest;
 import dev.holdfast.server.feed.Watchers;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.HeapBudget;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -46,14 +46,15 @@ public final class SocketServer implements AutoCloseable {
 
   /** Answers a request for either kind of WebSocket. Call it on the exchange's thread. */
   public void upgrade(Exchange exchange, Routed.Upgrade route) {
-    HttpRequest head = exchange.head();
     switch (route) {
       case Routed.ToFeed feed -> watchers.accept(exchange, feed);
-      case Routed.ToSocket socket ->
-          Handshake.of(exchange)
-              .ifPresentOrElse(
-                  handshake -> exchange.upgrade(channel -> take(channel, handshake, socket, head)),
-                  () -> exchange.respond(Handshake.REQUIRED));
+      case Routed.ToSocket socket -> {
+        var request = WatchRequest.of(socket, exchange);
+        Handshake.of(exchange)
+            .ifPresentOrElse(
+                handshake -> exchange.upgrade(channel -> take(channel, handshake, socket, request)),
+                () -> exchange.respond(Handshake.REQUIRED));
+      }
     }
   }
 
@@ -62,8 +63,9 @@ public final class SocketServer implements AutoCloseable {
     threads.forEach(SocketThread::close);
   }
 
-  private void take(Channel channel, Handshake handshake, Routed.ToSocket route, HttpRequest head) {
-    if (watchers.admit(channel, handshake, route, head)) {
+  private void take(
+      Channel channel, Handshake handshake, Routed.ToSocket route, WatchRequest request) {
+    if (watchers.admit(channel, handshake, request)) {
       channel.closeFuture().addListener(_ -> watchers.release());
       SocketThread thread = nextThread();
       var connection = new SocketConnection(thread, channel, handshake);

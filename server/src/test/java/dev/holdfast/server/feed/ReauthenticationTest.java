@@ -7,10 +7,8 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.server.feed.Reauthentication.Lease;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -121,6 +119,20 @@ class ReauthenticationTest {
     assertThat(ended).containsExactly("c");
   }
 
+  @Test
+  void aSocketEndsOnceItsTokenMeansAnotherCaller() {
+    for (String caller : List.of("somebody", "member")) {
+      var handshake = new ObjectRequest(SIGN.object(), "GET", "/", new byte[0], null, false);
+      var request =
+          new WatchRequest(new Routed.ToSocket(handshake.withCaller(caller)), "/", "\ntoken:t\n");
+      watches.add(watches.lease(request, () -> ended.add(caller)), 0);
+    }
+
+    checkAt(60);
+
+    assertThat(ended).containsExactly("member");
+  }
+
   private Lease watch(String token) {
     Lease lease = watches.lease(request(token), () -> ended.add(token));
     watches.add(lease, 0);
@@ -128,9 +140,7 @@ class ReauthenticationTest {
   }
 
   private static WatchRequest request(String token) {
-    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/sign?q=1");
-    head.headers().add("Token", token).add("Token", "second").add("Empty", "");
-    return WatchRequest.of(SIGN, head);
+    return new WatchRequest(SIGN, "/sign?q=1", "\ntoken:" + token + "\nempty:\n");
   }
 
   private void checkAt(int second) {

@@ -3,10 +3,13 @@ package dev.holdfast.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.api.Feed;
 import dev.holdfast.host.security.Tls;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.server.feed.WatchRequest;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.turn.CancellationPoints;
@@ -22,6 +25,37 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class AuthenticationTest {
+  @Test
+  void aHandshakeIsJudgedOnlyOnceTheAnswersBeforeItHaveLeft() {
+    var line = new Line(9);
+    var budget = new MemoryBudget(1 << 20);
+    var plain = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+    var handshake = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+    handshake.headers().add("Upgrade", "websocket");
+    line.add(new Exchange(null, plain, RequestReader.NO_BODY, 0));
+    line.add(new Exchange(null, handshake, RequestReader.NO_BODY, 0));
+    var _ = line.admit();
+
+    assertThat(line.canAdmit(budget)).isFalse();
+    line.removeFirst();
+    assertThat(line.canAdmit(budget)).isTrue();
+  }
+
+  @Test
+  void laterChecksKeepTheTargetAndHeadersOfTheFirst() {
+    var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "http://x/a?b=c");
+    head.headers().add("Tag", "1").add("tag", "2");
+    var feed = Feed.json("sign", String.class, String.class, (_, text) -> text);
+
+    var kept =
+        WatchRequest.of(
+            new Routed.ToFeed(new ObjectAddress("sign", "s"), feed),
+            new Exchange(null, head, RequestReader.NO_BODY, 0));
+
+    assertThat(kept.target()).isEqualTo("/a?b=c");
+    assertThat(kept.headers()).isEqualTo("\ntag:1, 2\n");
+  }
+
   @Test
   void aStrangerWhoHangsUpIsNotTakenForAReader() {
     var onlyReaders = new Doorkeeper(knock -> Optional.of(knock.method()).filter("GET"::equals));

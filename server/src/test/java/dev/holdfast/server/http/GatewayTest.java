@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Application;
+import dev.holdfast.api.Authenticator;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import dev.holdfast.host.security.Tls;
@@ -26,6 +27,7 @@ import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -42,12 +44,39 @@ class GatewayTest {
   private boolean authenticates;
   private boolean encrypted;
   private boolean givesUp;
+  private boolean closesAtOnce;
+  private Authenticator authenticator = _ -> Optional.of("ann");
 
   @Test
   void aRequestIsDroppedOnceItsClientHasWaitedAndClosed() throws IOException {
     givesUp = true;
 
     assertThat(ask("POST /things/queued", "").body()).contains("\"reason\":\"cancelled\"");
+  }
+
+  @Test
+  void aClientThatClosedAtOnceIsAnsweredButNotKeptWaitingForEver() throws IOException {
+    closesAtOnce = true;
+    authenticates = true;
+
+    assertThat(ask("POST /things/200", "").status()).isEqualTo(200);
+    assertThat(ask("POST /things/queued", "").body()).contains("\"reason\":\"cancelled\"");
+  }
+
+  @Test
+  void theAuthenticatorReadsEveryLineOfAHeader() throws IOException {
+    var seen = new CopyOnWriteArrayList<String>();
+    authenticates = true;
+    authenticator =
+        knock -> {
+          knock.header("X-Tag").ifPresent(seen::add);
+          knock.header("Cookie").ifPresent(seen::add);
+          return Optional.of("ann");
+        };
+
+    assertThat(ask("GET /pages/p", "X-Tag: a;Cookie: b=1;x-tag: c;Cookie: d=2").status())
+        .isEqualTo(200);
+    assertThat(seen).containsExactly("a, c", "b=1; d=2");
   }
 
   @Test
@@ -156,6 +185,13 @@ class GatewayTest {
           403 | Cookie: s=1;Origin: null
           403 | Cookie: s=1;Origin: http://shop.test;Sec-Fetch-Site: cross-site
           403 | Authorization: Basic YTpi;Origin: https://evil.test
+          403 | Authorization: Bearer t;Authorization: Basic YTpi;Origin: https://evil.test
+          403 | Cookie: s=1;Sec-Fetch-Site: same-site;Sec-Fetch-Dest: script
+          403 | Cookie: s=1;Sec-Fetch-Site: cross-site;Sec-Fetch-Dest: iframe
+          403 | Cookie: s=1;Sec-Fetch-Site: cross-site;Referer: https://friend.test.evil.test/
+          200 | Cookie: s=1;Sec-Fetch-Site: cross-site;Referer: https://friend.test/
+          200 | Cookie: s=1;Sec-Fetch-Site: cross-site;Sec-Fetch-Dest: document
+          200 | Cookie: s=1;Sec-Fetch-Site: same-origin;Sec-Fetch-Dest: script
           200 | Cookie: s=1
           200 | Cookie: s=1;Origin: http://shop.test
           200 | Cookie: s=1;Origin: https://shop.test
@@ -227,7 +263,7 @@ class GatewayTest {
     Application things =
         app -> {
           if (authenticates) {
-            app.authenticator(_ -> Optional.of("ann"));
+            app.authenticator(authenticator);
           }
           app.type("thing", _ -> new Object())
               .get("/pages/{id}", (_, it) -> page(it))
@@ -262,6 +298,9 @@ class GatewayTest {
       client.send(request + " HTTP/1.1\r\n" + lines + "\r\n");
       if (givesUp) {
         await().during(Duration.ofMillis(300)).until(() -> reached.get() == 1);
+        client.socket.shutdownOutput();
+      }
+      if (closesAtOnce) {
         client.socket.shutdownOutput();
       }
       return client.read();

@@ -90,6 +90,20 @@ class SharedLoopTest {
   }
 
   @Test
+  void aConnectionThatIdlesOnTheSharedLoopMakesWayForANewcomer() throws IOException {
+    for (int i = 0; i < 99; i++) {
+      connectToSharedLoop();
+    }
+    for (int tick = 0; tick < 4; tick++) {
+      var passed = new CompletableFuture<Void>();
+      shared.execute(() -> shared.after(HttpThread.TICK_NANOS, () -> passed.complete(null)));
+      passed.join();
+    }
+
+    assertThat(connect().get("/").read().status()).isEqualTo(200);
+  }
+
+  @Test
   void drainingAnswersTheRequestsOnTheSharedLoopToo() throws Exception {
     RawClient client = connectToSharedLoop().get("/never");
 

@@ -8,6 +8,7 @@ import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.runtime.socket.SocketInlet;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.feed.Handshake;
+import dev.holdfast.server.feed.Revocable;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
 import io.netty.channel.Channel;
@@ -58,6 +59,15 @@ class SocketConnectionTest {
     }
 
     assertThat(ByteBuffer.wrap(guest.read(Frames.CLOSE)).getShort()).isEqualTo((short) 4000);
+  }
+
+  @Test
+  void aRevokedSocketIsToldWhy() throws IOException {
+    var guest = new Guest();
+
+    guest.channel().eventLoop().execute(guest.channel().pipeline().get(Revocable.class)::revoke);
+
+    assertThat(ByteBuffer.wrap(guest.read(Frames.CLOSE)).getShort()).isEqualTo((short) 1008);
   }
 
   @Test
