@@ -18,6 +18,7 @@ import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Tenure;
 import dev.holdfast.runtime.turn.Turn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -410,17 +411,29 @@ final class CallLane implements Runner, Guarded {
         (number, value) -> handOver(readyCall(number, value)));
   }
 
+  /** A new owner cuts back-offs short, but not the waits that the service has asked for. */
   private void sendRetries() {
+    long nowMillis = turn.wallMillis();
+    long dueByMillis = outbox.backoff().dueBy(nowMillis);
+    var early = new ArrayList<Schedule.Entry>();
     schedule.readDue(
-        outbox.backoff().dueBy(turn.wallMillis()),
+        dueByMillis,
         Outbox.PAGE_ROWS,
         entry -> {
-          boolean fits = outbox.hasRoomForBacklog(false);
-          if (fits) {
-            handOver(callOf(entry));
+          if (!outbox.hasRoomForBacklog(false)) {
+            return false;
           }
-          return fits;
+          PendingCall call = callOf(entry);
+          Trouble trouble = Trouble.of(entry).asOf(nowMillis);
+          if (nowMillis < Math.min(trouble.notBeforeMillis(), call.stored().deadlineMillis())) {
+            schedule.remove(entry);
+            early.add(entryFor(call, adjusted(dueByMillis, call, trouble), entry.failures(), trouble));
+          } else {
+            handOver(call);
+          }
+          return true;
         });
+    early.forEach(schedule::add);
   }
 
   private void handOver(PendingCall call) {

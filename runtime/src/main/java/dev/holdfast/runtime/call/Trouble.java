@@ -63,6 +63,11 @@ record Trouble(
         newNotBeforeMillis);
   }
 
+  /** Returns it with a wait that is within its bound, even if the clock has been set back. */
+  Trouble asOf(long nowMillis) {
+    return afterAttempt(false, Math.min(notBeforeMillis, nowMillis + RetryAfter.MILLIS_MAX));
+  }
+
   Trouble afterUnhandledAnswer(int moreThrown, int moreOversized) {
     String failure = "the answer could not be read or handled";
     return new Trouble(thrown + moreThrown, oversized + moreOversized, 0, failure, answer, true, 0);

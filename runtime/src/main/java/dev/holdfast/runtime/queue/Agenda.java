@@ -28,9 +28,8 @@ final class Agenda {
 
   private long added;
 
-  // No alarm lies outside these. Each tick asks every agenda, and would miss its cache in the sets.
+  // No alarm is before this. Each tick asks every agenda, and would miss its cache in the sets.
   private long earliestMillis = Lane.NEVER;
-  private long latestMillis = Long.MIN_VALUE;
 
   private record Alarm(long millis, long order, ObjectAddress object) implements Comparable<Alarm> {
     @Override
@@ -52,7 +51,6 @@ final class Agenda {
     if (alarm.millis != Lane.NEVER) {
       alarms.put(object, alarm);
       earliestMillis = Math.min(earliestMillis, alarm.millis);
-      latestMillis = Math.max(latestMillis, alarm.millis);
       (isInMemory ? awake : asleep).add(alarm);
       trim();
     }
@@ -65,23 +63,26 @@ final class Agenda {
     }
   }
 
-  /**
-   * Returns the first object whose alarm is due, or is after {@code implausibleMillis}, or null.
-   */
-  @Nullable ObjectAddress firstDue(long nowMillis, long implausibleMillis) {
-    if (earliestMillis > nowMillis && latestMillis <= implausibleMillis) {
+  /** Makes every alarm due by then, and those that have been dropped too. */
+  void bringForward(long millis) {
+    horizonMillis = horizonMillis == Lane.NEVER ? Lane.NEVER : Math.min(horizonMillis, millis);
+    List<Alarm> sleepers = List.copyOf(asleep);
+    List.copyOf(awake).forEach(it -> add(it.object, millis, true));
+    sleepers.forEach(it -> add(it.object, millis, false));
+  }
+
+  /** Returns the first object whose alarm is due, or null. */
+  @Nullable ObjectAddress firstDue(long nowMillis) {
+    if (earliestMillis > nowMillis) {
       return null;
     }
     Alarm first = null;
     for (NavigableSet<Alarm> set : List.of(awake, asleep)) {
-      if (!set.isEmpty() && set.last().millis > implausibleMillis) {
-        return set.last().object;
-      } else if (!set.isEmpty() && (first == null || set.first().compareTo(first) < 0)) {
+      if (!set.isEmpty() && (first == null || set.first().compareTo(first) < 0)) {
         first = set.first();
       }
     }
     earliestMillis = first == null ? Lane.NEVER : first.millis;
-    latestMillis = Math.min(latestMillis, implausibleMillis);
     return first != null && first.millis <= nowMillis ? first.object : null;
   }
 

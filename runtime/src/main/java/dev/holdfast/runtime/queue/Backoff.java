@@ -8,8 +8,8 @@ import java.util.random.RandomGenerator;
  * for a new owner, whose jar or network may do better than the last one's.
  */
 public final class Backoff {
-  /** No retry waits longer. */
-  static final long LONGEST_MILLIS = 4_000;
+  /** No back-off is longer, though a service may ask for a longer wait. */
+  private static final long LONGEST_MILLIS = 4_000;
 
   private static final long FIRST_MILLIS = 50;
 
@@ -50,6 +50,12 @@ public final class Backoff {
       aheadMillis = latestMillis - nowMillis;
     }
     return nowMillis + aheadMillis;
+  }
+
+  /** Returns when to wake a sleeping lane whose stored times may be ahead of the wall clock. */
+  static long reviewMillis(Lane lane, long nowMillis) {
+    long latestMillis = nowMillis + LONGEST_MILLIS;
+    return lane.get(Lane.Figure.LATEST_RETRY_MILLIS) > latestMillis ? latestMillis : Lane.NEVER;
   }
 
   /** Returns when, by the wall clock, a stored time comes. */

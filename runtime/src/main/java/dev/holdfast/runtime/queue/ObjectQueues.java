@@ -340,7 +340,7 @@ public final class ObjectQueues implements Companion {
       link.hasWaited = false;
       if (millis < link.alarmMillis && (millis > nowMillis || link.share.heldBytes() == 0)) {
         link.alarmMillis = millis;
-        shard.setAlarm(turn.address(), link.outlet, millis);
+        shard.setAlarm(turn.address(), link.outlet, millis, nowMillis);
       } else if (millis == Lane.NEVER
           && link.alarmMillis != Lane.NEVER
           && link.outlet == Outlet.TIMERS

@@ -78,7 +78,7 @@ public final class ShardQueues implements Companion.Keeper {
     if (queues != null) {
       queues.close();
       givenUpAt.put(object, made.get());
-      queues.outlets().forEach(outlet -> waker.setAlarm(object, outlet, 0));
+      queues.outlets().forEach(outlet -> waker.setAlarm(object, outlet, 0, 0));
     }
   }
 
@@ -165,8 +165,8 @@ public final class ShardQueues implements Companion.Keeper {
     active.compute(object, (_, known) -> queues.isClosed() ? known : queues);
   }
 
-  void setAlarm(ObjectAddress object, Outlet outlet, long millis) {
-    waker.setAlarm(object, outlet, millis);
+  void setAlarm(ObjectAddress object, Outlet outlet, long millis, long reckonedAtMillis) {
+    waker.setAlarm(object, outlet, millis, reckonedAtMillis);
   }
 
   void clearTimersAlarm(ObjectQueues object) {

@@ -22,6 +22,9 @@ final class Waker {
   /** A pass over the wake rows begins this long before its alarms are needed. */
   private static final long LOOK_AHEAD_MILLIS = 3_000;
 
+  /** It is cheaper to wait out a smaller step of the clock than to wake every object. */
+  private static final long SET_BACK_MILLIS_MIN = 1_000;
+
   /** An agenda takes about a sixth of an outlet's room. */
   private static final int OUTLET_BYTES_PER_ALARM = 1024;
 
@@ -31,6 +34,7 @@ final class Waker {
   private final Map<Outlet, Line> lines = new LinkedHashMap<>();
   private boolean hasScanned;
   private boolean isScanning;
+  private long lookedAtMillis;
 
   /** One outlet's agenda, and the objects that have been woken for it and have yet to run. */
   private final class Line {
@@ -44,11 +48,8 @@ final class Waker {
 
     void wakeDue() {
       long nowMillis = host.ports().clock().wallMillis();
-      // E7: no retry is that far off, unless the clock has been set back.
-      long implausibleMillis =
-          outlet == Outlet.TIMERS ? Lane.NEVER : nowMillis + Backoff.LONGEST_MILLIS;
       while (waking.size() < WAKING_MAX && outlet.hasRoomAfter(waking.size())) {
-        ObjectAddress object = agenda.firstDue(nowMillis, implausibleMillis);
+        ObjectAddress object = agenda.firstDue(nowMillis);
         if (object == null) {
           return;
         }
@@ -93,6 +94,7 @@ final class Waker {
   }
 
   void advance() {
+    noticeSetBack();
     for (Line line : lines.values()) {
       line.waking.removeIf(host::isStuck);
       line.wakeDue();
@@ -105,8 +107,12 @@ final class Waker {
   }
 
   /** For any thread: has an object woken at a time, unless it will be earlier. */
-  void setAlarm(ObjectAddress object, Outlet outlet, long millis) {
-    host.soon(() -> lineOf(outlet).agenda.add(object, millis, shard.isActive(object)));
+  void setAlarm(ObjectAddress object, Outlet outlet, long millis, long reckonedAtMillis) {
+    host.soon(() -> {
+      long nowMillis = host.ports().clock().wallMillis();
+      boolean missedSetBack = nowMillis < reckonedAtMillis;
+      lineOf(outlet).agenda.add(object, missedSetBack ? nowMillis : millis, shard.isActive(object));
+    });
   }
 
   /** For any thread. Once the activation that asks is closed, the alarm may be its successor's. */
@@ -133,6 +139,22 @@ final class Waker {
   Stream<ObjectAddress> waitingFor(Outlet outlet) {
     Line line = lines.get(outlet);
     return line == null ? Stream.empty() : line.agenda.objects();
+  }
+
+  /**
+   * A back-off must not wait for a clock that has been set back, so each object is woken once, to
+   * reckon its alarm anew. Timers do wait. A scan under way may bring alarms by the old time.
+   */
+  private void noticeSetBack() {
+    long nowMillis = host.ports().clock().wallMillis();
+    if (nowMillis >= lookedAtMillis) {
+      lookedAtMillis = nowMillis;
+    } else if (!isScanning && lookedAtMillis - nowMillis > SET_BACK_MILLIS_MIN) {
+      lookedAtMillis = nowMillis;
+      lines.values().stream()
+          .filter(line -> line.outlet != Outlet.TIMERS)
+          .forEach(line -> line.agenda.bringForward(nowMillis));
+    }
   }
 
   private Line lineOf(Outlet outlet) {
@@ -169,13 +191,14 @@ final class Waker {
   /** On a worker. */
   private Map<Outlet, Agenda> findEarliest(ShardStore store) {
     var found = new LinkedHashMap<Outlet, Agenda>();
+    long nowMillis = host.ports().clock().wallMillis();
     shard.scan(
         store,
         (object, lane) -> {
           Outlet outlet = shard.factoryOf(lane.kind()).outletOf(object, lane);
           long millis =
               outlet.status() == Outlet.Status.OPEN
-                  ? lane.dueMillis()
+                  ? Math.min(lane.dueMillis(), Backoff.reviewMillis(lane, nowMillis))
                   : lane.dueMillisWithout(outlet);
           found.computeIfAbsent(outlet, _ -> new Agenda(sleepersMax)).add(object, millis, false);
         });

@@ -43,7 +43,7 @@ class AgendaTest {
   private List<String> takeDue(long nowMillis) {
     var ids = new ArrayList<String>();
     ObjectAddress first;
-    while ((first = agenda.firstDue(nowMillis, Lane.NEVER)) != null) {
+    while ((first = agenda.firstDue(nowMillis)) != null) {
       agenda.remove(first);
       ids.add(first.id());
     }

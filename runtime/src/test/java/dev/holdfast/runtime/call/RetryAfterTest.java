@@ -1,0 +1,125 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A service that says when it wants a call again. */
+class RetryAfterTest {
+  private static final long NOW_MILLIS = Instant.parse("2027-01-08T09:00:00Z").toEpochMilli();
+
+  private final List<String> attempts = new ArrayList<>();
+  private int workLeft = 100_000;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void objectsThatWaitNeedNoWorker(boolean isInherited) {
+    Rig rig = rigWith(Rig.limits(16 << 10, 1));
+    IntStream.range(0, 40).forEach(i -> rig.turn("x" + i, x -> x.calls.post("/", "patient")));
+    if (isInherited) {
+      rig.takeOver(rig.b);
+    }
+    rig.passMillis(5000);
+
+    int before = workLeft;
+    rig.passMillis(100_000);
+    assertThat(workLeft).isEqualTo(before);
+    assertThat(attempts).hasSize(40);
+
+    rig.passMillis(20_000);
+    assertThat(attempts).hasSize(80);
+  }
+
+  @Test
+  void aCrowdThatWaitsHoldsUpNoOtherRepeat() {
+    Rig rig = rigWith(Limits.DEFAULTS);
+    IntStream.range(0, 300).forEach(i -> rig.turn("x" + i, x -> x.calls.post("/", "patient")));
+    rig.passMillis(20_000);
+
+    rig.turn("y", y -> y.calls.post("/", "unlucky"));
+    rig.passMillis(1000);
+
+    assertThat(Collections.frequency(attempts, "unlucky")).isGreaterThan(2);
+  }
+
+  @Test
+  void takeoversDoNotShortenTheWait() {
+    Rig rig = rigWith(Limits.DEFAULTS);
+    rig.turn("x", x -> List.of("patient", "unlucky").forEach(it -> x.calls.post("/", it)));
+    for (int i = 0; i < 10; i++) {
+      rig.passMillis(10_000);
+      rig.takeOver(i % 2 == 0 ? rig.b : rig.a);
+    }
+
+    rig.passMillis(19_990);
+    assertThat(attempts).containsOnlyOnce("patient");
+    rig.passMillis(20);
+    assertThat(Collections.frequency(attempts, "patient")).isEqualTo(2);
+  }
+
+  @Test
+  void aClockThatIsSetBackDelaysNoBackOffAndLengthensTheWaitToAnHourAtMost() {
+    Rig rig = rigWith(Limits.DEFAULTS);
+    rig.turn("x", x -> List.of("patient", "unlucky").forEach(it -> x.calls.post("/", it)));
+    rig.passMillis(20_000);
+    attempts.clear();
+
+    rig.wallOffsetMillis -= Duration.ofDays(1).toMillis();
+    rig.passMillis(4000);
+    assertThat(attempts).containsOnly("unlucky");
+
+    IntStream.range(0, 3600 + 120).forEach(_ -> rig.leap(Duration.ofSeconds(1)));
+    assertThat(attempts).contains("patient");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "20",
+        "Fri, 08 Jan 2027 09:00:20 GMT",
+        "Friday, 08-Jan-27 09:00:20 GMT",
+        "Fri Jan  8 09:00:20 2027"
+      })
+  void eachFormIsReadWhateverTheNodesClockSays(String value) {
+    Headers headers = Headers.NONE.with("Retry-After", value);
+    Headers dated = headers.with("Date", "Fri, 08 Jan 2027 09:00:00 GMT");
+
+    assertThat(RetryAfter.notBeforeMillis(headers, NOW_MILLIS)).isEqualTo(NOW_MILLIS + 20_000);
+    assertThat(RetryAfter.notBeforeMillis(dated, NOW_MILLIS + 60_000)).isEqualTo(NOW_MILLIS + 80_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "soon", "-5", "Fri, 08 Jan 2027 08:00:00 GMT"})
+  void anyOtherValueAsksForNoWait(String value) {
+    assertThat(RetryAfter.notBeforeMillis(Headers.NONE.with("Retry-After", value), NOW_MILLIS)).isZero();
+  }
+
+  private Rig rigWith(Limits limits) {
+    var rig = new Rig(limits, Rig.SERVICE);
+    rig.service =
+        call -> {
+          attempts.add(call.request());
+          Headers headers =
+              call.request().equals("patient") ? Headers.NONE.with("Retry-After", "120") : Headers.NONE;
+          call.done().accept(new Answered(503, new byte[0], headers));
+        };
+    rig.delaysWork =
+        _ -> {
+          assertThat(--workLeft).as("the node spins").isPositive();
+          return false;
+        };
+    return rig;
+  }
+}
