@@ -42,7 +42,7 @@ public final class OpenCalls {
         retry == null ? "open" : retry.isParked() ? "answer parked" : "failing",
         call.madeAtMillis() == 0 ? null : Instant.ofEpochMilli(call.madeAtMillis()),
         retry == null ? 0 : retry.failures(),
-        call.path()
+        call.briefPath()
             + " under the key "
             + call.idempotencyKey()
             + (failure.isEmpty() ? "" : ": " + failure),

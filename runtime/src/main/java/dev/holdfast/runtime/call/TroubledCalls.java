@@ -100,7 +100,7 @@ final class TroubledCalls {
         object,
         new CallId(destination, call.series(), number).toString(),
         destination,
-        call.path(),
+        call.briefPath(),
         call.idempotencyKey(),
         call.madeAtMillis() == 0 ? -1 : Math.max(0, nowMillis - call.madeAtMillis()),
         entry == null ? 0 : entry.failures(),

@@ -59,6 +59,17 @@ class CallOrdersTest {
     assertThat(listed.lastFailure()).isEqualTo("status 503");
   }
 
+  @Test
+  void theListingHasOnlyTheBeginningOfALongPath() {
+    String path = "/search?q=" + "z".repeat(999_990);
+    rig.turn("y", thing -> thing.calls.post(path, "refused"));
+
+    assertThat(rig.troubledCalls().getLast().path())
+        .hasSizeLessThan(300)
+        .startsWith("/search?q=zzz")
+        .endsWith("... (1000000 bytes)");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void endingACallFiresItsTimersAndNoOwnerSendsItAgain(boolean jarLacksTheDestination) {
