@@ -224,6 +224,11 @@ final class Attempts {
   private void startAll() {
     permits.refill(ranAtNanos);
     int before = underWay.size();
+    int capacity = transport.capacity(destination);
+    slots.setCapacity(capacity);
+    if (before > capacity) {
+      transport.recall(destination);
+    }
     while (!permits.isEmpty()) {
       Slots.Slot slot = slots.take(ranAtNanos);
       if (slot == null) {
@@ -234,6 +239,9 @@ final class Attempts {
     if (underWay.size() > before) {
       started.addAndGet(underWay.size() - before);
       transport.flush();
+    }
+    if (slots.lacksConnections()) {
+      transport.askForMore(destination);
     }
   }
 
@@ -293,6 +301,10 @@ final class Attempts {
         attempt.room.release();
         retryLater(attempt.call, it.reason(), 0);
       }
+      case CallTransport.Failed it when it.kind() == CallTransport.Failure.RECALLED -> {
+        attempt.room.release();
+        attempt.slot.from().putBack(attempt.call);
+      }
       case CallTransport.Failed _ when attempt.room.refusedBytes() > 0 -> onDropped(attempt);
       case CallTransport.Failed(CallTransport.Failure kind, String reason) -> {
         noticeStall();
@@ -330,7 +342,7 @@ final class Attempts {
     if (attempt.slot.kind().isDown()) {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
-    attempt.slot.kind().onAnswer(ranAtNanos);
+    attempt.slot.kind().onAnswer(attempt.startedAtNanos, ranAtNanos);
     if (slots.isCongested(attempt.slot)) {
       attempt.call.caller().onCongestion(ranAtNanos);
     }

@@ -353,6 +353,11 @@ final class CallLane implements Runner, Guarded {
     return true;
   }
 
+  /** A6: returns whether the object must take on no more until some of these calls have left. */
+  boolean isBehind() {
+    return caller.isBehind();
+  }
+
   boolean isRetired() {
     return outlet.status() == Outlet.Status.RETIRED;
   }
@@ -427,7 +432,8 @@ final class CallLane implements Runner, Guarded {
           Trouble trouble = Trouble.of(entry).asOf(nowMillis);
           if (nowMillis < Math.min(trouble.notBeforeMillis(), call.stored().deadlineMillis())) {
             schedule.remove(entry);
-            early.add(entryFor(call, adjusted(dueByMillis, call, trouble), entry.failures(), trouble));
+            early.add(
+                entryFor(call, adjusted(dueByMillis, call, trouble), entry.failures(), trouble));
           } else {
             handOver(call);
           }

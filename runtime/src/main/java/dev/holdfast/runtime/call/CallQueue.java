@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** Calls that wait for an attempt. Their callers take turns. For the calls' thread only. */
@@ -38,8 +39,14 @@ final class CallQueue {
     callers.computeIfAbsent(call.caller(), _ -> new ArrayDeque<>(2)).add(call);
   }
 
-  int callers() {
-    return callers.size();
+  /** Makes a call that was taken, and has not been sent, its caller's first again. */
+  void putBack(PendingCall call) {
+    call.putBack();
+    callers.computeIfAbsent(call.caller(), _ -> new ArrayDeque<>(2)).addFirst(call);
+  }
+
+  Set<Caller> callers() {
+    return callers.keySet();
   }
 
   int countOf(Caller caller) {

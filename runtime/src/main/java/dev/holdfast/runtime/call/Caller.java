@@ -20,6 +20,7 @@ final class Caller {
   private final BacklogWindow window = new BacklogWindow();
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
+  private volatile boolean isBehind;
 
   Caller(ObjectQueues queues, CallLane runner, String lane, Outlet outlet, Tenure tenure) {
     this.tenure = tenure;
@@ -78,6 +79,15 @@ final class Caller {
   boolean keep(Event event) {
     unposted.add(event);
     return unposted.size() == 1;
+  }
+
+  /** For any thread: returns whether a further call would wait too long for a connection. */
+  boolean isBehind() {
+    return isBehind;
+  }
+
+  void setBehind(boolean behind) {
+    isBehind = behind;
   }
 
   void onCongestion(long nowNanos) {

@@ -1,6 +1,8 @@
 package dev.holdfast.runtime.call;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -29,6 +31,17 @@ final class KindQueues {
   /** What waits as the service recovers would be a standing queue ahead of every newer call. */
   private static final long REVIEW_NANOS_WHILE_DOWN = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A6: a caller whose new calls would take longer than this to leave is behind. */
+  private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * Callers that are behind take on no more, so their calls keep their places. Only a batch that
+   * would shut its object for longer than this becomes a backlog.
+   */
+  private static final long REVIEW_NANOS_WHILE_PACED = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int ANSWERS_AVERAGED = 64;
+
   /**
    * After an outage, the backlogs of a crowd of objects share so many attempts at first. Each has a
    * window of its own, and together they would take all cores, and all of the service's
@@ -51,7 +64,9 @@ final class KindQueues {
   private final List<CallQueue> turns = List.of(newCalls, repeats, newCalls, stale);
 
   private final Permits permitsWhileDown;
+  private final List<Caller> behind = new ArrayList<>();
   private int turn;
+  private long answerNanos;
   private long failuresInARow;
   private long answeredAtNanos;
   private long reviewedAtNanos;
@@ -87,7 +102,9 @@ final class KindQueues {
     }
   }
 
-  void onAnswer(long nowNanos) {
+  void onAnswer(long startedAtNanos, long nowNanos) {
+    long nanos = nowNanos - startedAtNanos;
+    answerNanos = answerNanos == 0 ? nanos : answerNanos + (nanos - answerNanos) / ANSWERS_AVERAGED;
     if (isDown()) {
       wasDown = true;
       recoveredAtNanos = nowNanos;
@@ -115,13 +132,26 @@ final class KindQueues {
     return newCalls.inFlight() + repeats.inFlight() + urgent.inFlight() + stale.inFlight();
   }
 
+  /** Returns whether no call waits, and no caller waits to hear that it has caught up. */
   boolean isEmpty() {
-    return newCalls.isEmpty() && repeats.isEmpty() && urgent.isEmpty() && stale.isEmpty();
+    return newCalls.isEmpty()
+        && repeats.isEmpty()
+        && urgent.isEmpty()
+        && stale.isEmpty()
+        && behind.isEmpty();
   }
 
-  /** Now and then, gives up the new calls that were waiting the last time too. */
-  void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
-    if (nowNanos - reviewedAtNanos >= (isDown() ? REVIEW_NANOS_WHILE_DOWN : REVIEW_NANOS)) {
+  /**
+   * Tells callers whether they are behind. Now and then, it gives up the new calls that were
+   * waiting the last time too.
+   */
+  void review(
+      BiConsumer<Caller, List<PendingCall>> giveBack, OptionalInt connections, long nowNanos) {
+    boolean isPaced = connections.isPresent() && isAnswering(nowNanos);
+    pace(isPaced ? (double) answerNanos / connections.getAsInt() : 0);
+    long intervalNanos =
+        isDown() ? REVIEW_NANOS_WHILE_DOWN : isPaced ? REVIEW_NANOS_WHILE_PACED : REVIEW_NANOS;
+    if (nowNanos - reviewedAtNanos >= intervalNanos) {
       reviewedAtNanos = nowNanos;
       newCalls.takeStale(giveBack);
       newCalls.purge();
@@ -132,9 +162,26 @@ final class KindQueues {
     List.of(repeats, urgent, stale).forEach(CallQueue::purge);
   }
 
+  /** To refuse requests would not bring back a service that is down. */
+  private boolean isAnswering(long nowNanos) {
+    return !unanswered && nowNanos - answeredAtNanos < SILENCE_UNTIL_DOWN_NANOS + answerNanos;
+  }
+
+  /** Callers take turns, so each of a caller's calls waits for one of every other's. */
+  private void pace(double nanosPerCall) {
+    double roundNanos = nanosPerCall * newCalls.callers().size();
+    Predicate<Caller> isBehind = caller -> newCalls.countOf(caller) * roundNanos > WAIT_NANOS_MAX;
+    behind.forEach(caller -> caller.setBehind(isBehind.test(caller)));
+    behind.clear();
+    if (roundNanos > 0) {
+      newCalls.callers().stream().filter(isBehind).forEach(behind::add);
+      behind.forEach(caller -> caller.setBehind(true));
+    }
+  }
+
   private boolean isCrowded(long nowNanos) {
     return wasDown
-        && repeats.callers() + stale.callers() >= CROWD_MIN
+        && repeats.callers().size() + stale.callers().size() >= CROWD_MIN
         && repeats.inFlight() + stale.inFlight()
             >= CROWD_ATTEMPTS
                 * StrictMath.pow(2, (nowNanos - recoveredAtNanos) / CROWD_DOUBLING_NANOS);

@@ -64,6 +64,10 @@ public final class ShardCalls implements Runner.Factory {
       }
       return lane;
     }
+
+    boolean isBehind() {
+      return lane != null && lane.isBehind();
+    }
   }
 
   /** Makes the calls of a shard. */
@@ -78,16 +82,14 @@ public final class ShardCalls implements Runner.Factory {
 
   /** For a constructor, on its worker: declares a kind of call. */
   public <Q> Calls<Q> declare(Turn turn, Instance instance, CallKind<Q, ?> kind) {
-    register(turn, instance, kind);
-    var lane = new LaneOnDemand(turn, kind.name());
+    LaneOnDemand lane = register(turn, instance, kind);
     return (path, request) ->
         lane.get().start(series, CallPaths.require(path), kind.encode(request));
   }
 
   /** For a constructor, on its worker: declares a kind of call with whole requests. */
   public <M> HttpCaller<M> declare(Turn turn, Instance instance, HttpCallKind<M> kind) {
-    register(turn, instance, kind);
-    var lane = new LaneOnDemand(turn, kind.name());
+    LaneOnDemand lane = register(turn, instance, kind);
     return (request, memo) ->
         lane.get()
             .start(
@@ -111,15 +113,18 @@ public final class ShardCalls implements Runner.Factory {
     return Cancellation.TOO_LATE;
   }
 
-  private void register(Turn turn, Instance instance, AnswerHandler kind) {
+  private LaneOnDemand register(Turn turn, Instance instance, AnswerHandler kind) {
     String destination = kind.name().destination();
     Dispatcher dispatcher = node.dispatcherOf(destination);
     if (dispatcher == null) {
       throw new IllegalArgumentException("the application has no destination " + destination);
     }
     Tally tally = queues.tallyOf(destination);
-    instance.sendsTo(() -> isFullFor(turn.address(), tally, dispatcher.destination()));
+    var lane = new LaneOnDemand(turn, kind.name());
+    instance.sendsTo(
+        () -> lane.isBehind() || isFullFor(turn.address(), tally, dispatcher.destination()));
     instance.register(AnswerHandler.class, kind.name().kind(), kind);
+    return lane;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.call;
 import dev.holdfast.runtime.queue.Outlet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Each kind of call has {@linkplain KindQueues queues and a back-off} of its own. The kinds take
  * turns, and within a queue so do the objects, so none waits for another's backlog. Attempts may
  * hang, so neither one kind nor its repeats may take all the slots.
+ *
+ * <p>There are as many slots as the destination's concurrency, or as its connections can carry if
+ * that is less. So calls wait here, and nowhere else.
  */
 final class Slots {
   /** A kind leaves this part of the slots to other kinds, and its repeats as much to new calls. */
@@ -20,7 +24,8 @@ final class Slots {
 
   /**
    * Beyond these, a backlog gets only the slots that no new call wants. With equal turns, the new
-   * calls would miss their time-outs after an outage, and so make the next backlog.
+   * calls would miss their time-outs after an outage, and so make the next backlog. Those of its
+   * calls that have not failed are assured of no more than a reserve.
    */
   private static final int BACKLOG_SLOTS_ASSURED = 512;
 
@@ -39,13 +44,29 @@ final class Slots {
   /** The calls that an operator wants sent now. */
   private final CallQueue ordered = new CallQueue(false);
 
+  private int capacity;
   private int inFlight;
+
+  /** Whether the last {@link #take} passed a call over for want of a slot. */
+  private boolean wasFull;
 
   /** A call that has been given a slot. */
   record Slot(PendingCall call, KindQueues kind, CallQueue from) {}
 
   Slots(int concurrency) {
     this.concurrency = concurrency;
+    capacity = concurrency;
+  }
+
+  /** Begins a round of takes, with the number of attempts that the transport can carry. */
+  void setCapacity(int attempts) {
+    capacity = Math.min(concurrency, attempts);
+    wasFull = false;
+  }
+
+  /** After a round of takes: returns whether more connections would have let more calls start. */
+  boolean lacksConnections() {
+    return wasFull && capacity < concurrency;
   }
 
   void add(PendingCall call, long nowNanos) {
@@ -72,7 +93,8 @@ final class Slots {
 
   /** Gives a slot to the call whose turn it is, or returns null if the limits let none start. */
   @Nullable Slot take(long nowNanos) {
-    if (inFlight >= concurrency) {
+    wasFull = inFlight >= capacity;
+    if (wasFull) {
       return null;
     } else if (ordered.hasNext()) {
       PendingCall call = ordered.take();
@@ -80,7 +102,7 @@ final class Slots {
     }
     for (var entry : kinds.entrySet()) {
       KindQueues kind = entry.getValue();
-      CallQueue queue = kind.next(it -> hasSlot(kind, it), nowNanos);
+      CallQueue queue = kind.next(it -> findsSlot(kind, it), nowNanos);
       if (queue != null) {
         kinds.putLast(entry.getKey(), kind);
         return occupy(queue.take(), kind, queue);
@@ -101,7 +123,8 @@ final class Slots {
   }
 
   void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
-    kinds.values().forEach(kind -> kind.review(giveBack, nowNanos));
+    var connections = capacity < concurrency ? OptionalInt.of(capacity) : OptionalInt.empty();
+    kinds.values().forEach(kind -> kind.review(giveBack, connections, nowNanos));
   }
 
   void purge() {
@@ -119,12 +142,21 @@ final class Slots {
     return kinds.computeIfAbsent(call.caller().outlet(), _ -> new KindQueues(nowNanos));
   }
 
+  private boolean findsSlot(KindQueues kind, CallQueue queue) {
+    boolean found = hasSlot(kind, queue);
+    wasFull |= !found;
+    return found;
+  }
+
   private boolean hasSlot(KindQueues kind, CallQueue queue) {
     int slots = slotsOf(kind);
     // Urgent repeats may take half of what the others must leave to new calls.
     int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
     int repeats = kind.inFlight() - kind.newCalls.inFlight();
-    if (queue.isBacklog() && repeats >= BACKLOG_SLOTS_ASSURED && hasNewCalls()) {
+    boolean hasItsShare =
+        repeats >= BACKLOG_SLOTS_ASSURED
+            || (queue == kind.stale && queue.inFlight() >= Math.ceilDiv(capacity, RESERVED_PART));
+    if (queue.isBacklog() && hasItsShare && hasNewCalls()) {
       return false;
     }
     return kind.inFlight() < slots && (queue == kind.newCalls || repeats < slots - reserve);
@@ -141,12 +173,13 @@ final class Slots {
 
   /**
    * A kind that gets no answers may hold only half of the slots that the others leave. Even the
-   * only kind so far leaves a reserve, since a new owner has yet to see the others.
+   * only kind so far leaves a reserve, since a new owner has yet to see the others, and half where
+   * connections are few.
    */
   private int slotsOf(KindQueues kind) {
-    int left = concurrency - inFlight + kind.inFlight();
-    return kind.isUnanswered() && kinds.size() > 1
+    int left = capacity - inFlight + kind.inFlight();
+    return kind.isUnanswered() && (kinds.size() > 1 || capacity < concurrency)
         ? Math.ceilDiv(left, 2)
-        : concurrency - concurrency / RESERVED_PART;
+        : capacity - capacity / RESERVED_PART;
   }
 }

@@ -35,6 +35,20 @@ public interface CallTransport {
   /** Called after a burst of new attempts. They may wait for it. */
   default void flush() {}
 
+  /**
+   * Returns how many attempts its connections can carry at once, as far as it has found out. Any
+   * more would wait in the transport, which knows nothing of their priorities.
+   */
+  default int capacity(Destination destination) {
+    return Integer.MAX_VALUE;
+  }
+
+  /** Says that calls wait for want of {@link #capacity}, which may have risen unnoticed. */
+  default void askForMore(Destination destination) {}
+
+  /** Has attempts that wait for a connection end as {@link Failure#RECALLED}, the newest first. */
+  default void recall(Destination destination) {}
+
   /** Returns for how long a response may have been on this machine without being reported. */
   default long unreadNanos(Destination destination) {
     return 0;
@@ -127,6 +141,9 @@ public interface CallTransport {
 
     /** The attempt was no longer wanted when it could have left, so nothing was written. */
     WITHDRAWN,
+
+    /** The attempt was {@linkplain #recall recalled} before it had a connection. */
+    RECALLED,
 
     /**
      * The request was written and timed out, and nothing had come when its socket was last read.

@@ -97,13 +97,15 @@ class RetryAfterTest {
     Headers dated = headers.with("Date", "Fri, 08 Jan 2027 09:00:00 GMT");
 
     assertThat(RetryAfter.notBeforeMillis(headers, NOW_MILLIS)).isEqualTo(NOW_MILLIS + 20_000);
-    assertThat(RetryAfter.notBeforeMillis(dated, NOW_MILLIS + 60_000)).isEqualTo(NOW_MILLIS + 80_000);
+    assertThat(RetryAfter.notBeforeMillis(dated, NOW_MILLIS + 60_000))
+        .isEqualTo(NOW_MILLIS + 80_000);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "soon", "-5", "Fri, 08 Jan 2027 08:00:00 GMT"})
   void anyOtherValueAsksForNoWait(String value) {
-    assertThat(RetryAfter.notBeforeMillis(Headers.NONE.with("Retry-After", value), NOW_MILLIS)).isZero();
+    assertThat(RetryAfter.notBeforeMillis(Headers.NONE.with("Retry-After", value), NOW_MILLIS))
+        .isZero();
   }
 
   private Rig rigWith(Limits limits) {
@@ -112,7 +114,9 @@ class RetryAfterTest {
         call -> {
           attempts.add(call.request());
           Headers headers =
-              call.request().equals("patient") ? Headers.NONE.with("Retry-After", "120") : Headers.NONE;
+              call.request().equals("patient")
+                  ? Headers.NONE.with("Retry-After", "120")
+                  : Headers.NONE;
           call.done().accept(new Answered(503, new byte[0], headers));
         };
     rig.delaysWork =

@@ -84,6 +84,12 @@ public final class Rig implements Clock {
   /** Attempts that a real transport could still be holding, for want of a flush. */
   public int unflushedCalls;
 
+  /** How many attempts the transport says that it can carry. */
+  public int capacity = Integer.MAX_VALUE;
+
+  public Runnable onRecall = () -> {};
+  public Runnable onAskForMore = () -> {};
+
   public Predicate<Frame> intercept = _ -> false;
   public Consumer<Call> service = calls::add;
 
@@ -592,6 +598,21 @@ public final class Rig implements Clock {
     @Override
     public long transitNanos(Destination destination) {
       return transit.toNanos();
+    }
+
+    @Override
+    public int capacity(Destination destination) {
+      return capacity;
+    }
+
+    @Override
+    public void askForMore(Destination destination) {
+      onAskForMore.run();
+    }
+
+    @Override
+    public void recall(Destination destination) {
+      onRecall.run();
     }
 
     @Override

@@ -224,6 +224,11 @@ final class Call {
     fail(Failure.WITHDRAWN, reason);
   }
 
+  /** Ends a call that no connection has carried, so that it can wait with the runtime. */
+  void recall() {
+    fail(Failure.RECALLED, "there are too few connections");
+  }
+
   /** The socket has been read since the deadline. */
   void timeOut() {
     if (mayBeStuck) {

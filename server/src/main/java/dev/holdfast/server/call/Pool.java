@@ -21,7 +21,8 @@ import java.util.function.Consumer;
 
 /**
  * One thread's calls and connections to one destination. A call takes whichever connection has room
- * first, new or used. Its queues are bounded by the destination's concurrency.
+ * first, new or used. The runtime keeps to the destination's {@link Capacity}, so a call waits here
+ * only for a connection to open.
  *
  * <p>Events only take notes, and {@link #settle} acts on them once for each burst. That batches
  * writes and outcomes, and means that no connection is called back from inside its own event.
@@ -46,6 +47,9 @@ final class Pool {
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
   private static final int DIALS_MAX = 128;
 
+  /** A kind of call that hangs gets half of the capacity, and must be able to grow too. */
+  private static final int SOUGHT_PER_CALL = 3;
+
   /** So many may be open even when clients have spent the budget, or they could stop all calls. */
   static final int CONNECTIONS_ASSURED = 64;
 
@@ -57,6 +61,7 @@ final class Pool {
   private final Failover failover = new Failover();
   private final SoloCalls solo;
   private final SocketBudget sockets;
+  private final Capacity capacity;
   private final int connectionsMax;
   private final Consumer<List<Call>> onEnded;
 
@@ -71,7 +76,7 @@ final class Pool {
   private final Set<Connection> open = new LinkedHashSet<>();
   private List<Call> ended = new ArrayList<>();
   private volatile int callsSent;
-  private volatile boolean turnedAway;
+  private volatile long places;
   private long answerNanos;
   private int dialing;
   private int expectedCapacity;
@@ -79,6 +84,9 @@ final class Pool {
   private boolean settling;
   private boolean timerSet;
   private boolean idleTimerSet;
+
+  /** Calls wait in the runtime, so the next burst may dial though none waits here. */
+  private boolean isAskedForMore;
 
   /** A new connection has ended with no word, and none has passed its probation since. */
   private boolean mayBeFull;
@@ -90,12 +98,14 @@ final class Pool {
       Duration stallLimit,
       Dialer dialer,
       SocketBudget sockets,
+      Capacity capacity,
       int connectionsMax,
       Consumer<List<Call>> onEnded) {
     this.thread = thread;
     this.looks = looks;
     this.dialer = dialer;
     this.sockets = sockets;
+    this.capacity = capacity;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
     solo = new SoloCalls(dialer, sockets, this::sendAlone, this::queueAgain);
@@ -111,14 +121,35 @@ final class Pool {
     thread.execute(() -> thread.schedule(() -> take(calls), 0, NANOSECONDS));
   }
 
+  /** For any thread: has it try for more connections than its calls need. */
+  void askForMore() {
+    thread.execute(() -> {
+      isAskedForMore = true;
+      settleSoon();
+    });
+  }
+
+  /** For any thread: ends all calls that have been submitted, and still lack a connection. */
+  void recall() {
+    Runnable recall =
+        () -> {
+          send();
+          while (!unsent.isEmpty()) {
+            unsent.removeLast().recall();
+          }
+          settleSoon();
+        };
+    thread.execute(() -> thread.schedule(recall, 0, NANOSECONDS));
+  }
+
+  /** For any thread: returns how many calls its connections could carry after the last burst. */
+  long places() {
+    return places;
+  }
+
   /** For any thread: returns how many calls its connections carried after the last burst. */
   int callsSent() {
     return callsSent;
-  }
-
-  /** For any thread: returns whether its service has lately refused it a connection. */
-  boolean isTurnedAway() {
-    return turnedAway;
   }
 
   /** Returns a moving average of the time that its service takes to answer. */
@@ -222,7 +253,7 @@ final class Pool {
     }
     send();
     callsSent = sent.size();
-    turnedAway = dialLimit.isLimited();
+    places = (long) open.size() * expectedCapacity;
     dial();
     reportWanted();
     setTimer();
@@ -265,10 +296,12 @@ final class Pool {
   }
 
   private void dial() {
-    while ((long) dialing * expectedCapacity < unsent.size()
+    long sought = isAskedForMore ? SOUGHT_PER_CALL * (sent.size() + 1L) - places : 0;
+    isAskedForMore = false;
+    while ((long) dialing * expectedCapacity < Math.max(unsent.size(), sought)
         && dialing < DIALS_MAX
         && open.size() + dialing < connectionsMax
-        && (open.size() + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall())
+        && findsSocket()
         && dialLimit.tryDial()) {
       dialing++;
       sockets.take();
@@ -276,6 +309,19 @@ final class Pool {
       long dialedAtNanos = System.nanoTime();
       opening.addListener(_ -> onDialed(opening, System.nanoTime() - dialedAtNanos));
     }
+  }
+
+  private boolean findsSocket() {
+    boolean found = open.size() + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall();
+    if (!found) {
+      capacity.onDenied(withRoom.size(), System.nanoTime());
+    }
+    return found;
+  }
+
+  private void onRejected() {
+    dialLimit.onRejected();
+    capacity.onDenied(withRoom.size(), System.nanoTime());
   }
 
   /** After a takeover, the dead node's watchers would otherwise take the sockets first. */
@@ -295,7 +341,8 @@ final class Pool {
   private void onDialed(Future<Connection> opening, long dialNanos) {
     if (!opening.isSuccess()) {
       onDialFailed(opening.cause());
-    } else if ((mayBeFull || dialLimit.isLimited()) && !thread.isShuttingDown()) {
+    } else if ((mayBeFull || dialLimit.isLimited() || capacity.isLimited(System.nanoTime()))
+        && !thread.isShuttingDown()) {
       thread.schedule(() -> admit(opening.getNow()), dialNanos + PROBATION_NANOS, NANOSECONDS);
     } else {
       admit(opening.getNow());
@@ -307,9 +354,10 @@ final class Pool {
     mayBeFull = !connection.channel().isActive();
     if (mayBeFull) {
       sockets.giveBack();
-      dialLimit.onRejected();
+      onRejected();
     } else {
       open.add(connection);
+      capacity.onOpened(connection.capacity());
       looks.addSockets(1);
       expectedCapacity = connection.capacity();
       onRoom(connection);
@@ -322,13 +370,14 @@ final class Pool {
     dialing--;
     sockets.giveBack();
     settleSoon();
-    if (open.isEmpty()) {
+    if (!capacity.hasConnections()) {
+      capacity.onDenied(0, System.nanoTime());
       while (!unsent.isEmpty()) {
         unsent.remove().fail(cause);
       }
     } else {
       // Out of descriptors, perhaps, or at the server's limit. The open connections carry on.
-      dialLimit.onRejected();
+      onRejected();
     }
   }
 
@@ -345,6 +394,7 @@ final class Pool {
 
   private void onClosed(Connection connection) {
     open.remove(connection);
+    capacity.onClosed();
     looks.addSockets(-1);
     sockets.giveBack();
     withRoom.remove(connection);

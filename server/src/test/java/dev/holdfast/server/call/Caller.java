@@ -93,6 +93,18 @@ final class Caller implements AutoCloseable {
     return CompletableFuture.supplyAsync(() -> calls.unreadNanos(destination), loop).join();
   }
 
+  int capacity(Destination destination) {
+    return CompletableFuture.supplyAsync(() -> calls.capacity(destination), loop).join();
+  }
+
+  void askForMore(Destination destination) {
+    loop.execute(() -> calls.askForMore(destination));
+  }
+
+  void recall(Destination destination) {
+    loop.execute(() -> calls.recall(destination));
+  }
+
   @Override
   public void close() {
     calls.close();

@@ -1,0 +1,181 @@
+package dev.holdfast.runtime.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.CallRequest;
+import dev.holdfast.api.HttpCaller;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Failure;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * A service that allows far fewer connections than its destination's concurrency. The sale needs 20
+ * of them. Refunds always hang.
+ */
+class FewConnectionsTest {
+  private static final int STEP_MILLIS = 10;
+  private static final int ANSWER_MILLIS = 200;
+  private static final int TIMEOUT_MILLIS = 10_000;
+
+  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+  private final ArrayDeque<Rig.Call> unsent = new ArrayDeque<>();
+  private final List<Sent> sent = new ArrayList<>();
+
+  /** When each charge first reached a service that was well, by when it was made. */
+  private final Map<Long, Long> chargedAtMillis = new HashMap<>();
+
+  private HttpCaller<String> refunds;
+  private Health health = Health.WELL;
+  private int connections = 32;
+
+  private enum Health {
+    WELL,
+    REFUSING,
+    SILENT
+  }
+
+  private record Sent(long endsAtMillis, Runnable end) {}
+
+  @BeforeEach
+  void connect() {
+    rig.declarations =
+        self -> refunds = self.httpCaller("refund", "service", String.class, (_, _) -> {});
+    rig.service = unsent::add;
+    rig.onAskForMore = () -> rig.capacity = connections;
+    rig.onRecall =
+        () -> {
+          while (!unsent.isEmpty()) {
+            unsent.removeLast().done().accept(new Failed(Failure.RECALLED, "full"));
+          }
+        };
+  }
+
+  @Test
+  void afterAnOutageNewCallsPassTheBacklogWhichEnds() {
+    health = Health.REFUSING;
+    List<Long> backlog = sell(15);
+    health = Health.WELL;
+    sell(3);
+
+    // Calls that have failed have their turns at first, and the sale gets what they leave.
+    List<Long> besideRepeats = sell(17);
+    assertPrompt(sell(43), 4300, 200);
+    assertPrompt(besideRepeats, besideRepeats.size(), 1500);
+    assertThat(besideRepeats.size()).isGreaterThan(1700 / 2);
+    assertThat(chargedAtMillis.keySet().containsAll(backlog)).isTrue();
+  }
+
+  @Test
+  void aKindThatHangsLeavesConnectionsToOthers() {
+    connections = 48;
+    rig.turn(
+        "x",
+        _ -> IntStream.range(0, 600).forEach(_ -> refunds.start(CallRequest.post("/refund"), "")));
+    pass(11);
+
+    assertPrompt(sell(30), 3000, 50);
+  }
+
+  @Test
+  void anObjectTakesOnOnlyWhatItsConnectionsCarryUntilThereAreMore() {
+    connections = 8;
+    List<Long> granted = sell(20);
+    assertThat(granted).hasSizeBetween(600, 800);
+    assertThat(rig.troubledCalls()).as("no recall counts as a failure").isEmpty();
+
+    connections = 32;
+    sell(1);
+    assertPrompt(sell(5), 500, 50);
+    assertPrompt(granted, granted.size(), 1000);
+  }
+
+  @Test
+  void aBurstKeepsItsPlaceAndItsObjectAnswersReadsMeanwhile() {
+    connections = 8;
+    rig.turn("x", x -> IntStream.range(0, 200).forEach(i -> x.calls.post("/", "" + i)));
+    pass(1);
+
+    assertThat(sell(3)).isEmpty();
+    assertThat(rig.owner().send(rig.get("x", _ -> "read")).status).isEqualTo(200);
+    assertThat(sell(3)).isNotEmpty();
+    assertThat(chargedAtMillis).containsKey(199L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSING", "SILENT"})
+  void nothingIsRefusedWhileTheServiceIsDown(Health outage) {
+    connections = 8;
+    sell(5);
+    health = outage;
+    sell(2);
+
+    assertThat(sell(30)).hasSize(3000);
+  }
+
+  private void assertPrompt(List<Long> granted, int count, long waitMillisMax) {
+    pass(2);
+    assertThat(granted.size()).isEqualTo(count);
+    assertThat(
+            granted.stream()
+                .mapToLong(made -> chargedAtMillis.getOrDefault(made, Long.MAX_VALUE) - made)
+                .max()
+                .orElseThrow())
+        .isLessThan(waitMillisMax);
+  }
+
+  /** Asks for a charge in each step, and returns the times of those that were granted. */
+  private List<Long> sell(int seconds) {
+    var granted = new ArrayList<Long>();
+    for (int i = 0; i < seconds * 1000 / STEP_MILLIS; i++) {
+      long nowMillis = rig.wallMillis();
+      int status = rig.turn("x", x -> x.calls.post("/", "" + nowMillis)).status;
+      assertThat(status).isIn(200, 429);
+      if (status == 200) {
+        granted.add(nowMillis);
+      }
+      step();
+    }
+    return granted;
+  }
+
+  private void pass(int seconds) {
+    IntStream.range(0, seconds * 1000 / STEP_MILLIS).forEach(_ -> step());
+  }
+
+  private void step() {
+    List<Sent> due = sent.stream().filter(it -> it.endsAtMillis <= rig.wallMillis()).toList();
+    sent.removeAll(due);
+    due.forEach(it -> it.end.run());
+    rig.settle();
+    while (!unsent.isEmpty() && sent.size() < connections) {
+      sent.add(serve(unsent.remove()));
+    }
+    if (!unsent.isEmpty()) {
+      rig.capacity = connections;
+    }
+    rig.passMillis(STEP_MILLIS);
+  }
+
+  private Sent serve(Rig.Call call) {
+    long nowMillis = rig.wallMillis();
+    if (health == Health.SILENT || call.attempt().path().equals("/refund")) {
+      return new Sent(
+          nowMillis + TIMEOUT_MILLIS, () -> call.done().accept(new Failed(Failure.SILENT, "late")));
+    } else if (health == Health.REFUSING) {
+      return new Sent(nowMillis, () -> call.answer(503, "down"));
+    }
+    chargedAtMillis.putIfAbsent(Long.parseLong(call.request()), nowMillis);
+    return new Sent(nowMillis + ANSWER_MILLIS, () -> call.answer(200, "ok"));
+  }
+}
