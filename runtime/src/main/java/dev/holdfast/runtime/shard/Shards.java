@@ -47,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards that a node is serving, and what they have in common. For the loop only. */
 public final class Shards implements OwnershipListener.Factory, Reception {
+  private static final int TROUBLED_CALLS_MAX = 1000;
+
   static {
     Initializers.runFrom(ObjectContext.class);
   }
@@ -207,20 +209,38 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     return served.values().stream().mapToLong(engine -> engine.calls().inDoubt()).sum();
   }
 
-  /** Lists calls that are failing or in doubt: a hundred of each shard and kind, from its store. */
+  /** Lists the worst calls that are failing or in doubt, from the store. */
   public void troubledCalls(Consumer<List<TroubledCall>> done) {
-    readAll((engine, shard) -> engine.calls().troubled(shard), done);
+    readAll(
+        (engine, shard) -> engine.calls().troubled(shard),
+        found -> {
+          if (found.size() > TROUBLED_CALLS_MAX) {
+            found.sort(TroubledCall.worstFirst(TroubledCall::doubt, TroubledCall::ageMillis));
+            found.subList(TROUBLED_CALLS_MAX, found.size()).clear();
+          }
+        },
+        done);
   }
 
   private <T> void readAll(
       BiFunction<ShardEngine, ShardStore, List<T>> reader, Consumer<List<T>> done) {
+    readAll(reader, _ -> {}, done);
+  }
+
+  /** {@code trim} is given all that has been found so far, after each shard. */
+  private <T> void readAll(
+      BiFunction<ShardEngine, ShardStore, List<T>> reader,
+      Consumer<List<T>> trim,
+      Consumer<List<T>> done) {
     var engines = new LinkedHashMap<>(served);
     ports
         .workers()
         .execute(() -> {
           var found = new ArrayList<T>();
-          engines.forEach(
-              (shard, engine) -> found.addAll(reader.apply(engine, new ShardStore(store, shard))));
+          engines.forEach((shard, engine) -> {
+            found.addAll(reader.apply(engine, new ShardStore(store, shard)));
+            trim.accept(found);
+          });
           ports.loop().execute(() -> done.accept(found));
         });
   }

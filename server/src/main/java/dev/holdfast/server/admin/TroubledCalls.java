@@ -17,11 +17,8 @@ import java.util.List;
 public record TroubledCalls(List<Call> calls, long inDoubt, List<String> silent) {
   public static final int LISTED_PER_NODE_MAX = 100;
 
-  /** An unknown age is that of a call from an earlier release, so it counts as the greatest. */
   private static final Comparator<Call> WORST_FIRST =
-      Comparator.comparing(Call::isInDoubt)
-          .thenComparing(Call::ageMillis, Long::compareUnsigned)
-          .reversed();
+      TroubledCall.worstFirst(Call::doubt, Call::ageMillis);
 
   /** See {@link TroubledCall}. */
   public record Call(
@@ -64,10 +61,6 @@ public record TroubledCalls(List<Call> calls, long inDoubt, List<String> silent)
     void write(Encoder out) {
       out.text(object).text(id).text(destination).text(path).text(idempotencyKey);
       out.number(ageMillis + 1).number(attempts).text(lastFailure).text(doubt);
-    }
-
-    private boolean isInDoubt() {
-      return !doubt.isEmpty();
     }
   }
 
