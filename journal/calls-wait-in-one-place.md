@@ -10,7 +10,7 @@ All rules of fairness among calls are in `Slots`, as shares of a destination's c
 - **The transport reports its capacity:** the connections that were open when a further one was last denied, by the service or by the node's budget of sockets. `Slots` shares that out.
 - **Attempts that were handed over before the limit was known are recalled,** and go back to their places. That counts as no failure.
 - **Capacity rises only on evidence.** While calls wait for a slot, the pools now and then dial until they are denied again. A limit that is not met for a minute is forgotten, and so is one of no connections, which is an outage.
-- **An object whose new calls would wait over half a second refuses writes** (A6). Those calls then keep their places for ten seconds or more. Sent to the backlog after one, as otherwise, they would be passed by the holds that were granted next.
+- **An object whose new calls would wait over half a second refuses writes** (A7). Those calls then keep their places for ten seconds or more. Sent to the backlog after one, as otherwise, they would be passed by the holds that were granted next.
 
 ## Options that were weighed, and not built
 
@@ -28,4 +28,4 @@ All rules of fairness among calls are in `Slots`, as shares of a destination's c
 - One kind of call gets seven eighths of a service's connections, where it had all. A sale that needs more has some holds refused.
 - While a limit is known, each new connection waits a round trip and 20 ms, in case the service closes it.
 - Nodes do not share a service's connections fairly. Each keeps those that it uses.
-- A6 goes by an object's own waiting calls. A crowd of objects with one call each is not slowed.
+- A7 goes by an object's own waiting calls. A crowd of objects with one call each is not slowed.

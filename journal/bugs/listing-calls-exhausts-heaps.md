@@ -6,7 +6,7 @@
 
 **Cause.** The listing was bounded in calls, and not in bytes: it copied each call's whole path. `inspect` listed open calls in the same way.
 
-**Fix.** Both show `StoredCall.briefPath`: the first 200 characters, and the length. Whole calls are read only a megabyte at a time.
+**Fix.** Both show `StoredCall.briefPath`: the first 200 characters, and the length. Whole calls are read only a megabyte at a time, and a node keeps only its worst thousand while it goes through its shards.
 
 **Cost.** An operator no longer sees the end of a long path.
 

@@ -150,6 +150,11 @@ final class Attempts {
     return inFlight;
   }
 
+  /** For any thread. */
+  boolean hasFewConnections() {
+    return slots.hasFewConnections();
+  }
+
   /** For any thread: returns whether any call is under way, or waiting to be. */
   boolean isBusy() {
     return isBusy;

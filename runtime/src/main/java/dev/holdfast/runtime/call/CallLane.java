@@ -47,6 +47,7 @@ final class CallLane implements Runner, Guarded {
   private final Watermark arrived;
   private final Watermark written;
   private final UrgentCalls urgent = new UrgentCalls();
+  private final SlowStart slowStart;
   private boolean retriesGoNext;
 
   /**
@@ -78,6 +79,7 @@ final class CallLane implements Runner, Guarded {
     caller = new Caller(queues, this, lane.name(), outlet, tenure);
     outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
+    slowStart = new SlowStart(lane, turn.wallMillis());
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());
     arrived = new Watermark(false, wish -> dispatcher().askForWatermark(caller, wish));
     written = new Watermark(true, wish -> dispatcher().askForWatermark(caller, wish));
@@ -229,6 +231,7 @@ final class CallLane implements Runner, Guarded {
   void answer(PendingCall call, byte[] body) throws UnreadableAnswerException {
     StoredCall stored = call.stored();
     turn.join(stored.trace());
+    slowStart.onAnswer();
     if (stored.life() == turn.life().number()) {
       answering = call;
       try {
@@ -353,9 +356,10 @@ final class CallLane implements Runner, Guarded {
     return true;
   }
 
-  /** A6: returns whether the object must take on no more until some of these calls have left. */
+  /** A7: returns whether the object must take on no more until some of these calls have left. */
   boolean isBehind() {
-    return caller.isBehind();
+    return caller.isBehind()
+        || (slowStart.isFull(turn.wallMillis()) && dispatcher().hasFewConnections());
   }
 
   boolean isRetired() {

@@ -31,7 +31,7 @@ final class KindQueues {
   /** What waits as the service recovers would be a standing queue ahead of every newer call. */
   private static final long REVIEW_NANOS_WHILE_DOWN = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A6: a caller whose new calls would take longer than this to leave is behind. */
+  /** A7: a caller whose new calls would take longer than this to leave is behind. */
   private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
@@ -126,6 +126,10 @@ final class KindQueues {
 
   boolean isDown() {
     return unanswered && failuresInARow >= FAILURES_UNTIL_DOWN;
+  }
+
+  boolean hasCallersBehind() {
+    return !behind.isEmpty();
   }
 
   int inFlight() {

@@ -44,7 +44,7 @@ final class Slots {
   /** The calls that an operator wants sent now. */
   private final CallQueue ordered = new CallQueue(false);
 
-  private int capacity;
+  private volatile int capacity;
   private int inFlight;
 
   /** Whether the last {@link #take} passed a call over for want of a slot. */
@@ -64,9 +64,14 @@ final class Slots {
     wasFull = false;
   }
 
+  /** For any thread. */
+  boolean hasFewConnections() {
+    return capacity < concurrency;
+  }
+
   /** After a round of takes: returns whether more connections would have let more calls start. */
   boolean lacksConnections() {
-    return wasFull && capacity < concurrency;
+    return wasFull && hasFewConnections();
   }
 
   void add(PendingCall call, long nowNanos) {
@@ -123,7 +128,7 @@ final class Slots {
   }
 
   void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
-    var connections = capacity < concurrency ? OptionalInt.of(capacity) : OptionalInt.empty();
+    var connections = hasFewConnections() ? OptionalInt.of(capacity) : OptionalInt.empty();
     kinds.values().forEach(kind -> kind.review(giveBack, connections, nowNanos));
   }
 
@@ -153,9 +158,9 @@ final class Slots {
     // Urgent repeats may take half of what the others must leave to new calls.
     int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
     int repeats = kind.inFlight() - kind.newCalls.inFlight();
+    int untriedMax = kind.hasCallersBehind() ? 1 : Math.ceilDiv(capacity, RESERVED_PART);
     boolean hasItsShare =
-        repeats >= BACKLOG_SLOTS_ASSURED
-            || (queue == kind.stale && queue.inFlight() >= Math.ceilDiv(capacity, RESERVED_PART));
+        repeats >= BACKLOG_SLOTS_ASSURED || (queue == kind.stale && queue.inFlight() >= untriedMax);
     if (queue.isBacklog() && hasItsShare && hasNewCalls()) {
       return false;
     }
@@ -178,7 +183,7 @@ final class Slots {
    */
   private int slotsOf(KindQueues kind) {
     int left = capacity - inFlight + kind.inFlight();
-    return kind.isUnanswered() && (kinds.size() > 1 || capacity < concurrency)
+    return kind.isUnanswered() && (kinds.size() > 1 || hasFewConnections())
         ? Math.ceilDiv(left, 2)
         : capacity - capacity / RESERVED_PART;
   }

@@ -190,7 +190,7 @@ public final class Lane {
   }
 
   /** Returns whether an earlier owner wrote the wake row from which it was loaded. */
-  boolean isInherited() {
+  public boolean isInherited() {
     return inherited;
   }
 

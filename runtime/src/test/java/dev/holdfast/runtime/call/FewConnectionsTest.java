@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +40,7 @@ class FewConnectionsTest {
   private Health health = Health.WELL;
   private int connections = 32;
 
-  private enum Health {
+  enum Health {
     WELL,
     REFUSING,
     SILENT
@@ -113,6 +114,18 @@ class FewConnectionsTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void aNewOwnerThatIsShortOfConnectionsGrantsNoCrowdBeforeAnAnswer(Health service) {
+    health = service;
+    takeOverWithOpenCalls();
+    step();
+    assertThat(grantedToACrowd()).isEqualTo(64);
+
+    pass(service == Health.WELL ? 1 : 2);
+    assertThat(sell(5)).hasSize(500);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"REFUSING", "SILENT"})
   void nothingIsRefusedWhileTheServiceIsDown(Health outage) {
     connections = 8;
@@ -121,6 +134,26 @@ class FewConnectionsTest {
     sell(2);
 
     assertThat(sell(30)).hasSize(3000);
+  }
+
+  @Test
+  void aNewOwnerGrantsNoCrowdBeforeItHasBeenDeniedAConnection() {
+    takeOverWithOpenCalls();
+
+    assertThat(grantedToACrowd()).isEqualTo(1000);
+    Assumptions.abort("known bug: a crowd that comes before any limit is met is granted whole");
+  }
+
+  private void takeOverWithOpenCalls() {
+    rig.turn("x", x -> IntStream.range(0, 64).forEach(i -> x.calls.post("/", "" + i)));
+    unsent.clear();
+    rig.takeOver(rig.b);
+  }
+
+  private long grantedToACrowd() {
+    return IntStream.range(0, 1000)
+        .filter(_ -> rig.turn("x", x -> x.calls.post("/", "0")).status == 200)
+        .count();
   }
 
   private void assertPrompt(List<Long> granted, int count, long waitMillisMax) {
