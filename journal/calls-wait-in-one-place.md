@@ -27,5 +27,6 @@ All rules of fairness among calls are in `Slots`, as shares of a destination's c
 
 - One kind of call gets seven eighths of a service's connections, where it had all. A sale that needs more has some holds refused.
 - While a limit is known, each new connection waits a round trip and 20 ms, in case the service closes it.
+- The node's own fixed bound, of half its sockets for a destination, is not reported as a capacity. It was at first, and two cases that sell a burst on a small heap then had holds refused. Below that bound, calls still wait in the pool.
 - Nodes do not share a service's connections fairly. Each keeps those that it uses.
 - A7 goes by an object's own waiting calls. A crowd of objects with one call each is not slowed.

@@ -17,9 +17,8 @@ final class Capacity {
 
   private static final long REST_NANOS_MIN = Duration.ofMillis(500).toNanos();
 
-  private final int connectionsMax;
   private int open;
-  private int callsPerConnection = Integer.MAX_VALUE;
+  private int callsPerConnection = 1;
 
   /** 0 while none is known. */
   private int limit;
@@ -27,13 +26,9 @@ final class Capacity {
   private long deniedAtNanos;
   private long restNanos;
 
-  Capacity(int connectionsMax) {
-    this.connectionsMax = connectionsMax;
-  }
-
   /** Returns how many attempts the connections can carry at once. */
   synchronized int attempts(long nowNanos) {
-    long connections = isLimited(nowNanos) ? limit : connectionsMax;
+    long connections = isLimited(nowNanos) ? limit : Integer.MAX_VALUE;
     return Math.clamp(connections * callsPerConnection, 1, Integer.MAX_VALUE);
   }
 

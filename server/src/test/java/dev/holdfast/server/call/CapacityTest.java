@@ -70,17 +70,17 @@ class CapacityTest {
 
   @Test
   void aLimitOutlastsIdleConnectionsButNotAnOutageOrAQuietMinute() {
-    var capacity = new Capacity(100);
+    var capacity = new Capacity();
     capacity.onOpened(1);
     capacity.onOpened(1);
     capacity.onDenied(0, 0);
     capacity.onClosed();
     capacity.onClosed();
     assertThat(capacity.attempts(0)).isEqualTo(2);
-    assertThat(capacity.attempts(Duration.ofMinutes(1).toNanos())).isEqualTo(100);
+    assertThat(capacity.attempts(Duration.ofMinutes(1).toNanos())).isEqualTo(Integer.MAX_VALUE);
 
     capacity.onDenied(0, 0);
-    assertThat(capacity.attempts(0)).isEqualTo(100);
+    assertThat(capacity.attempts(0)).isEqualTo(Integer.MAX_VALUE);
   }
 
   private static Destination serviceAt(Provider provider) {
