@@ -11,3 +11,6 @@
 **Cost.** A write to the kernel for each 64 KiB, or 16 KiB with TLS. It was not timed.
 
 **Test.** `SocketConnectionTest.aBroadcastIsChargedOnceHoweverManyHaveYetToReadIt`.
+
+**Not settled.** The case that first showed it failed once after the fix, on four cores that two other clusters shared: no socket was closed, but no guest had the message after 40 s.
+A copy that also printed the kernel's queues then ran alone, and all 1,000 got it. The case's thousand threads may have starved, but that was not shown.
