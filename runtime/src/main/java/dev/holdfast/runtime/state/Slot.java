@@ -15,6 +15,16 @@ record Slot(Key part, String name, Key key) {
    */
   static final String RETIRED = "#retired";
 
+  /** Returns whether a cell or map has copies, which are written behind its declaration's back. */
+  static boolean holdsCopies(String name) {
+    return name.contains(RETIRED);
+  }
+
+  /** Returns the name of the cell or map whose values this one has, or has copies of. */
+  static String originalOf(String name) {
+    return holdsCopies(name) ? name.substring(0, name.indexOf(RETIRED)) : name;
+  }
+
   /**
    * Copies a value to the same place in {@code name#retired}, or in {@code name#retired2} and so on
    * if that is taken. Only a change of jars can take one, so there are few. The copy is there

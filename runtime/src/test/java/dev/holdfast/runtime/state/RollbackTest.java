@@ -651,6 +651,55 @@ class RollbackTest {
   }
 
   @Test
+  void aCopyIsSeenByACellThatHadFoundItsPlaceEmpty() {
+    record Cells(Cell<CashBuyer> served, Cell<CardBuyer> copy) {}
+    List<Consumer<Cell<CardBuyer>>> looks = List.of(Cell::get, Cell::clear);
+
+    for (Consumer<Cell<CardBuyer>> look : looks) {
+      run(CardBuyer.class, shop -> shop.served.set(ALICE));
+      statusOf(
+          self ->
+              new Cells(
+                  self.cell("served", CashBuyer.class),
+                  self.cell("served#retired", CardBuyer.class)),
+          cells -> {
+            look.accept(cells.copy);
+            cells.served.clear();
+            cells.copy.get().ifPresent(handled::add);
+          });
+    }
+
+    assertThat(handled).containsExactly(ALICE, ALICE);
+  }
+
+  @Test
+  void aCopyIsClearedOnlyByAJarThatKnowsAllOfIt() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+    run(CashBuyer.class, shop -> shop.served.clear());
+
+    assertThat(statusOf(self -> self.cell("served#retired", Buyer.class), Cell::clear))
+        .isEqualTo(503);
+    assertThat(kept("served#retired")).containsExactly(ALICE);
+
+    assertThat(statusOf(self -> self.cell("served#retired", CashBuyer.class), Cell::clear))
+        .isEqualTo(200);
+    assertThat(kept("served#retired")).isEmpty();
+    assertThat(kept("served#retired#retired")).isEmpty();
+  }
+
+  @Test
+  void aMapsCopiesAreNotReadWithAnotherTypeOfKey() {
+    run(CardBuyer.class, shop -> shop.queue.put("1", ALICE));
+    run(CashBuyer.class, shop -> shop.queue.remove("1"));
+
+    int status =
+        statusOf(
+            self -> self.map("queue#retired", Long.class, CardBuyer.class), map -> map.get(1L));
+
+    assertThat(status).isEqualTo(503);
+  }
+
+  @Test
   void aValueThatIsKeptNeverTakesThePlaceOfAnother() {
     for (CardBuyer buyer : List.of(ALICE, BOB)) {
       run(CardBuyer.class, shop -> shop.served.set(buyer));
