@@ -15,11 +15,11 @@ record CompiledRecord(RecordCompiler.Writer writer, RecordCompiler.Reader reader
       slots.add(new Slot(type, slots.size(), component.type(), component.absent()));
     }
     return new CompiledRecord(
-        RecordCompiler.writer(type.javaClass(), slots),
+        RecordCompiler.fieldWriter(type.javaClass(), slots),
         RecordCompiler.reader(type.javaClass(), slots));
   }
 
-  /** The mask comes first, but is known only when each accessor has been called, once. */
+  /** The mask comes first, but is known only when each component has been written. */
   void write(Object record, Encoder out, int depth) {
     int mask = out.size();
     out.setNumber(mask, writer.write(record, out.tag(0), depth + 1));

@@ -19,8 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tells whether a record's constructor and accessors do only what the compiler's own do. Such a
- * record reads back as it was written, so no value of it needs to be tried.
+ * Tells whether a record's constructor does only what the compiler's own does. Such a record reads
+ * back as it was written, so no value of it needs to be tried.
  */
 final class PlainRecords {
   private PlainRecords() {}
@@ -44,10 +44,6 @@ final class PlainRecords {
     int slot = 1;
     for (RecordComponent component : record.getRecordComponents()) {
       String name = component.getName();
-      List<String> accessor = codeOf(file, name, MethodType.methodType(component.getType()));
-      if (!accessor.equals(List.of("load 0", "GETFIELD " + name, "return"))) {
-        return false;
-      }
       constructor.addAll(List.of("load 0", "load " + slot, "PUTFIELD " + name));
       constructorType = constructorType.appendParameterTypes(component.getType());
       slot += TypeKind.from(component.getType()).slotSize();

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,14 +75,18 @@ public final class RecordCompiler {
     this.record = record;
   }
 
-  /** Compiles a writer, given one for each component. */
+  /** Compiles a writer of what a record's accessors show, given one for each component. */
   public static Writer writer(Class<?> record, List<? extends ComponentWriter> components) {
-    return writer(RecordClass.of(record), components);
+    var compiler = new RecordCompiler(RecordClass.of(record));
+    return compiler.implement(
+        Writer.class, code -> compiler.write(code, components, compiler.record::accessorHandle));
   }
 
-  static Writer writer(RecordClass record, List<? extends ComponentWriter> components) {
+  /** Compiles a writer of what a record holds, which an accessor might mask or round. */
+  static Writer fieldWriter(RecordClass record, List<? extends ComponentWriter> components) {
     var compiler = new RecordCompiler(record);
-    return compiler.implement(Writer.class, code -> compiler.write(code, components));
+    return compiler.implement(
+        Writer.class, code -> compiler.write(code, components, record::fieldHandle));
   }
 
   static Reader reader(RecordClass record, List<? extends ComponentReader> components) {
@@ -89,14 +94,17 @@ public final class RecordCompiler {
     return compiler.implement(Reader.class, code -> compiler.read(code, components));
   }
 
-  private void write(CodeBuilder code, List<? extends ComponentWriter> components) {
+  private void write(
+      CodeBuilder code,
+      List<? extends ComponentWriter> components,
+      IntFunction<MethodHandle> getters) {
     int instance = code.parameterSlot(0);
     int out = code.parameterSlot(1);
     int depth = code.parameterSlot(2);
     code.lconst_0();
     for (int i = 0; i < components.size(); i++) {
       int index = i;
-      MethodHandle accessor = withPlainTypes(record.accessorHandle(index));
+      MethodHandle accessor = withPlainTypes(getters.apply(index));
       load(code, components.get(index), ComponentWriter.class);
       load(code, accessor, MethodHandle.class).aload(instance);
       invoke(code, accessor, thrown -> record.cannotRead(index, thrown)).aload(out);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.wire.Decoder;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.IdentityHashMap;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -140,18 +142,63 @@ class CodecTest {
   }
 
   @Test
-  void aValueThatItsAccessorWouldChangeAgainIsRefused() {
+  void aRecordKeepsItsFieldsWhateverItsAccessorsShow() {
+    record Sale(String card, long price) {
+      @Override
+      public String card() {
+        return "****" + card.substring(card.length() - 4);
+      }
+
+      @Override
+      public long price() {
+        return Math.max(0, price);
+      }
+    }
     record Taxed(long price) {
-      @SuppressWarnings("UnusedMethod") // The codec calls it.
       @Override
       public long price() {
         return price + 1;
       }
     }
+    var sale = new Sale("4111111111111111", -500);
 
-    assertThat(new Taxed(1).price()).isEqualTo(2);
-    assertThatThrownBy(() -> Codec.of(Taxed.class).encode(new Taxed(1)))
-        .hasMessageContaining("would read back as another value");
+    Sale read = reread(sale, Sale.class);
+
+    assertThat(read).isEqualTo(sale);
+    assertThat(read.card()).isEqualTo("****1111");
+    assertThat(read.price()).isZero();
+    assertThat(reread(new Taxed(1), Taxed.class).price()).isEqualTo(2);
+  }
+
+  @Test
+  void aSortedMapThatWouldFindOtherKeysIsRefused() {
+    record Guests(Map<String, Long> byName) {}
+    record Parties(List<Optional<Map<Long, Guests>>> all) {}
+    record Book(Map<BigDecimal, Long> byPrice) {}
+    var guests = new Guests(ignoringCase(Map.of("Ann", 1L)));
+    var parties = new Parties(List.of(Optional.of(Map.of(1L, guests))));
+    var book = new Book(new TreeMap<>(Map.of(BigDecimal.ONE, 1L)));
+
+    assertThatThrownBy(() -> Codec.of(Parties.class).encode(parties))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("sorted map in Guests.byName");
+    assertThatThrownBy(() -> Codec.of(Book.class).encode(book))
+        .hasMessageContaining("sorted map in Book.byPrice");
+  }
+
+  @Test
+  void aSortedMapIsStoredIfItsOrderAgreesWithEqualsOrItsRecordSortsItAgain() {
+    record Guests(Map<String, Long> byName, Map<Long, Long> newestFirst) {
+      Guests {
+        byName = ignoringCase(byName);
+      }
+    }
+    var newestFirst = new TreeMap<>(Map.of(1L, 0L, 2L, 0L)).descendingMap();
+
+    Guests read = reread(new Guests(Map.of("Ann", 1L), newestFirst), Guests.class);
+
+    assertThat(read.byName.get("ann")).isEqualTo(1L);
+    assertThat(read.newestFirst.keySet()).containsExactly(2L, 1L);
   }
 
   @Test
@@ -212,6 +259,12 @@ class CodecTest {
   void aTypeThatCannotBeStoredIsRefusedWhenItIsDeclared() {
     assertThatThrownBy(() -> Codec.of(Unstorable.class))
         .hasMessageContaining("java.lang.Thread cannot be stored");
+  }
+
+  private static Map<String, Long> ignoringCase(Map<String, Long> entries) {
+    var map = new TreeMap<String, Long>(String.CASE_INSENSITIVE_ORDER);
+    map.putAll(entries);
+    return map;
   }
 
   private static byte[] withoutSchema(byte[] encoded) {
