@@ -29,9 +29,12 @@ final class HashedRows implements RowSet {
   private long cleaningBytes;
 
   /**
-   * When eviction last met a chunk of which the store had nothing. Later chunks are newer still.
+   * When eviction last met a chunk of which the store had nothing. Later writes are newer still.
    */
   private long stuckAtApplied;
+
+  /** How many chunks reach to the last row that the store already had when it was appended. */
+  private int chunksThroughStored;
 
   HashedRows(Key prefix, KeyHash hash) {
     this.hash = hash;
@@ -62,6 +65,7 @@ final class HashedRows implements RowSet {
       log.overwrite(former, value, stamp);
     } else {
       index.put((int) hashed, former, log.append(key, hashed, value, stamp));
+      noteAppended(stamp, applied);
     }
     liveBytes += (value == null ? 0 : bytes) - formerBytes;
     clean(Math.max(bytes, formerBytes), applied);
@@ -110,7 +114,7 @@ final class HashedRows implements RowSet {
 
   @Override
   public int nextToEvict(long applied) {
-    return applied == stuckAtApplied ? -1 : 0;
+    return applied == stuckAtApplied && chunksThroughStored == 0 ? -1 : 0;
   }
 
   /** That is the oldest chunk, once the store has the first row of the next. */
@@ -174,12 +178,20 @@ final class HashedRows implements RowSet {
       if (log.stamp(record) >= applied
           || (log.hasValue(record) && (keepsValues || log.wasRead(record)))) {
         index.put((int) log.hash(record), record, log.appendCopy(record));
+        noteAppended(log.stamp(record), applied);
       } else {
         remove(record);
       }
     }
     log.dropFirstChunk();
+    chunksThroughStored = Math.max(0, chunksThroughStored - 1);
     return wasAnyStored;
+  }
+
+  private void noteAppended(long stamp, long applied) {
+    if (stamp < applied) {
+      chunksThroughStored = log.chunkCount();
+    }
   }
 
   private void remove(int record) {

@@ -129,6 +129,14 @@ class TablesTest {
   }
 
   @Test
+  void readsStayWithinTheCacheBehindWritesThatTheStoreLacks() {
+    List<Key> keys = fillScattered();
+    turn(() -> keys.subList(0, 500).forEach(key -> state.write(key, new byte[1_000])));
+
+    turn(() -> assertReadsStayWithinTheCache(keys));
+  }
+
+  @Test
   void aGrowingMapKeepsItsNewRowsUntilTheyHaveBeenRead() {
     cacheBytes = 1 << 20;
     for (long n = 0; n < 100_000; n++) {
@@ -412,6 +420,26 @@ class TablesTest {
     Key first = Layout.qualify(X, QUEUE);
     Key least = Layout.qualify(X, QUEUE.number(number));
     assertThat(store.scannedFrom).noneMatch(from -> from.isIn(first, least));
+  }
+
+  /** Stores a map of ten times the cache, which small values have first made a hashed table. */
+  private List<Key> fillScattered() {
+    cacheBytes = 1 << 20;
+    List<Key> keys = new Random(1).longs(10_000).mapToObj(NAMES::number).toList();
+    for (int bytes : List.of(1, 1_000)) {
+      for (Key key : keys) {
+        turn(() -> state.write(key, new byte[bytes]));
+        applyAll();
+      }
+    }
+    return keys;
+  }
+
+  private void assertReadsStayWithinTheCache(List<Key> keys) {
+    for (Key key : keys) {
+      assertThat(state.get(key)).hasSize(1_000);
+      assertThat(state.weightBytes()).isLessThan(2 * cacheBytes);
+    }
   }
 
   private void miss(long from, long to) {
