@@ -14,7 +14,7 @@ import java.util.Optional;
  * key, path and body gets 422 {@code key_reused}: it must not read the other's reply, and must not
  * run, as it may be the same caller under a new name. A watcher is asked about when it connects,
  * and with the same request every 30 to 60 seconds, so a caller who is no longer known loses the
- * watch.
+ * watch. So is a two-way socket, which is also closed if its caller has become another.
  *
  * <p>A request still runs only once if an upgrade adds or removes the authenticator between its
  * attempts. A reply that was kept with none is given to anybody who repeats its key and request. A
@@ -48,7 +48,9 @@ public interface Authenticator {
      */
     Optional<String> objectId();
 
-    /** Returns a header, whose name may be in either case. */
+    /**
+     * Returns a header, whose name may be in either case. Its lines are joined, as for a handler.
+     */
     Optional<String> header(String name);
 
     /** Returns a parameter of the query. A browser's WebSocket has only this and its cookies. */

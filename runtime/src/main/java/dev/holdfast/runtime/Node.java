@@ -27,6 +27,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.RuntimeStats;
 import dev.holdfast.runtime.reply.ReplyNotifier;
+import dev.holdfast.runtime.reply.WaitingPlaces;
 import dev.holdfast.runtime.request.Ingress;
 import dev.holdfast.runtime.shard.Shards;
 import dev.holdfast.runtime.socket.EntrySocket;
@@ -109,11 +110,16 @@ public final class Node {
    * to run if the client gives up, so that the request is dropped unless its turn has begun.
    */
   public Runnable submit(ObjectRequest request, Consumer<Response> done) {
+    return submit(request, WaitingPlaces.UNLIMITED, done);
+  }
+
+  /** The same for a client that needs one of {@code places} if its reply is deferred. */
+  public Runnable submit(ObjectRequest request, WaitingPlaces places, Consumer<Response> done) {
     if (request.isListing()) {
       new Lister(replicator.map(), ingress::submit, done).fill(PageQuery.read(request));
       return () -> {};
     }
-    return ingress.submit(request, done);
+    return ingress.submit(request, places, done);
   }
 
   /** For any thread: returns a 429 if the request is part of a crowd that is shed, or else null. */

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.app;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the entry node knows of a request beyond its target and body. Few routes ask for it. */
 public interface RequestHead {
@@ -20,6 +21,16 @@ public interface RequestHead {
 
   /** Returns the value of each header of this name. */
   List<String> headerLines(String name);
+
+  /**
+   * Returns a header as all of an application reads it: its lines joined, or null if it has none.
+   */
+  default @Nullable String joinedHeader(String name) {
+    List<String> lines = headerLines(name);
+    return lines.isEmpty()
+        ? null
+        : String.join(name.equalsIgnoreCase("cookie") ? "; " : ", ", lines);
+  }
 
   /** Returns the IP address at the other end of the connection. */
   String clientAddress();

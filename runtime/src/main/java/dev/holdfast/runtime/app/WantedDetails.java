@@ -44,10 +44,6 @@ record WantedDetails(List<String> names) {
   }
 
   private static @Nullable String valueOf(String name, RequestHead head) {
-    if (name.equals(CLIENT_ADDRESS)) {
-      return head.clientAddress();
-    }
-    List<String> lines = head.headerLines(name);
-    return lines.isEmpty() ? null : String.join(name.equals("cookie") ? "; " : ", ", lines);
+    return name.equals(CLIENT_ADDRESS) ? head.clientAddress() : head.joinedHeader(name);
   }
 }

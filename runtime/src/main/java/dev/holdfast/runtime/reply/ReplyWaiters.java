@@ -41,7 +41,7 @@ public final class ReplyWaiters {
   private final Clock clock;
   private final long deadlineNanos;
   private final Map<ReplyId, Wait> waits = new LinkedHashMap<>();
-  private final Map<ObjectAddress, Long> bytesByObject = new HashMap<>();
+  private final Map<ObjectAddress, Held> heldByObject = new HashMap<>();
   private final NavigableSet<Wait> byNextPoll =
       new TreeSet<>(
           Comparator.<Wait>comparingLong(it -> it.pollAtNanos).thenComparingLong(it -> it.number));
@@ -66,7 +66,12 @@ public final class ReplyWaiters {
     }
   }
 
-  private record Client(Consumer<Response> done, long number, int weightBytes) {}
+  private record Client(
+      Consumer<Response> done, long number, int weightBytes, WaitingPlaces places) {}
+
+  private record Held(int places, long bytes) {
+    static final Held NOTHING = new Held(0, 0);
+  }
 
   /** Makes the waiting room of the node {@code self}. */
   public ReplyWaiters(NodeId self, ShardMap map, Forwarder forwarder, Clock clock, Limits limits) {
@@ -83,17 +88,19 @@ public final class ReplyWaiters {
    * Answers a request whose response was an {@link Interim}, exactly once and perhaps inline.
    * Returns what to run if its client gives up.
    */
-  public Runnable add(ObjectRequest request, Response interim, Consumer<Response> done) {
+  public Runnable add(
+      ObjectRequest request, Response interim, WaitingPlaces places, Consumer<Response> done) {
     // No object's clients may hold more than they leave free for the others.
-    if (bytesByObject.getOrDefault(request.object(), 0L) + request.weightBytes() > freeBytes) {
+    Held held = heldByObject.getOrDefault(request.object(), Held.NOTHING);
+    if (held.bytes + request.weightBytes() > freeBytes || held.places >= places.free()) {
       done.accept(Interim.TRY_AGAIN);
       return () -> {};
     }
-    var client = new Client(done, ++waitsMade, request.weightBytes());
+    var client = new Client(done, ++waitsMade, request.weightBytes(), places);
     var reply = new ReplyId(request.object(), Interim.idOf(interim));
     Wait wait = waits.computeIfAbsent(reply, _ -> new Wait(reply, client.number, clock.nanos()));
     wait.clients.add(client);
-    charge(reply.object(), client.weightBytes);
+    charge(reply.object(), client, 1);
     if (wait.clients.size() == 1) {
       poll(wait);
     }
@@ -169,7 +176,7 @@ public final class ReplyWaiters {
 
   private void dismiss(Wait wait, Client client, Response response) {
     if (wait.clients.remove(client)) {
-      charge(wait.reply.object(), -client.weightBytes);
+      charge(wait.reply.object(), client, -1);
       if (wait.clients.isEmpty()) {
         waits.remove(wait.reply);
         byNextPoll.remove(wait);
@@ -178,8 +185,14 @@ public final class ReplyWaiters {
     }
   }
 
-  private void charge(ObjectAddress object, long bytes) {
+  private void charge(ObjectAddress object, Client client, int sign) {
+    long bytes = (long) sign * client.weightBytes;
     freeBytes -= bytes;
-    bytesByObject.merge(object, bytes, (held, more) -> held + more == 0 ? null : held + more);
+    client.places.addWaiting(sign);
+    heldByObject.merge(
+        object,
+        new Held(sign, bytes),
+        (held, _) ->
+            held.places + sign == 0 ? null : new Held(held.places + sign, held.bytes + bytes));
   }
 }

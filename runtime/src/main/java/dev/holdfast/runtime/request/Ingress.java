@@ -11,6 +11,7 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.reply.Interim;
 import dev.holdfast.runtime.reply.ReplyWaiters;
+import dev.holdfast.runtime.reply.WaitingPlaces;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,11 +34,16 @@ public final class Ingress {
 
   /** Answers a request exactly once, perhaps inline. Returns what to run if its client gives up. */
   public Runnable submit(ObjectRequest request, Consumer<Response> done) {
+    return submit(request, WaitingPlaces.UNLIMITED, done);
+  }
+
+  /** The same for a client that needs one of {@code places} if its reply is deferred. */
+  public Runnable submit(ObjectRequest request, WaitingPlaces places, Consumer<Response> done) {
     ObjectRequest keyed =
         request.readOnly() || request.idempotencyKey() != null
             ? request
             : request.withKey(keyPrefix + Long.toString(++keysMade, Character.MAX_RADIX), false);
-    var submission = new Submission(keyed, done);
+    var submission = new Submission(keyed, places, done);
     submission.cancel = forwarder.carry(new Invocation.Request(keyed), submission);
     return submission;
   }
@@ -45,12 +51,14 @@ public final class Ingress {
   /** A request that is with the forwarder, and then with the waiters if its reply is put off. */
   private final class Submission implements Consumer<Outcome>, Runnable {
     private final ObjectRequest request;
+    private final WaitingPlaces places;
     private final Consumer<Response> done;
     private Runnable cancel = () -> {};
     private boolean cancelled;
 
-    Submission(ObjectRequest request, Consumer<Response> done) {
+    Submission(ObjectRequest request, WaitingPlaces places, Consumer<Response> done) {
       this.request = request;
+      this.places = places;
       this.done = done;
     }
 
@@ -58,7 +66,7 @@ public final class Ingress {
     public void accept(Outcome outcome) {
       Response response = responseTo(outcome);
       if (Interim.is(response) && !cancelled) {
-        cancel = waiters.add(request, response, done);
+        cancel = waiters.add(request, response, places, done);
       } else {
         done.accept(response);
       }

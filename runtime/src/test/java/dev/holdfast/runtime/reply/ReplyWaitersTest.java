@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,35 @@ class ReplyWaitersTest {
   }
 
   @Test
+  void oneObjectsCrowdTakesHalfOfTheConnectionsAndGivesThemBack() {
+    var free = new AtomicInteger(10);
+    var places =
+        new WaitingPlaces() {
+          @Override
+          public int free() {
+            return free.get();
+          }
+
+          @Override
+          public void addWaiting(int change) {
+            free.addAndGet(-change);
+          }
+        };
+    var request =
+        new ObjectRequest(new ObjectAddress("thing", "hot"), "POST", "/", new byte[0], "k", true);
+    Response interim = Interim.of(new PendingReply("r"));
+
+    List<Runnable> crowd =
+        IntStream.range(0, 20)
+            .mapToObj(_ -> waiters.add(request, interim, places, answers::add))
+            .toList();
+
+    assertThat(answers).hasSize(15).containsOnly(Interim.TRY_AGAIN);
+    crowd.forEach(Runnable::run);
+    assertThat(free).hasValue(10);
+  }
+
+  @Test
   void anOverloadedObjectRefusesNewWorkButNotAQuestionAboutAReply() {
     ObjectRequest write = rig.post("x", _ -> "done");
     var _ = rig.a.submit(write);
@@ -56,6 +86,7 @@ class ReplyWaitersTest {
 
   private Runnable add(String id, int number) {
     var request = new ObjectRequest(new ObjectAddress("thing", id), "POST", "/", BODY, "k", true);
-    return waiters.add(request, Interim.of(new PendingReply("r" + number)), answers::add);
+    return waiters.add(
+        request, Interim.of(new PendingReply("r" + number)), WaitingPlaces.UNLIMITED, answers::add);
   }
 }

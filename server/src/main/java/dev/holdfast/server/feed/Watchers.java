@@ -4,6 +4,7 @@ import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Joiner;
+import dev.holdfast.runtime.reply.WaitingPlaces;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
@@ -21,8 +22,11 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All who watch feeds through this node. Any thread may use it. */
-public final class Watchers implements AutoCloseable {
+/**
+ * All who watch feeds through this node, and the places that they share with all others who keep a
+ * connection for long: two-way sockets, and clients that wait for a reply. Any thread may use it.
+ */
+public final class Watchers implements WaitingPlaces, AutoCloseable {
   /**
    * What has happened since the node started.
    *
@@ -50,6 +54,7 @@ public final class Watchers implements AutoCloseable {
 
   private final int watchersMax;
   private final SocketBudget clients;
+  private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicInteger dealt = new AtomicInteger();
   private final BiConsumer<Routed.ToFeed, Joiner> relay;
   private final List<Pusher> pushers;
@@ -99,6 +104,16 @@ public final class Watchers implements AutoCloseable {
     return watchersMax - places.availablePermits();
   }
 
+  @Override
+  public int free() {
+    return leavesRoomForCalls() || clients.hasRoomForCall() ? unclaimed() : 0;
+  }
+
+  @Override
+  public void addWaiting(int change) {
+    waiting.addAndGet(change);
+  }
+
   public Counters counters() {
     return counters;
   }
@@ -128,7 +143,7 @@ public final class Watchers implements AutoCloseable {
    */
   public boolean admit(Channel channel, Handshake handshake, WatchRequest request) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
-    if (!clients.hasRoomForWatcher(clients.taken() - connected()) || !places.tryAcquire()) {
+    if (unclaimed() <= 0 || !leavesRoomForCalls() || !places.tryAcquire()) {
       pushers.forEach(Pusher::onCrowded);
       handshake.refuse(channel, Problems.OVERLOADED);
       return false;
@@ -142,6 +157,18 @@ public final class Watchers implements AutoCloseable {
   /** Frees the place of a socket that was admitted, and is no watcher's. */
   public void release() {
     places.release();
+  }
+
+  /**
+   * Of the connections that WebSockets must leave, waiting clients may take half, so that a full
+   * audience ends no wait. The other half is always for requests.
+   */
+  private int unclaimed() {
+    return (watchersMax + clients.max()) / 2 - connected() - waiting.get();
+  }
+
+  private boolean leavesRoomForCalls() {
+    return clients.hasRoomForWatcher(clients.taken() - connected() - waiting.get());
   }
 
   private void take(

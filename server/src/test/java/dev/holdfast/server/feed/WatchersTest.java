@@ -107,6 +107,19 @@ class WatchersTest {
   }
 
   @Test
+  void watchersAndWaitingClientsShareTheirPlaces() throws Exception {
+    start();
+    int free = watchers.free();
+    watching();
+    assertThat(watchers.free()).isEqualTo(free - 1);
+
+    watchers.addWaiting(free - 1);
+    assertThat(new Client(UPGRADE).head).contains(" 429 ");
+    watchers.addWaiting(-1);
+    assertThat(new Client(UPGRADE).head).contains(" 101 ");
+  }
+
+  @Test
   void aNodeAgreesToItsOwnProtocolAlone() throws Exception {
     start();
     assertThat(new Client(UPGRADE + "Sec-WebSocket-Protocol: other\r\n").head)
