@@ -55,3 +55,8 @@ class Secret:
         draft = s.file.with_suffix(".new")
         draft.write_text(text)
         draft.rename(s.file)
+
+
+def knows(rig, token):
+    """The statuses that the nodes give to a member's request with this token."""
+    return {rig.ask(n, "GET", f"/private/a/me.js?token={token}")[0] for n in rig.up()}
