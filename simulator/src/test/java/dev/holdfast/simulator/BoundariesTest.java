@@ -84,7 +84,7 @@ class BoundariesTest {
                 "it makes a thread or waits for one",
                 call ->
                     call.getTargetOwner().getName().matches(threads)
-                        && !call.getName().equals("currentThread")))
+                        && !call.getName().matches("currentThread|[gs]etContextClassLoader")))
         .check(CODE);
   }
 

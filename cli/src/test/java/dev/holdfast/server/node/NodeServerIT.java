@@ -26,6 +26,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -212,11 +214,14 @@ class NodeServerIT {
   @Test
   void aNodeThatCannotStartSaysWhy() throws Exception {
     Files.writeString(folder.resolve("text.jar"), "not a jar");
+    new JarOutputStream(Files.newOutputStream(folder.resolve("empty.jar")), new Manifest()).close();
 
     assertThatThrownBy(() -> NodeServer.start(config(0, "absent.jar")))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("absent.jar does not exist");
     assertThatThrownBy(() -> NodeServer.start(config(0, "text.jar")))
+        .hasMessageContaining("text.jar is not a whole jar");
+    assertThatThrownBy(() -> NodeServer.start(config(0, "empty.jar")))
         .hasMessageContaining("must name exactly one class");
     assertThatThrownBy(() -> NodeServer.start(config(0, "app")))
         .hasMessageContaining("cannot listen on 127.0.0.1:" + (basePort + 1));
