@@ -2,20 +2,21 @@ package dev.holdfast.bench;
 
 import dev.holdfast.bench.cluster.Events;
 import dev.holdfast.bench.cluster.Monitor;
+import dev.holdfast.bench.cluster.Standstills;
 import dev.holdfast.bench.plan.Dates;
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.record.Fact;
+import dev.holdfast.bench.record.Facts;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.report.Progress;
+import dev.holdfast.bench.team.Team;
+import java.io.IOException;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The first worker's own part: it watches the servers, causes the events and shows progress. */
 record Conductor(
-    Plan plan,
-    RunClock clock,
-    Progress progress,
-    Monitor monitor,
-    Events events,
-    boolean stopsOnMiss)
+    Plan plan, Team team, Progress progress, Monitor monitor, Events events, boolean stopsOnMiss)
     implements Part {
   /** The run was broken off, since its p99 could no longer meet the goal. */
   static final class GoalMissedException extends RuntimeException {
@@ -55,6 +56,7 @@ record Conductor(
 
   @Override
   public void run() throws InterruptedException {
+    var clock = team.clock();
     monitor.begin();
     events.start(clock, plan.warmupSeconds());
     for (int second = 0; second < plan.totalSeconds(); second++) {
@@ -73,5 +75,17 @@ record Conductor(
   public long list() {
     System.out.println("Checking every answer against the final state");
     return 0;
+  }
+
+  /** Tells every auditor when no charge could be made. */
+  @Override
+  public void catchUp(long hotVersion) throws IOException {
+    var standstills = new Standstills(events.outcomes(), plan.warmupSeconds());
+    var facts = new Facts();
+    Stream.concat(standstills.ofProvider().stream(), standstills.ofMajority().stream())
+        .forEach(span ->
+            facts.add(Plan.HOT_SHOW, new Fact.Standstill(span.fromMicros(), span.toMicros())));
+    var blocks = facts.takeBlocks();
+    for (int worker = 0; worker < plan.workers(); worker++) team.sendFacts(worker, blocks);
   }
 }

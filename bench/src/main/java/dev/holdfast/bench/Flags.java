@@ -37,11 +37,13 @@ final class Flags {
     for (var kind : Event.Kind.values()) {
       if (!kind.label().equals(parts.group(2))) continue;
       boolean hasAmount = parts.group(3) != null;
-      if (kind == Event.Kind.SURGE ? !hasAmount : hasAmount && kind != Event.Kind.ADD_NODES) {
+      boolean needsAmount = kind == Event.Kind.SURGE || kind == Event.Kind.TAKE_CORES;
+      if (needsAmount ? !hasAmount : hasAmount && kind != Event.Kind.ADD_NODES) {
         throw new TypeConversionException(
             "'"
                 + text
-                + "': surge needs an amount, as in surge=3x, and only add-nodes may have one");
+                + "': surge and take-cores need an amount, as in surge=3x, and add-nodes may have"
+                + " one");
       }
       double amount = hasAmount ? Double.parseDouble(parts.group(3)) : 1;
       return new Event(

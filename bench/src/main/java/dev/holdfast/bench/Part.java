@@ -36,7 +36,7 @@ interface Part {
     return 0;
   }
 
-  default void catchUp(long hotVersion) throws InterruptedException {}
+  default void catchUp(long hotVersion) throws IOException, InterruptedException {}
 
   /** Checks the newest facts, and returns whether it is worth waiting for more. */
   default boolean weighFacts() throws InterruptedException {

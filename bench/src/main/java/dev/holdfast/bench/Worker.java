@@ -53,6 +53,7 @@ final class Worker {
       System.out.println(e.getMessage());
       return e.exitCode;
     }
+    Report.keepWrongs(results.findings(), out);
     return Report.publish(results.toJson(), out);
   }
 
@@ -76,8 +77,7 @@ final class Worker {
       var dates = new Dates(plan);
       Supplier<String> onSale = () -> names.of(dates.showAt(team.clock().micros()));
       var events = new Events(target, workload.target.events(), workload.target.overlap, onSale);
-      var conductor =
-          new Conductor(plan, team.clock(), progress, monitor, events, workload.stopsOnMiss());
+      var conductor = new Conductor(plan, team, progress, monitor, events, workload.stopsOnMiss());
       play(conductor, team, plan, children);
       hub.awaitGoodbyes();
       var remarks = new ArrayList<>(workload.remarks(plan));

@@ -2,14 +2,21 @@ package dev.holdfast.bench.audit;
 
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.record.Check;
+import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.HoldState;
+import java.util.List;
 
 /**
- * Checks that no hold expired early or after a timely 200, and that none was found held over a
- * second late without a cause of doubt of its own.
+ * Checks that no hold expired early, after a timely 200 or with no charge sent, and that none was
+ * found held over a second late without a cause of doubt of its own.
  */
-record ExpiryAudit(Chronology chronology, Doubts doubts, long holdMicros, Complaints wrong) {
+record ExpiryAudit(
+    Chronology chronology,
+    Doubts doubts,
+    List<Fact.Standstill> standstills,
+    long holdMicros,
+    Complaints wrong) {
   /** The owner's clock and the benchmark's may disagree by this much over one hold's time. */
   private static final long CLOCK_SLACK_MICROS = 20_000;
 
@@ -21,7 +28,10 @@ record ExpiryAudit(Chronology chronology, Doubts doubts, long holdMicros, Compla
   void check(ListedHold hold) {
     if (hold.buyer == Buyer.STRANGER || Buyer.isPreloaded(hold.buyer)) return;
     long madeAfter = Math.max(Buyer.dueMicros(hold.buyer), chronology.notBefore(hold.heldAt));
-    if (hold.state == HoldState.EXPIRED) checkExpiry(hold, madeAfter);
+    if (hold.state == HoldState.EXPIRED) {
+      checkExpiry(hold, madeAfter);
+      checkCharged(hold, madeAfter);
+    }
     checkLateness(hold, madeAfter);
   }
 
@@ -35,6 +45,24 @@ record ExpiryAudit(Chronology chronology, Doubts doubts, long holdMicros, Compla
       wrong.accept(
           Check.EXPIRY_AFTER_A_TIMELY_200,
           hold + " was answered " + spare / 1000 + " ms before its time");
+    }
+  }
+
+  /** A show that cannot send a hold's charge in time should not have granted the hold. */
+  private void checkCharged(ListedHold hold, long madeAfter) {
+    long madeBy = chronology.notAfter(hold.heldAt);
+    long dueBy = Math.min(madeBy, chronology.notAfter(hold.endedAt) - holdMicros) + holdMicros;
+    // Each worker has a provider, and another's may have had an earlier attempt.
+    if (hold.lateChargeMicros <= dueBy
+        || hold.attempts.stream().anyMatch(it -> it.cameMicros() <= dueBy)) return;
+    if (standstills.stream()
+        .anyMatch(it -> it.fromMicros() <= dueBy && madeAfter <= it.toMicros())) {
+      wrong.excuse("holds expired uncharged, in an outage");
+    } else {
+      wrong.accept(
+          Check.EXPIRY_WITH_NO_CHARGE,
+          "%s was due at %d ms, and first charged at %d ms"
+              .formatted(hold, dueBy / 1000, hold.lateChargeMicros / 1000));
     }
   }
 

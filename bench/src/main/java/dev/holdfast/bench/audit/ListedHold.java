@@ -26,6 +26,9 @@ final class ListedHold {
   long chargeKey;
   long refundKey;
 
+  /** When its charge first came, if that may have been after its time, or else 0. */
+  long lateChargeMicros;
+
   /** The attempts at its charge, in the order in which they came. */
   List<Fact.Attempt> attempts = List.of();
 

@@ -3,6 +3,7 @@ package dev.holdfast.bench.audit;
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Buyer;
 import dev.holdfast.bench.plan.Hashes;
+import dev.holdfast.bench.record.Check;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.wire.Body;
 import dev.holdfast.bench.wire.HoldState;
@@ -15,7 +16,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /**
  * Reads the final state of shows and accounts through the public API, from whichever nodes answer.
@@ -57,6 +57,7 @@ final class Lister {
         var state = HoldState.parse(record.state);
         if (state == null || record.hold == null || record.heldAt <= after) {
           wrong.accept(
+              Check.MALFORMED,
               "the listing after " + after + " has a record that is malformed or out of order");
           continue;
         }
@@ -112,7 +113,7 @@ final class Lister {
     return tickets;
   }
 
-  private Body awaitRest(String path, Consumer<String> wrong)
+  private Body awaitRest(String path, Complaints wrong)
       throws InterruptedException, UnreadableException {
     var counts = read(path, wrong);
     long deadline = System.nanoTime() + PATIENCE.toNanos();
@@ -135,7 +136,7 @@ final class Lister {
     }
   }
 
-  private Body read(String path, Consumer<String> wrong)
+  private Body read(String path, Complaints wrong)
       throws InterruptedException, UnreadableException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (System.nanoTime() - deadline < 0 && !gaveUp) {
@@ -143,7 +144,9 @@ final class Lister {
       var page = Web.get(node, path, ATTEMPT_TIMEOUT).orElse(null);
       if (page != null && page.status() != 429 && page.status() != 503) {
         if (page.status() != 200)
-          wrong.accept("GET " + path + " was answered " + page.status() + " " + page.text());
+          wrong.accept(
+              Check.MALFORMED,
+              "GET " + path + " was answered " + page.status() + " " + page.text());
         return Body.parse(page.body(), page.body().length);
       }
       if (page == null || page.status() == 503) failed.add(node);

@@ -26,6 +26,7 @@ final class ShowAudit {
   private final Complaints wrong;
   private final List<Fact.Moment> moments = new ArrayList<>();
   private final Doubts doubts = new Doubts();
+  private final List<Fact.Standstill> standstills = new ArrayList<>();
   private Chronology chronology = new Chronology(List.of());
   private final List<Fact.Sighting> sightings = new ArrayList<>();
   private final Set<Long> unansweredBuyers = new HashSet<>();
@@ -60,11 +61,17 @@ final class ShowAudit {
         var hold = history.heldAt(attempt.version());
         if (hold != null) hold.add(attempt);
       }
+      case Fact.LateCharge(long version, long cameMicros) -> {
+        var hold = history.heldAt(version);
+        if (hold != null) hold.lateChargeMicros = cameMicros;
+      }
+      case Fact.Standstill standstill -> standstills.add(standstill);
       case Fact.Mishap mishap -> doubts.accept(mishap);
       case Fact.Refund refund -> acceptRefund(refund);
       case Fact.Arrival arrival -> {
         if (arrival.version() > history.lastVersion()) {
           wrong.accept(
+              Check.WATCHER,
               "a watcher saw version " + arrival.version() + ", which the show does not have");
         }
       }
@@ -82,6 +89,7 @@ final class ShowAudit {
         || hold.buyer != grant.buyer()
         || hold.seats != grant.seats()) {
       wrong.accept(
+          Check.LOST_HOLD,
           "a granted hold is lost: b%d was given %s at version %d, where the show has %s"
               .formatted(
                   grant.buyer(),
@@ -101,7 +109,7 @@ final class ShowAudit {
         || read.state() != hold.stateAt(version).ordinal()
         || read.paidAt() != hold.paidAtAsOf(version)
         || read.endedAt() != hold.endedAtAsOf(version)) {
-      wrong.accept(read + " does not fit " + hold);
+      wrong.accept(Check.UNTRUE_READ, read + " does not fit " + hold);
     }
   }
 
@@ -142,9 +150,9 @@ final class ShowAudit {
         || hold.id != charge.hold()
         || hold.buyer != charge.buyer()
         || hold.seats != charge.seats()) {
-      wrong.accept("a card was charged for a hold that the show lacks: " + charge);
+      wrong.accept(Check.LOST_HOLD, "a card was charged for a hold that the show lacks: " + charge);
     } else if (hold.chargeKey != 0 && hold.chargeKey != charge.key()) {
-      wrong.accept(hold + " was charged under two keys");
+      wrong.accept(Check.CALL_KEY, hold + " was charged under two keys");
     } else {
       hold.chargeKey = charge.key();
     }
@@ -156,9 +164,9 @@ final class ShowAudit {
         || hold.id != refund.hold()
         || hold.endedAt != refund.version()
         || !hold.needsRefund()) {
-      wrong.accept(refund + " has no cause; that version is of " + hold);
+      wrong.accept(Check.UNEXPLAINED_CALL, refund + " has no cause; that version is of " + hold);
     } else if (hold.refundKey != 0 && hold.refundKey != refund.key()) {
-      wrong.accept(hold + " was refunded under two keys");
+      wrong.accept(Check.CALL_KEY, hold + " was refunded under two keys");
     } else {
       hold.refundKey = refund.key();
     }
@@ -188,24 +196,26 @@ final class ShowAudit {
   void conclude(long listedMicros) {
     chronology = new Chronology(moments);
     moments.stream().mapToLong(Fact.Moment::toMicros).sorted().forEach(doubts::answered);
-    var expiries = new ExpiryAudit(chronology, doubts, holdMicros, wrong);
+    var expiries = new ExpiryAudit(chronology, doubts, standstills, holdMicros, wrong);
     for (var hold : history.holds()) {
       expiries.check(hold);
       // Removed, so that one unanswered request cannot explain two holds.
       if (!hold.granted && !unansweredBuyers.remove(hold.buyer)) {
-        wrong.accept(hold + " exists, though its buyer was not told so");
+        wrong.accept(Check.UNASKED_HOLD, hold + " exists, though its buyer was not told so");
       }
       if (lacksCall(hold)) {
         wrong.accept(
+            Check.MISSING_CALL,
             "the provider never got the "
                 + (hold.chargeKey == 0 ? "charge" : "refund")
                 + " for "
                 + hold);
       }
-      if (!hasCause(hold, listedMicros)) wrong.accept(hold + " had no cause to end up so");
+      if (!hasCause(hold, listedMicros))
+        wrong.accept(Check.UNEXPLAINED_END, hold + " had no cause to end up so");
     }
     long[] ids = history.holds().stream().mapToLong(hold -> hold.id).toArray();
-    if (hasDuplicates(ids)) wrong.accept("two holds have the same id");
+    if (hasDuplicates(ids)) wrong.accept(Check.HISTORY, "two holds have the same id");
     Replay.check(history, sightings, wrong);
   }
 

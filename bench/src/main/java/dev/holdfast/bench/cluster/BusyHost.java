@@ -15,22 +15,38 @@ import java.util.concurrent.locks.LockSupport;
 public final class BusyHost implements AutoCloseable {
   private static final long PERIOD_NANOS = 1_000_000;
   private static final String NOT_ALLOWED =
-      "--busy-host needs Linux, and the right to run real-time threads (CAP_SYS_NICE)";
+      "taking cores needs Linux, and the right to run real-time threads (CAP_SYS_NICE)";
 
-  private final List<Integer> cores = Machine.cores();
+  private final List<Integer> cores;
+  private final boolean whole;
   private final long startNanos = System.nanoTime();
   private final LongAdder takenNanos = new LongAdder();
   private volatile boolean closed;
 
-  private BusyHost() {}
+  private BusyHost(List<Integer> cores, boolean whole) {
+    this.cores = cores;
+    this.whole = whole;
+  }
 
   public static BusyHost start() throws IOException {
-    var host = new BusyHost();
+    return start(new BusyHost(Machine.cores(), false));
+  }
+
+  private static BusyHost start(BusyHost host) throws IOException {
     if (host.cores.isEmpty() || !host.cores.stream().allMatch(host::occupy)) {
       host.close();
       throw new IOException(NOT_ALLOWED);
     }
     return host;
+  }
+
+  /** Takes all of some cores' time instead. */
+  static BusyHost takeWhole(int count) throws IOException {
+    var cores = Machine.cores();
+    if (count >= cores.size()) {
+      throw new IOException("cannot take " + count + " cores of " + cores.size());
+    }
+    return start(new BusyHost(cores.subList(cores.size() - count, cores.size()), true));
   }
 
   /** The share of all cores' time that it has really taken. */
@@ -50,7 +66,9 @@ public final class BusyHost implements AutoCloseable {
         .name("busy-host-" + core)
         .start(() -> {
           seized.complete(Scheduler.seize(core));
-          while (!closed) takeHalfPeriod();
+          while (!closed) {
+            if (!whole) takeHalfPeriod();
+          }
         });
     return seized.join();
   }

@@ -59,7 +59,8 @@ final class Culprit implements Cause {
       case ADD_NODES -> {
         for (var node : nodes) cluster.launch(node);
       }
-      case PROVIDER_DOWN, SURGE -> throw new IllegalArgumentException(event + " strikes no node");
+      case PROVIDER_DOWN, SURGE, TAKE_CORES ->
+          throw new IllegalArgumentException(event + " strikes no node");
     }
   }
 
@@ -87,7 +88,7 @@ final class Culprit implements Cause {
       }
       case ROLLING_RESTART -> living();
       case ADD_NODES -> cluster.newNodes((int) event.amount());
-      case PROVIDER_DOWN, SURGE -> List.of();
+      case PROVIDER_DOWN, SURGE, TAKE_CORES -> List.of();
     };
   }
 

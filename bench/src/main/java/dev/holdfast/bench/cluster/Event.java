@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something to do to the cluster, at a time after the warm-up.
  *
- * @param amount how many nodes join, or how many times as large a surge is
+ * @param amount how many nodes join or cores are taken, or how many times as large a surge is
  * @param length how long it lasts, or null for the run's usual outage
  */
 public record Event(Duration at, Kind kind, double amount, @Nullable Duration length) {
@@ -29,11 +29,11 @@ public record Event(Duration at, Kind kind, double amount, @Nullable Duration le
     ROLLING_RESTART,
     ADD_NODES,
     PROVIDER_DOWN,
-    SURGE;
+    SURGE,
+    TAKE_CORES;
 
-    /** Whether the buyers or the provider bring it about, by their own plan. */
-    public boolean isPartOfLoad() {
-      return this == PROVIDER_DOWN || this == SURGE;
+    public boolean strikesNoNode() {
+      return this == PROVIDER_DOWN || this == SURGE || this == TAKE_CORES;
     }
 
     public String label() {

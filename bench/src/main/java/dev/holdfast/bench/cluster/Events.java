@@ -49,7 +49,7 @@ public final class Events {
     var inTurn = new ArrayList<Event>();
     sequences.add(inTurn);
     for (var event : events) {
-      if (overlap || event.kind().isPartOfLoad()) sequences.add(List.of(event));
+      if (overlap || event.kind().strikesNoNode()) sequences.add(List.of(event));
       else inTurn.add(event);
     }
   }
@@ -93,9 +93,8 @@ public final class Events {
   private Event.Outcome follow(Event event, DoubleSupplier seconds)
       throws IOException, InterruptedException {
     var begun =
-        event.kind().isPartOfLoad()
-            ? new Cause.Begun(
-                "no node", List.of(), Duration.ZERO, () -> Thread.sleep(event.outage()))
+        event.kind().strikesNoNode()
+            ? new Cause.Begun("no node", List.of(), Duration.ZERO, () -> sitOut(event))
             : cause.begin(event);
     double start = seconds.getAsDouble() - begun.ago().toNanos() / 1e9;
     System.out.println("--- " + event.kind().label() + ": " + begun.nodes());
@@ -113,6 +112,14 @@ public final class Events {
         whole,
         lookout.shares(),
         event.kind() == Event.Kind.ROLLING_RESTART ? Set.of() : placesOf(begun.victims()));
+  }
+
+  /** The buyers and the provider bring their events about by their own plan. */
+  private static void sitOut(Event event) throws IOException, InterruptedException {
+    try (var _ =
+        event.kind() == Event.Kind.TAKE_CORES ? BusyHost.takeWhole((int) event.amount()) : null) {
+      Thread.sleep(event.outage());
+    }
   }
 
   private Set<Integer> placesOf(List<Node> victims) {

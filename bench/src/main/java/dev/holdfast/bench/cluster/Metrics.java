@@ -15,10 +15,12 @@ record Metrics(Map<String, Double> totals, Map<Double, Double> gateWaitsUpTo) {
   static final String LOG_ENTRIES = "holdfast_log_entries_total";
   static final String REPLICAS = "holdfast_replicas";
   static final String OWNED_SHARDS = "holdfast_owned_shards";
+  static final String PENDING_CALLS = "holdfast_pending_calls";
 
   private static final String GATE_WAIT = "holdfast_gate_wait_seconds_bucket";
   private static final List<String> TOTALS =
-      List.of(CPU_SECONDS, RESIDENT_BYTES, SYNCS, LOG_ENTRIES, REPLICAS, OWNED_SHARDS);
+      List.of(
+          CPU_SECONDS, RESIDENT_BYTES, SYNCS, LOG_ENTRIES, REPLICAS, OWNED_SHARDS, PENDING_CALLS);
   private static final Pattern SAMPLE =
       Pattern.compile("^(\\w+)(\\{.*\\})? (\\S+)", Pattern.MULTILINE);
   private static final Pattern BOUND = Pattern.compile("\\ble=\"([^\"]+)\"");

@@ -91,6 +91,7 @@ public final class Monitor {
     usage.addLog(
         now.get(Metrics.SYNCS) - before.get(Metrics.SYNCS),
         now.get(Metrics.LOG_ENTRIES) - before.get(Metrics.LOG_ENTRIES));
+    usage.setPendingCalls(node.name(), now.get(Metrics.PENDING_CALLS));
     usage.setShare(
         node.name(),
         new Usage.Share((int) now.get(Metrics.REPLICAS), (int) now.get(Metrics.OWNED_SHARDS)));

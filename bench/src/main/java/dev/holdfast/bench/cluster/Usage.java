@@ -11,6 +11,7 @@ public final class Usage {
   private final Map<String, Long> peakBytes = new TreeMap<>();
   private final NavigableMap<Double, Double> gateWaitsUpTo = new TreeMap<>();
   private final Map<String, Share> shares = new TreeMap<>();
+  private final Map<String, Double> pendingCalls = new TreeMap<>();
   private double loadCpuSeconds;
   private double stealSeconds;
   private double syncs;
@@ -28,6 +29,7 @@ public final class Usage {
         stretch.peakBytes.forEach((name, bytes) -> sum.peakBytes.merge(name, bytes, Math::max));
         stretch.gateWaitsUpTo.forEach(sum::addGateWaits);
         sum.shares.putAll(stretch.shares);
+        sum.pendingCalls.putAll(stretch.pendingCalls);
         sum.addLoad(stretch.loadCpuSeconds);
         sum.addSteal(stretch.stealSeconds);
         sum.addLog(stretch.syncs, stretch.logEntries);
@@ -43,6 +45,10 @@ public final class Usage {
 
   synchronized void setShare(String name, Share share) {
     shares.put(name, share);
+  }
+
+  synchronized void setPendingCalls(String name, double calls) {
+    pendingCalls.put(name, calls);
   }
 
   synchronized void addLoad(double seconds) {
@@ -78,6 +84,11 @@ public final class Usage {
   /** NaN here, and below, means that the servers gave no such figure. */
   public synchronized double totalCpuSeconds() {
     return cpuSeconds.values().stream().reduce(Double::sum).orElse(Double.NaN);
+  }
+
+  /** The sum of what each node last reported. */
+  public synchronized double pendingCalls() {
+    return pendingCalls.values().stream().reduce(Double::sum).orElse(Double.NaN);
   }
 
   public synchronized double loadCpuSeconds() {

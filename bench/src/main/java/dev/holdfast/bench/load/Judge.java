@@ -59,11 +59,15 @@ final class Judge {
     // An account has no version, but its list only grows.
     long version = body.tickets == null ? body.version : body.tickets.size();
     if (!accept(call, status, body)) {
-      recorder.findings().wrong(request + " was answered " + status + " " + buffer);
+      recorder
+          .findings()
+          .wrong(Check.MALFORMED, request + " was answered " + status + " " + buffer);
     } else if (version < call.versionBefore + (granted ? 1 : 0)) {
       recorder
           .findings()
-          .wrong(request + " was sent after version " + call.versionBefore + " but got " + buffer);
+          .wrong(
+              Check.STALE_ANSWER,
+              request + " was sent after version " + call.versionBefore + " but got " + buffer);
     } else {
       newestVersions[request.object()] = Math.max(newestVersions[request.object()], version);
       noteMoment(call, body.version);

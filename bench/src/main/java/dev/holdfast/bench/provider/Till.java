@@ -6,6 +6,7 @@ import dev.holdfast.bench.plan.Hashes;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.ShowNames;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Check;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Measure;
 import dev.holdfast.bench.wire.Body;
@@ -119,7 +120,8 @@ final class Till {
         || !(refund || path.endsWith("/charges"))) {
       loop.recorder()
           .findings()
-          .wrong("the provider got " + path + " with key " + key + " and " + buffer);
+          .wrong(
+              Check.MALFORMED, "the provider got " + path + " with key " + key + " and " + buffer);
     } else if (show == ShowNames.STRANGER) {
       // It is left over from an earlier run on the same cluster, and is answered but not noted.
     } else if (refund) {
@@ -157,6 +159,9 @@ final class Till {
           .findings()
           .timeline()
           .record(Traffic.of(show), Measure.CHARGE_LAG, Buyer.dueMicros(buyer), now);
+      if (now - Buyer.dueMicros(buyer) > setup.plan().holdMillis(show) * 1000L) {
+        recorder.note(show, new Fact.LateCharge(body.version, now));
+      }
     }
   }
 

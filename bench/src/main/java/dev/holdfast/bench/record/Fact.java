@@ -42,6 +42,12 @@ public sealed interface Fact {
   /** The provider closed a new connection unread, because it had too many. */
   record TurnedAway(long atMicros) implements Mishap {}
 
+  /** A provider first heard of a hold's charge more than a hold's time after its buyer was due. */
+  record LateCharge(long version, long cameMicros) implements Fact {}
+
+  /** No charge could be made between two times, for want of the provider or of a majority. */
+  record Standstill(long fromMicros, long toMicros) implements Fact {}
+
   record Refund(long version, long hold, long key) implements Fact {}
 
   /** A version was the show's at some moment between two times. The first is 0 if it is unknown. */

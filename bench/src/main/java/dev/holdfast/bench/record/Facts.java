@@ -48,6 +48,8 @@ public final class Facts {
       case Fact.NewEpoch f -> put(begin(15, show), f.fromMicros(), f.toMicros());
       case Fact.Outage f -> put(begin(16, show), f.atMicros());
       case Fact.TurnedAway f -> put(begin(17, show), f.atMicros());
+      case Fact.LateCharge f -> put(begin(18, show), f.version(), f.cameMicros());
+      case Fact.Standstill f -> put(begin(19, show), f.fromMicros(), f.toMicros());
     }
   }
 
@@ -91,6 +93,8 @@ public final class Facts {
       case 15 -> new Fact.NewEpoch(in.next(), in.next());
       case 16 -> new Fact.Outage(in.next());
       case 17 -> new Fact.TurnedAway(in.next());
+      case 18 -> new Fact.LateCharge(in.next(), in.next());
+      case 19 -> new Fact.Standstill(in.next(), in.next());
       default -> throw new IllegalArgumentException("unknown kind of fact: " + kind);
     };
   }

@@ -1,33 +1,46 @@
 package dev.holdfast.bench.record;
 
 import dev.holdfast.bench.plan.Traffic;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 
 /** All that goes into the report. Findings add up, across threads, processes and machines. */
 public final class Findings {
   /** The count of the objects whose final state no node would give. */
   public static final String UNAUDITED = "objects never read for the audit";
 
-  private static final int EXAMPLES_MAX = 20;
   private static final int EXAMPLES_PER_CHECK_MAX = 4;
-  private static final String WRONG = "wrong";
+  private static final int EXPLANATION_CHARS_MAX = 1000;
+
+  /** Something that the contract forbids. */
+  public record Wrong(Check check, String explanation) {
+    @Override
+    public String toString() {
+      return check.label() + ": " + explanation;
+    }
+  }
 
   private final Timeline timeline = new Timeline();
   private final List<BitSet> answerMillis =
       Stream.generate(BitSet::new).limit(Traffic.values().length).toList();
   private final NodeCounts nodeCounts = new NodeCounts();
   private final Map<String, Long> counts = new TreeMap<>();
+  private final List<Wrong> wrongs = new ArrayList<>();
+  private final Map<Check, Long> wrongCounts = new EnumMap<>(Check.class);
   private final List<String> examples = new ArrayList<>();
 
   public Timeline timeline() {
@@ -73,21 +86,26 @@ public final class Findings {
   }
 
   /** Notes something that the contract forbids, which fails the run. */
-  public void wrong(String explanation) {
-    count(WRONG, 1);
-    addExample(explanation);
+  public void wrong(Check check, String explanation) {
+    add(
+        new Wrong(
+            check,
+            explanation.substring(0, Math.min(explanation.length(), EXPLANATION_CHARS_MAX))));
   }
 
-  /** The same, for a check whose failures are also counted by themselves. */
-  public void wrong(Check check, String explanation) {
-    count(WRONG + ": " + check.label(), 1);
-    wrong(check.label() + ": " + explanation);
+  public List<Wrong> wrongs() {
+    return wrongs;
   }
 
   public long wrongCount() {
-    return counts.getOrDefault(WRONG, 0L);
+    return wrongs.size();
   }
 
+  public Map<Check, Long> wrongCounts() {
+    return wrongCounts;
+  }
+
+  /** The first few of each kind. */
   public List<String> wrongExamples() {
     return examples;
   }
@@ -97,7 +115,14 @@ public final class Findings {
     nodeCounts.add(other.nodeCounts);
     for (int i = 0; i < answerMillis.size(); i++) answerMillis.get(i).or(other.answerMillis.get(i));
     other.counts.forEach(this::count);
-    other.examples.forEach(this::addExample);
+    other.wrongs.forEach(this::add);
+  }
+
+  private void add(Wrong wrong) {
+    wrongs.add(wrong);
+    if (wrongCounts.merge(wrong.check(), 1L, Long::sum) <= EXAMPLES_PER_CHECK_MAX) {
+      examples.add(wrong.toString());
+    }
   }
 
   public byte[] encode() throws IOException {
@@ -114,8 +139,15 @@ public final class Findings {
       out.writeUTF(count.getKey());
       out.writeLong(count.getValue());
     }
-    out.writeInt(examples.size());
-    for (var example : examples) out.writeUTF(example);
+    // A collapsed sale can have millions, much alike, and they must fit in one frame.
+    try (var packed =
+        new DataOutputStream(new BufferedOutputStream(new DeflaterOutputStream(bytes)))) {
+      packed.writeInt(wrongs.size());
+      for (var wrong : wrongs) {
+        packed.writeByte(wrong.check().ordinal());
+        packed.writeUTF(wrong.explanation());
+      }
+    }
     return bytes.toByteArray();
   }
 
@@ -128,22 +160,11 @@ public final class Findings {
       for (int left = in.readInt(); left > 0; left--) answers.set(in.readInt());
     }
     for (int left = in.readInt(); left > 0; left--) findings.count(in.readUTF(), in.readLong());
-    for (int left = in.readInt(); left > 0; left--) findings.addExample(in.readUTF());
-    return findings;
-  }
-
-  private void addExample(String explanation) {
-    if (examples.size() < EXAMPLES_MAX && !hasEnoughLike(explanation)) {
-      examples.add(explanation.substring(0, Math.min(explanation.length(), 1000)));
+    try (var packed = new DataInputStream(new BufferedInputStream(new InflaterInputStream(in)))) {
+      for (int left = packed.readInt(); left > 0; left--) {
+        findings.wrong(Check.values()[packed.readByte()], packed.readUTF());
+      }
     }
-  }
-
-  /** One check that fails all the time must leave room for the examples of the others. */
-  private boolean hasEnoughLike(String explanation) {
-    return Arrays.stream(Check.values())
-        .map(check -> check.label() + ": ")
-        .filter(explanation::startsWith)
-        .anyMatch(label ->
-            examples.stream().filter(it -> it.startsWith(label)).count() >= EXAMPLES_PER_CHECK_MAX);
+    return findings;
   }
 }

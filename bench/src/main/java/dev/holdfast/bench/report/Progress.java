@@ -74,6 +74,8 @@ public final class Progress {
     line.append(
         " own %5s ms | %4s cores"
             .formatted(Text.number(ownLag), Text.number(usage.totalCpuSeconds())));
+    if (plan.payments())
+      line.append(" | %s open calls".formatted(Text.number(usage.pendingCalls())));
     if (retries > 0) line.append(String.format(Locale.ROOT, " | %,d retries", retries));
     System.out.println(line);
     var examples = total.wrongExamples();

@@ -1,6 +1,7 @@
 package dev.holdfast.bench.report;
 
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.wire.Fatal;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +45,14 @@ public final class Report {
     return run.path("unanswered").asLong() + run.path("unaudited").asLong() > 0
         ? Fatal.EXIT_CODE
         : 0;
+  }
+
+  /** Writes every wrong answer to wrong.txt, each on a line that begins with its kind. */
+  public static void keepWrongs(Findings findings, Path folder) throws IOException {
+    Files.createDirectories(folder);
+    Files.write(
+        folder.resolve("wrong.txt"),
+        findings.wrongs().stream().map(it -> it.toString().replace('\n', ' ')).toList());
   }
 
   private String details() {
@@ -93,6 +102,18 @@ public final class Report {
     run.path("events").forEach(this::describeEvent);
     for (var example : run.path("wrongExamples"))
       text.append("WRONG: ").append(example.asString()).append('\n');
+    for (var kind : run.path("wrongByKind").properties()) {
+      line("wrong: " + kind.getKey(), Text.whole(kind.getValue()));
+    }
+    if (run.has("comeback")) text.append("\nThe comeback\n");
+    for (var verdict : run.path("comeback")) {
+      text.append(
+          "  %-8s %s: %s%n"
+              .formatted(
+                  verdict.path("outcome").asString(),
+                  verdict.path("goal").asString(),
+                  verdict.path("figures").asString()));
+    }
     return text.toString();
   }
 

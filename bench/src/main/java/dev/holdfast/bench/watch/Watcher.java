@@ -1,6 +1,7 @@
 package dev.holdfast.bench.watch;
 
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.record.Check;
 import dev.holdfast.bench.record.Fact;
 import dev.holdfast.bench.record.Recorder;
 import dev.holdfast.bench.wire.Fatal;
@@ -119,7 +120,7 @@ final class Watcher {
   }
 
   void wrong(String what) {
-    recorder().findings().wrong("watcher " + number + " on " + node + ": " + what);
+    recorder().findings().wrong(Check.WATCHER, "watcher " + number + " on " + node + ": " + what);
   }
 
   private Recorder recorder() {

@@ -16,6 +16,7 @@ class ExpiryAuditTest {
   private static final int HELD_AT = 1000;
   private static final int HOLD_MILLIS = 2000;
 
+  private final List<Fact.Standstill> standstills = new ArrayList<>();
   private Findings findings;
 
   @Test
@@ -103,6 +104,30 @@ class ExpiryAuditTest {
         .hasSize(1);
   }
 
+  @Test
+  void anExpiryWithNoChargeSentIsWrongThoughTheProviderTurnedConnectionsAway() {
+    var hold = expiredAfter(HOLD_MILLIS);
+    hold.lateChargeMicros = 3_000_000;
+    assertThat(audit(hold, 0)).isEmpty();
+    hold.lateChargeMicros = 3_010_000;
+    assertThat(audit(hold, 0, newEpoch(900), new Fact.TurnedAway(1_500_000)))
+        .singleElement()
+        .asString()
+        .startsWith("expiry with no charge");
+  }
+
+  @Test
+  void onlyAStandstillWithinItsTimeExcusesAnExpiryWithNoChargeSent() {
+    var hold = expiredAfter(HOLD_MILLIS);
+    hold.lateChargeMicros = 8_000_000;
+    standstills.add(new Fact.Standstill(0, 900_000));
+    standstills.add(new Fact.Standstill(3_100_000, 7_000_000));
+    assertThat(audit(hold, 0)).hasSize(1);
+    standstills.add(new Fact.Standstill(2_000_000, 2_100_000));
+    assertThat(audit(hold, 0)).isEmpty();
+    assertThat(findings.counts()).containsEntry("holds expired uncharged, in an outage", 1L);
+  }
+
   private static Fact.NewEpoch newEpoch(long millis) {
     return new Fact.NewEpoch(millis * 1000, (millis + 100) * 1000);
   }
@@ -144,7 +169,11 @@ class ExpiryAuditTest {
     moments.forEach(moment -> doubts.answered(moment.toMicros()));
     findings = new Findings();
     new ExpiryAudit(
-            new Chronology(moments), doubts, HOLD_MILLIS * 1000L, new Complaints(findings, "show"))
+            new Chronology(moments),
+            doubts,
+            standstills,
+            HOLD_MILLIS * 1000L,
+            new Complaints(findings, "show"))
         .check(hold);
     return findings.wrongExamples();
   }

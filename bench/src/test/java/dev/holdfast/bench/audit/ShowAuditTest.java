@@ -187,7 +187,9 @@ class ShowAuditTest {
 
   @Test
   void watcherLagCountsEveryPairOfHoldAndWatcher() {
-    var lag = new WatcherLag(new History(100, lastVersion, listing, _ -> {}));
+    var lag =
+        new WatcherLag(
+            new History(100, lastVersion, listing, new Complaints(new Findings(), "show")));
     var timeline = new Timeline();
     lag.record(new Fact.Arrival(4, 0, 2100, 10), timeline);
     lag.record(new Fact.Arrival(7, 4, 3050, 10), timeline);
@@ -204,7 +206,7 @@ class ShowAuditTest {
       holds.add(new ListedHold(i, buyer, Block.of(i, 1), HoldState.HELD, i, 0, 0));
     }
     var timeline = new Timeline();
-    new WatcherLag(new History(300, 200, holds, _ -> {}))
+    new WatcherLag(new History(300, 200, holds, new Complaints(new Findings(), "show")))
         .record(new Fact.Arrival(200, 0, 1_100_000, 1), timeline);
     var lags = List.of(Measure.WATCHER_LAG);
     assertThat(timeline.sum(Traffic.HOT, lags, 0, 1).getTotalCount()).isEqualTo(98);

@@ -7,9 +7,11 @@ import dev.holdfast.bench.cluster.Event;
 import dev.holdfast.bench.cluster.Usage;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.plan.Traffic;
+import dev.holdfast.bench.record.Check;
 import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.record.Measure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -65,8 +67,25 @@ class ReportTest {
     var findings = new Findings();
     findings.timeline().record(Traffic.HOT, Measure.UNANSWERED, 0, 30_000_000);
     assertThat(Report.publish(results(findings), folder)).isEqualTo(3);
-    findings.wrong("a seat was granted twice");
+    findings.wrong(Check.SEAT_GRANTED_TWICE, "seat 7");
     assertThat(Report.publish(results(Findings.decode(findings.encode())), folder)).isEqualTo(1);
+  }
+
+  @Test
+  void everyWrongAnswerIsCountedAndKeptUnderItsKind() throws IOException {
+    var findings = new Findings();
+    for (int i = 0; i < 500; i++) findings.wrong(Check.LATE_EXPIRY, "hold " + i);
+    findings.wrong(Check.LOST_HOLD, "the last");
+    var total = new Findings();
+    total.add(Findings.decode(findings.encode()));
+
+    Report.keepWrongs(total, folder);
+
+    assertThat(Files.readAllLines(folder.resolve("wrong.txt")))
+        .hasSize(501)
+        .endsWith("late expiry: hold 499", "lost hold: the last");
+    assertThat(results(total).at("/wrongByKind/late expiry").asInt()).isEqualTo(500);
+    assertThat(total.wrongExamples()).hasSize(5).endsWith("lost hold: the last");
   }
 
   @Test
