@@ -1,5 +1,6 @@
 package dev.holdfast.host.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -11,6 +12,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.joran.spi.JoranException;
 import ch.qos.logback.core.read.ListAppender;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -69,6 +71,22 @@ class LogsTest {
         .extracting(ILoggingEvent::getFormattedMessage)
         .contains("Failed on GET 0", "Closed 0", "Something else")
         .contains("For up to a minute, no more messages like this are logged: Closed {}");
+  }
+
+  @Test
+  void aMessageCanNeitherForgeALineNorSteerATerminal() throws Exception {
+    LoggerContext shipped = shipped();
+    var written = new ByteArrayOutputStream();
+    PrintStream real = System.err;
+    System.setErr(new PrintStream(written, true, UTF_8));
+    try {
+      shipped.getLogger(Logs.class).warn("Parked {}", "a\nERROR \u001b[31m");
+      shipped.stop();
+    } finally {
+      System.setErr(real);
+    }
+
+    assertThat(written.toString(UTF_8)).contains("Parked a ERROR  [31m");
   }
 
   /** An overflow inside {@code ReentrantLock.lock} leaves the lock held for good. */

@@ -276,7 +276,7 @@ public final class AdminService implements Service {
           Problems.badRequest("The body is malformed: " + bad.getMessage());
       case IllegalArgumentException bad -> Problems.badRequest(String.valueOf(bad.getMessage()));
       case null, default -> {
-        log.warn("Could not answer {}", exchange.target(), failure);
+        log.warn("Could not answer {}", exchange.path(), failure);
         yield NO_ANSWER;
       }
     };

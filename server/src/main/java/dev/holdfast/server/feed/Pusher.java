@@ -10,8 +10,8 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ final class Pusher implements AutoCloseable {
   private final Loop loop;
   private final FeedLimits limits;
   private final Watchers.Counters counters;
-  private final Semaphore places;
+  private final AtomicInteger taken;
   private final Frames frames = new Frames();
   private final Cohorts<Watcher> cohorts;
   private final Queue<Watcher> needChanges = new ArrayDeque<>();
@@ -51,9 +51,9 @@ final class Pusher implements AutoCloseable {
   private long lackedRoomAtNanos = System.nanoTime() - LACK_NANOS;
   private volatile long crowdedUntilNanos = System.nanoTime();
 
-  /** It releases one of {@code places} for each channel that it has adopted and is done with. */
-  Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters, Semaphore places) {
-    this.places = places;
+  /** It lowers {@code taken} for each channel that it has adopted and is done with. */
+  Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters, AtomicInteger taken) {
+    this.taken = taken;
     this.loop = loop;
     this.limits = limits;
     this.counters = counters;
@@ -97,7 +97,7 @@ final class Pusher implements AutoCloseable {
 
   private void refuse(Channel channel, Handshake handshake, Response response) {
     handshake.refuse(channel, response);
-    places.release();
+    taken.decrementAndGet();
   }
 
   private void admit(Channel channel, Handshake handshake, Watch watch) {
@@ -105,7 +105,7 @@ final class Pusher implements AutoCloseable {
     var watcher = new Watcher(handshake.accept(channel), watch, handshake, admitted++, now);
     if (!channel.isOpen()) {
       watch.close();
-      places.release();
+      taken.decrementAndGet();
       return;
     }
     watcher.open();
@@ -155,7 +155,7 @@ final class Pusher implements AutoCloseable {
   }
 
   private void returnToCohort(Watcher watcher, long now) {
-    int all = limits.watchersMax() - places.availablePermits();
+    int all = taken.get();
     long intervalNanos = Cohorts.intervalNanos(watcher.watch.audience(), all, limits.threads());
     if (watcher.owesFirstFrame()) {
       // Its first view would otherwise wait for a crowd's whole interval.
@@ -262,7 +262,7 @@ final class Pusher implements AutoCloseable {
       return false;
     }
     watcher.watch.close();
-    places.release();
+    taken.decrementAndGet();
     return true;
   }
 

@@ -5,6 +5,7 @@ import dev.holdfast.server.feed.Reauthentication.Lease;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.Precedence;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.time.Duration;
 
 /**
@@ -31,7 +32,8 @@ final class Rechecker implements AutoCloseable {
 
   /** Has a watch checked from time to time, until its channel closes. Any thread may call it. */
   void add(Channel channel, WatchRequest request) {
-    Lease lease = watches.lease(request, () -> end(channel));
+    Lease lease =
+        watches.lease(request, () -> Revocable.end(channel, WebSocketCloseStatus.POLICY_VIOLATION));
     loop.execute(() -> watches.add(lease, System.nanoTime()));
     channel.closeFuture().addListener(_ -> loop.execute(() -> watches.remove(lease)));
   }
@@ -44,19 +46,5 @@ final class Rechecker implements AutoCloseable {
   private void check() {
     boolean mayHaveMore = watches.checkSome(doorkeeper, System.nanoTime());
     loop.after(mayHaveMore ? 0 : TICK_NANOS, this::check);
-  }
-
-  private static void end(Channel channel) {
-    // Unlike a task, a listener that is given to a stopped thread throws nothing at this one.
-    channel
-        .newSucceededFuture()
-        .addListener(_ -> {
-          Revocable socket = channel.pipeline().get(Revocable.class);
-          if (socket == null) {
-            channel.close();
-          } else {
-            socket.revoke();
-          }
-        });
   }
 }

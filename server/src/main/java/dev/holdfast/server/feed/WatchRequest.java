@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param headers each as "name:value" between line feeds, which takes far less memory than a map
  */
 public record WatchRequest(Routed.Upgrade feed, String target, String headers) {
+  private static final int ADDRESS_LENGTH_MAX = 64;
+
   /** Call it while the exchange is being served. */
   public static WatchRequest of(Routed.Upgrade feed, Exchange exchange) {
     var lines = new StringBuilder("\n");
@@ -32,6 +34,13 @@ public record WatchRequest(Routed.Upgrade feed, String target, String headers) {
 
   Routed showTo(Doorkeeper doorkeeper) {
     return doorkeeper.admit(feed, HttpMethod.GET.name(), target, this::header);
+  }
+
+  /** Returns the client that the nearest proxy names, or "". Earlier names may be forged. */
+  String forwardedFor() {
+    String names = Objects.toString(header("X-Forwarded-For"), "");
+    int start = Math.max(names.lastIndexOf(',') + 1, names.length() - ADDRESS_LENGTH_MAX);
+    return names.substring(start).strip();
   }
 
   int weightBytes() {

@@ -235,17 +235,13 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   }
 
   /** Says why, if there is room to, and closes without waiting for the other end. */
-  void close(WebSocketCloseStatus status) {
+  @Override
+  public void close(WebSocketCloseStatus status) {
     if (!isBlocked()) {
       byte[] code = {(byte) (status.code() >> 8), (byte) status.code()};
       channel.writeAndFlush(Frames.frame(Frames.CLOSE, code));
     }
     channel.close();
-  }
-
-  @Override
-  public void revoke() {
-    close(WebSocketCloseStatus.POLICY_VIOLATION);
   }
 
   @Override

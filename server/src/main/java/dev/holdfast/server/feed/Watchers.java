@@ -12,10 +12,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -50,8 +54,9 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
   private final Counters counters = new Counters();
 
   /** One whose client has gone keeps its place, and its memory, until its pusher lets go of it. */
-  private final Semaphore places;
+  private final AtomicInteger taken = new AtomicInteger();
 
+  private final Tenants<Channel> tenants = new Tenants<>();
   private final int watchersMax;
   private final SocketBudget clients;
   private final AtomicInteger waiting = new AtomicInteger();
@@ -82,11 +87,10 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
       BiConsumer<Routed.ToFeed, Joiner> relay) {
     rechecker = doorkeeper.map(it -> new Rechecker(it, recheck, limits.watchersMax())).orElse(null);
     watchersMax = limits.watchersMax();
-    places = new Semaphore(watchersMax);
     this.clients = clients;
     this.relay = relay;
     pushers =
-        Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters, places))
+        Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters, taken))
             .limit(limits.threads())
             .toList();
   }
@@ -101,7 +105,7 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
   }
 
   public int connected() {
-    return watchersMax - places.availablePermits();
+    return taken.get();
   }
 
   @Override
@@ -123,6 +127,11 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
     if (rechecker != null) {
       rechecker.close();
     }
+    // A thread that is told to stop closes its channels before it runs the tasks that wait.
+    var open = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+    open.addAll(tenants.all());
+    open.forEach(it -> Revocable.end(it, WebSocketCloseStatus.ENDPOINT_UNAVAILABLE));
+    open.newCloseFuture().awaitUninterruptibly(1, TimeUnit.SECONDS);
     pushers.forEach(Pusher::close);
   }
 
@@ -143,20 +152,36 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
    */
   public boolean admit(Channel channel, Handshake handshake, WatchRequest request) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
-    if (unclaimed() <= 0 || !leavesRoomForCalls() || !places.tryAcquire()) {
+    String peer = channel.remoteAddress() instanceof InetSocketAddress it ? it.getHostString() : "";
+    if (!claim(channel, new Tenants.Origin(peer, request.forwardedFor()))) {
       pushers.forEach(Pusher::onCrowded);
       handshake.refuse(channel, Problems.OVERLOADED);
       return false;
     }
+    channel.closeFuture().addListener(_ -> tenants.remove(channel));
     if (rechecker != null) {
       rechecker.add(channel, request);
     }
     return true;
   }
 
+  /** A leaver's place is the newcomer's at once, or its holder would be back for it first. */
+  private synchronized boolean claim(Channel channel, Tenants.Origin origin) {
+    if (unclaimed() <= 0 || connected() >= watchersMax || !leavesRoomForCalls()) {
+      Optional<Channel> leaver = tenants.makeWayFor(origin);
+      if (leaver.isEmpty()) {
+        return false;
+      }
+      Revocable.end(leaver.get(), WebSocketCloseStatus.TRY_AGAIN_LATER);
+    }
+    taken.incrementAndGet();
+    tenants.add(channel, origin);
+    return true;
+  }
+
   /** Frees the place of a socket that was admitted, and is no watcher's. */
   public void release() {
-    places.release();
+    taken.decrementAndGet();
   }
 
   /**

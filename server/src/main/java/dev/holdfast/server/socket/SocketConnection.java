@@ -159,8 +159,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   @Override
-  public void revoke() {
-    close(WebSocketCloseStatus.POLICY_VIOLATION.code(), "");
+  public void close(WebSocketCloseStatus status) {
+    close(status.code(), "");
   }
 
   @Override

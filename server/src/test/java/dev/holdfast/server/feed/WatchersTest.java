@@ -43,7 +43,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArraySet;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -264,7 +263,6 @@ class WatchersTest {
     watching();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void oneStrangerWhoAnswersPingsCannotKeepEveryPlace() throws Exception {
     start(new FeedLimits(2, 1, Duration.ofMillis(150), 1 << 20, LONG, LONG, LONG));
@@ -280,8 +278,21 @@ class WatchersTest {
       stranger.send(0x80 | Frames.PONG, 0x80, 0, 0, 0, 0);
     }
 
-    assertThat(new Client(UPGRADE).head).as("the known bug is gone").contains(" 429 ");
-    Assumptions.abort("known bug: journal/bugs/a-stranger-keeps-the-watchers-places.md");
+    assertThat(new Client(UPGRADE).head).as("the stranger again").contains(" 429 ");
+    assertThat(new Client(UPGRADE + "X-Forwarded-For: 192.0.2.7\r\n").head).contains(" 101 ");
+    assertThat(strangers.getLast().in.readAllBytes())
+        .endsWith(0x80 | Frames.CLOSE, 2, 1013 >> 8, 1013);
+    await().until(() -> watchers.connected() <= 2);
+  }
+
+  @Test
+  void aStoppingNodeSaysThatItIsGoingAway() throws Exception {
+    start();
+    Client watcher = watching();
+
+    watchers.close();
+
+    assertThat(watcher.in.readAllBytes()).containsExactly(0x80 | Frames.CLOSE, 2, 1001 >> 8, 1001);
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -65,7 +66,7 @@ class SocketConnectionTest {
   void aRevokedSocketIsToldWhy() throws IOException {
     var guest = new Guest();
 
-    guest.channel().eventLoop().execute(guest.channel().pipeline().get(Revocable.class)::revoke);
+    Revocable.end(guest.channel(), WebSocketCloseStatus.POLICY_VIOLATION);
 
     assertThat(ByteBuffer.wrap(guest.read(Frames.CLOSE)).getShort()).isEqualTo((short) 1008);
   }
