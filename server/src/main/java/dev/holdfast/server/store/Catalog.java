@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.SortedMap;
@@ -72,10 +73,11 @@ public final class Catalog {
     }
   }
 
-  /** The catalog as it was at a pin. */
-  static Catalog at(Database database, Snapshot pin) {
+  /** What the catalog said of one shard at a pin. */
+  static Catalog of(int shard, Database database, Snapshot pin) {
     var catalog = new Catalog(database);
-    database.scan(Space.CATALOG.start(), Space.CATALOG.end(), pin, catalog::read);
+    byte[] key = Space.CATALOG.qualify(CatalogEdit.shardKey(shard).toBytes());
+    database.scan(key, Arrays.copyOf(key, key.length + 1), pin, catalog::read);
     return catalog;
   }
 

@@ -24,11 +24,11 @@ final class CatalogEdit {
   CatalogEdit putShard(int shard, Space space, LogPoint applied) {
     var value = new Encoder().number(space.number());
     applied.write(value);
-    return put(key(Catalog.SHARD).number(shard), value);
+    return put(shardKey(shard), value);
   }
 
   void deleteShard(int shard) {
-    rows.put(key(Catalog.SHARD).number(shard).toBytes(), null);
+    rows.put(shardKey(shard).toBytes(), null);
   }
 
   boolean isEmpty() {
@@ -39,6 +39,10 @@ final class CatalogEdit {
   <T extends AtomicWrite> T writeTo(T target) {
     rows.forEach((key, value) -> target.write(Space.CATALOG, key, value));
     return target;
+  }
+
+  static Encoder shardKey(int shard) {
+    return key(Catalog.SHARD).number(shard);
   }
 
   private static Encoder key(int kind) {

@@ -7,12 +7,12 @@ import org.rocksdb.Snapshot;
 
 /**
  * The whole store as it was at one moment, whatever is applied, installed or dropped afterwards. It
- * blocks, and is for one thread at a time.
+ * blocks, and is for one thread at a time. It keeps nothing of the catalog in memory, since a node
+ * may have a pin for each of its shards.
  */
 public final class PinnedStore implements AutoCloseable {
   private final Database database;
   private final Snapshot pin;
-  private final Catalog catalog;
 
   /**
    * Some of a shard's keys, as puts.
@@ -24,16 +24,15 @@ public final class PinnedStore implements AutoCloseable {
   PinnedStore(Database database) {
     this.database = database;
     pin = database.pin();
-    catalog = Catalog.at(database, pin);
   }
 
   public boolean holds(int shard) {
-    return catalog.spaces().containsKey(shard);
+    return catalog(shard).spaces().containsKey(shard);
   }
 
   /** Reads a shard's keys from {@code from} on: at least one, and then up to {@code bytesMax}. */
   public Chunk readChunk(int shard, byte[] from, int bytesMax) {
-    Space space = Objects.requireNonNull(catalog.spaces().get(shard));
+    Space space = Objects.requireNonNull(catalog(shard).spaces().get(shard));
     var chunk = new ChunkBuilder(bytesMax);
     database.scan(
         space.qualify(from),
@@ -45,15 +44,20 @@ public final class PinnedStore implements AutoCloseable {
 
   /** Returns the last entry that had been applied into a shard. */
   LogPoint applied(int shard) {
-    return catalog.applied().getOrDefault(shard, LogPoint.ORIGIN);
+    return catalog(shard).applied().getOrDefault(shard, LogPoint.ORIGIN);
   }
 
   SpaceReader reader(int shard) {
-    return new SpaceReader(database, pin, catalog.spaces().getOrDefault(shard, Space.UNUSED));
+    return new SpaceReader(
+        database, pin, catalog(shard).spaces().getOrDefault(shard, Space.UNUSED));
   }
 
   @Override
   public void close() {
     database.unpin(pin);
+  }
+
+  private Catalog catalog(int shard) {
+    return Catalog.of(shard, database, pin);
   }
 }

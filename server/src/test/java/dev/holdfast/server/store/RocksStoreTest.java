@@ -3,6 +3,7 @@ package dev.holdfast.server.store;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Apply;
@@ -10,6 +11,7 @@ import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.port.Store.Export;
 import dev.holdfast.replication.port.Store.Part;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -412,6 +415,31 @@ class RocksStoreTest {
     assertThat(export.through()).isEqualTo(POINT);
     assertThat(readInParts(export, 100)).isEqualTo(Map.of("01", HEX.formatHex(value(1))));
     assertThat(readInParts(export(0), 100)).isEmpty();
+  }
+
+  /** A node that refills another's disk has a pin for each shard. */
+  @Test
+  void aPinTakesNoMemoryForTheShardsThatItDoesNotRead() {
+    int shards = 8192;
+    var applies =
+        IntStream.range(0, shards)
+            .mapToObj(it -> new Apply(it, List.of(put(it)), new LogPoint(1, it + 1)))
+            .toList();
+    await(done -> store.apply(applies, done));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long allocatedBytes = 0;
+
+    for (int shard : new int[] {0, 127, 128, shards - 1}) {
+      long before = threads.getCurrentThreadAllocatedBytes();
+      LogPoint applied;
+      try (PinnedStore pinned = store.pin()) {
+        applied = pinned.applied(shard);
+      }
+      allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
+      assertThat(applied).isEqualTo(new LogPoint(1, shard + 1));
+    }
+
+    assertThat(allocatedBytes).as("once its classes are loaded").isLessThan(shards);
   }
 
   @Test
