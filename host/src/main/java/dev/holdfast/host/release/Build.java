@@ -19,7 +19,7 @@ import java.util.Properties;
  */
 public record Build(String release, String commit, Versions links, Versions formats) {
   private static final Versions LINKS = new Versions(8, 11);
-  private static final Versions FORMATS = new Versions(6, 6);
+  private static final Versions FORMATS = new Versions(6, 7);
 
   public static final Build CURRENT = current();
 

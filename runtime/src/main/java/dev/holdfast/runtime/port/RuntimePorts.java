@@ -22,6 +22,8 @@ import java.util.random.RandomGenerator;
  * @param allocatedBytes how much heap the calling thread has ever allocated, garbage included
  * @param heapShortages how often the heap has needed all instances back, since it had all but run
  *     out or their classes were replaced. Any thread may ask, in every turn.
+ * @param format the newest stored format that every node can read. It never falls, and any thread
+ *     may ask.
  */
 public record RuntimePorts(
     Executor loop,
@@ -33,4 +35,5 @@ public record RuntimePorts(
     TimeLimit timeLimit,
     BooleanSupplier workersSpin,
     LongSupplier allocatedBytes,
-    IntSupplier heapShortages) {}
+    IntSupplier heapShortages,
+    IntSupplier format) {}

@@ -124,6 +124,10 @@ public final class Rig implements Clock {
   public boolean isStateChecked = true;
   public boolean workersSpin;
   public int heapShortages;
+
+  /** The format that the cluster stores. */
+  public int format = Integer.MAX_VALUE;
+
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
   public final Site a;
@@ -500,7 +504,8 @@ public final class Rig implements Clock {
               TimeLimit.NONE,
               () -> workersSpin,
               () -> allocatedBytes.getAsLong(),
-              () -> heapShortages);
+              () -> heapShortages,
+              () -> format);
       var feeds =
           new Feeds(
               self.node(),

@@ -304,7 +304,8 @@ final class Assembly {
         new FeedTimeLimit(blueprint::newest),
         workers::areSpinning,
         ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes,
-        () -> HeapReserve.INSTANCE.shortages() + ApplicationLoader.retirements());
+        () -> HeapReserve.INSTANCE.shortages() + ApplicationLoader.retirements(),
+        data()::format);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

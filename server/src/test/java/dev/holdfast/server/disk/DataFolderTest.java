@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.holdfast.host.folder.FolderRefusedException;
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.release.Build;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
@@ -107,13 +108,14 @@ class DataFolderTest {
 
   @Test
   void aFolderOfANewerFormatIsRefused() throws IOException {
-    String newer = "holdfast data folder, format 7\n";
+    int format = Build.CURRENT.formats().newest() + 1;
+    String newer = "holdfast data folder, format " + format + "\n";
     Files.writeString(
         data.resolve("identity"), newer + DiskIdentity.checksumLine(newer.getBytes(UTF_8)));
 
     assertThatThrownBy(() -> open(Run.CLUSTER, Run.NODE))
         .isInstanceOf(FolderRefusedException.class)
-        .hasMessageContaining("format 7");
+        .hasMessageContaining("format " + format);
   }
 
   @Test

@@ -65,7 +65,8 @@ final class Engine implements Clock, Network {
             TimeLimit.NONE,
             () -> false,
             () -> 0,
-            () -> 0);
+            () -> 0,
+            () -> Integer.MAX_VALUE);
     var feeds =
         new Feeds(
             self.node(),

@@ -226,7 +226,8 @@ public final class NodeProcess {
         TimeLimit.NONE,
         () -> false,
         () -> 0,
-        () -> 0);
+        () -> 0,
+        () -> Integer.MAX_VALUE);
   }
 
   private void scheduleTick() {
