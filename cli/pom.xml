@@ -93,6 +93,8 @@
             </manifest>
             <manifestEntries>
               <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
+              <Launcher-Agent-Class>dev.holdfast.server.turn.JdkArrays</Launcher-Agent-Class>
+              <Can-Redefine-Classes>true</Can-Redefine-Classes>
             </manifestEntries>
           </archive>
         </configuration>

@@ -1,6 +1,6 @@
 # A fold that exhausted the heap killed every relay, again and again
 
-**Fixed for the application's own loops and arrays, and for the JDK's commonest calls that take a size. It is open for the JDK's other calls.** A fold that is filling the heap is made to throw, its watchers are sent away, and the feed is barred on that node for half a minute.
+**Fixed for the application's own loops and arrays, and for the JDK's arrays. It is open for a loop of the JDK's that makes only small objects.** A fold that is filling the heap is made to throw, its watchers are sent away, and the feed is barred on that node for half a minute.
 
 **How it showed.** One object's fold allocated without end. Its watchers connected again, and killed each node each time it came back.
 
@@ -25,3 +25,13 @@ and `ApplicationLoaderTest` that every class of a large library still passes the
 **The cost,** which we did not measure. Classes load more slowly, and each turn of a loop has one more comparison.
 
 **Review.** The outside script passes. The checkpoints [could harm a correct application](checkpoints-harmed-correct-code.md), and missed arrays of arrays. After that fix, 78,648 classes of 329 libraries were loaded with and without rewriting, with no difference in whether they link, or in their version, location or signers.
+
+## Checkpoints inside the JDK
+
+The list of calls could never be complete, but every such call ends in one of some sixty classes that allocate. A node now rewrites those as it starts, through the agent that its own jar names (`JdkArrays`).
+An array of over a 1,024th of the heap meets the same checkpoint, if the nearest caller outside the JDK is the application. So a method reference, a format's width and a `BigInteger` are covered too.
+
+- **Test.** `CheckpointsIT.soDoesOneThatHasTheJdkFillIt`. Each of its five cases ended a node before.
+- **Cost.** A comparison before each array in those classes, and their rewriting at each start. `holdfast dev` does without.
+- **Not built.** Going on after an `OutOfMemoryError` on a helper's thread: an array that just fits would still have another thread get the error.
+- **Left.** A loop of the JDK's that keeps small objects, makes no large array and calls no lambda, such as a stream of numbers that is collected into a `LinkedList`. The open script now makes that call, since the one that it made passes.

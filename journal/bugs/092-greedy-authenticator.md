@@ -1,6 +1,6 @@
 # An authenticator that exhausted the heap killed each node
 
-**Fixed for the application's own loops and arrays, and for the JDK's commonest calls that take a size. It is open for the JDK's other calls.** Such a request now gets 500.
+**Fixed for the application's own loops and arrays, and for the JDK's arrays. It is open for a loop of the JDK's that makes only small objects.** Such a request now gets 500.
 
 **How it showed.** An authenticator allocated an array of the length that a token named. One request stopped each node.
 

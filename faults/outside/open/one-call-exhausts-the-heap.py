@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An authenticator that asks the JDK for a list of the size that a token names must fail only its request.
 
-The commonest such calls, as ByteBuffer.allocate, meet a checkpoint, and CheckpointsIT has one. This is one of the rest.
+The JDK's arrays meet a checkpoint, as CheckpointsIT shows. A linked list has none.
 A feed's fold meets the same checkpoints, and has the same gap: see journal/bugs/091-greedy-fold.md.
 Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
 """
@@ -16,9 +16,10 @@ import time
 from pathlib import Path
 
 SOURCE = """import dev.holdfast.api.*;
+import java.util.stream.*;
 public final class Greedy implements Application {
   public void define(Definition app) {
-    app.authenticator(knock -> knock.query("bytes").map(bytes -> "ann" + java.util.Collections.nCopies(Integer.parseInt(bytes), "").toArray().length));
+    app.authenticator(knock -> knock.query("bytes").map(bytes -> "ann" + new java.util.LinkedList<>(java.util.Collections.nCopies(Integer.parseInt(bytes), "")).size()));
     app.type("thing", _ -> new Object()).get("/things/{id}", (_, _) -> Reply.noContent());
   }
 }"""

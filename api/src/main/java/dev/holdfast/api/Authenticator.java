@@ -29,8 +29,9 @@ public interface Authenticator {
    * Returns the caller's name, or nothing to have the request refused with 401 {@code
    * unauthorized}. If it throws, or takes two seconds, the request is refused with 500. Code that
    * never returns, or fills the heap, may be made to throw in any loop. The node first loads the
-   * {@link Application} afresh, so no later call meets what that leaves half changed. Code that
-   * sticks or fills the heap within the JDK cannot be made to throw, and may stop the node.
+   * {@link Application} afresh, so no later call meets what that leaves half changed. Nor does one
+   * meet what an overflow of its stack leaves. Code that sticks within the JDK cannot be made to
+   * throw, and may stop the node.
    */
   Optional<String> callerOf(Knock knock);
 

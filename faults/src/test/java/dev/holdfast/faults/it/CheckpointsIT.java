@@ -59,6 +59,20 @@ class CheckpointsIT {
     expect(500, node.ask(Call.get("/things/a?mistake=" + mistake)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"copies", "reference", "padding", "number", "range"})
+  void soDoesOneThatHasTheJdkFillIt(String mistake) {
+    expect(500, node.ask(Call.get("/things/a?mistake=" + mistake)));
+  }
+
+  @Test
+  void noCallerIsJudgedByWhatAnOverflowLeftHalfChanged() {
+    for (int i = 0; i < 3; i++) {
+      expect(500, node.ask(Call.get("/things/a?mistake=overflowHalfway")));
+      expect(200, insist(node, Call.get("/things/a?mistake=inspect")));
+    }
+  }
+
   @Test
   void oneThatCatchesEverythingFailsItsRequestToo() {
     expect(500, node.ask(Call.get("/things/a?mistake=huge&caught=yes")));

@@ -13,13 +13,17 @@ import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Sender;
 import dev.holdfast.api.Timers;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * An application that makes whichever mistake it is asked to, in a request's handler, a timer, a
@@ -96,6 +100,27 @@ public final class Mistakes implements Application {
         halfChanged = true;
         make("huge");
         halfChanged = false;
+      }
+      case "overflowHalfway" -> {
+        halfChanged = true;
+        make("overflow");
+        halfChanged = false;
+      }
+      case "copies" -> {
+        return String.valueOf(Collections.nCopies(1 << 30, "").toArray().length);
+      }
+      case "reference" -> {
+        return Optional.of(1 << 30).map(ByteBuffer::allocate).orElseThrow().toString();
+      }
+      case "padding" -> {
+        return String.format("%1000000000s", mistake);
+      }
+      case "number" -> {
+        return String.valueOf(BigInteger.ONE.shiftLeft(Integer.MAX_VALUE - 1).bitLength());
+      }
+      case "range" -> {
+        return String.valueOf(
+            IntStream.range(0, 1 << 30).boxed().collect(Collectors.toSet()).size());
       }
       case "initializer" -> overflowInAnInitializer();
       case "inspect" -> make(halfChanged ? "throw" : FirstUsed.MISTAKE);

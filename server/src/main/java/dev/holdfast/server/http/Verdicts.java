@@ -27,8 +27,10 @@ public final class Verdicts {
    *
    * @param settled completes once the last of them may be told to its client. A call that is paused
    *     may have shared state half changed, so its client must not yet take it for over.
+   * @param heldUpOthers whether the last of them had to be waited out, or to be followed by a
+   *     reload
    */
-  record Trip(List<Routed> verdicts, CompletableFuture<Void> settled) {}
+  record Trip(List<Routed> verdicts, CompletableFuture<Void> settled, boolean heldUpOthers) {}
 
   private Verdicts() {}
 
@@ -52,10 +54,12 @@ public final class Verdicts {
         });
     batch.clear(); // A helper that is left behind must not keep other callers' bodies in memory.
     var reached = new ArrayList<>(verdicts);
-    if (outcome != Outcome.ENDED && reached.size() < size) {
+    if (outcome != Outcome.ENDED && outcome != Outcome.SPOILED && reached.size() < size) {
       reached.add(new Routed.Refused(Problems.NODE_FAILED));
     }
-    return new Trip(reached, outcome == Outcome.PAUSED ? settled : completedFuture(null));
+    return outcome == Outcome.PAUSED
+        ? new Trip(reached, settled, false)
+        : new Trip(reached, completedFuture(null), outcome != Outcome.ENDED);
   }
 
   private static <C> void judge(Queue<C> batch, Function<C, Routed> ask, Queue<Routed> verdicts) {
@@ -66,7 +70,7 @@ public final class Verdicts {
         return; // The thread that waits refuses this caller.
       }
       verdicts.add(verdict);
-      if (System.nanoTime() - beganAtNanos >= BATCH_NANOS) {
+      if (HelperThread.hasSpoiled() || System.nanoTime() - beganAtNanos >= BATCH_NANOS) {
         return;
       }
     }

@@ -50,6 +50,9 @@ public final class ApplicationLoader extends URLClassLoader {
   private final CountDownLatch stopWanted = new CountDownLatch(1);
   private final CountDownLatch retired = new CountDownLatch(1);
 
+  /** The call of the authenticator that has overflowed its stack here, or this if several have. */
+  private volatile @Nullable Object spoiler;
+
   /** Reads only these jars and folders, whatever else their manifests name. */
   public ApplicationLoader(List<URL> classPath, ClassLoader parent) {
     this(new URLClassLoader(classPath.toArray(URL[]::new), null), parent);
@@ -85,9 +88,30 @@ public final class ApplicationLoader extends URLClassLoader {
     return retired.getCount() == 0;
   }
 
+  /** Notes that a call of the authenticator has overflowed its stack in these classes. */
+  void spoil(Object call) {
+    synchronized (files) {
+      spoiler = spoiler == null || spoiler == call ? call : this;
+    }
+  }
+
+  boolean isSpoiled() {
+    return spoiler != null;
+  }
+
+  /** Whether a call's result may be used. One that catches its own overflow answers for that. */
+  boolean isSoundFor(Object call) {
+    Object culprit = spoiler;
+    return culprit == call || (culprit == null && !isRetired());
+  }
+
+  void askForRetirement() {
+    stopWanted.countDown();
+  }
+
   /** Asks for a reload, and waits for it. If none can be had, only a restart ends the caller. */
   void awaitRetirement() {
-    stopWanted.countDown();
+    askForRetirement();
     for (int waits = 0; !isRetired(); ) {
       try {
         if (!retired.await(1, TimeUnit.SECONDS) && ++waits == WAITS_FOR_RETIREMENT_MAX) {

@@ -38,6 +38,7 @@ public final class CancellationPoints {
   /** Comes first in each {@code catch}, and in what closes the resources of a {@code try}. */
   public static void beforeCatching(Object thrown) {
     Guard.onThrown(thrown);
+    StoppableThread.onThrown(thrown);
     if (Thread.currentThread() instanceof CheckedThread thread) {
       thread.beforeCatching();
     }

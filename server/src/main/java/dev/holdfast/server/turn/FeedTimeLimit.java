@@ -47,7 +47,7 @@ public final class FeedTimeLimit implements TimeLimit {
             return code.get();
           });
       switch (HelperThread.run(call)) {
-        case ENDED -> {
+        case ENDED, SPOILED -> {
           return call.result();
         }
         case LATE, OUT_OF_MEMORY, PAUSED -> late.put(feed, call);

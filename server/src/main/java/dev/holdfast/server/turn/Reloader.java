@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,7 +38,7 @@ public final class Reloader implements AutoCloseable {
   /** Each load serves at least this long, and at least as long as it took to make. */
   private static final Duration SERVICE_MIN = Duration.ofSeconds(1);
 
-  /** Nothing waits for the reload after a stack overflow, so such reloads can be rare. */
+  /** Nothing waits for the reload after a handler's or a feed's overflow, so it can be rare. */
   private static final Duration BETWEEN_OVERFLOW_RELOADS = Duration.ofMinutes(1);
 
   /**
@@ -56,7 +55,7 @@ public final class Reloader implements AutoCloseable {
     Application find(ClassLoader loader) throws IOException;
   }
 
-  private record Load(
+  record Load(
       ApplicationLoader loader,
       Application application,
       Blueprint blueprint,
@@ -67,6 +66,7 @@ public final class Reloader implements AutoCloseable {
       new AtomicReference<>();
   private final String digest;
   private final Blueprint first;
+  private final Authenticator authenticator = new SoundAuthenticator(this::enterNewest);
   private final Thread thread;
   private final Set<ApplicationLoader> lingering = Collections.newSetFromMap(new WeakHashMap<>());
   private volatile Load newest;
@@ -93,7 +93,7 @@ public final class Reloader implements AutoCloseable {
   /** Returns the application, whose authenticator and {@link Blueprint#newest} follow reloads. */
   public Blueprint blueprint() {
     return first
-        .withReloads(this::enterNewest, this::callerOf)
+        .withReloads(() -> enterNewest().blueprint, authenticator)
         .withBuild(() -> newest.blueprint.build());
   }
 
@@ -109,31 +109,12 @@ public final class Reloader implements AutoCloseable {
     thread.interrupt();
   }
 
-  private Blueprint enterNewest() {
+  private Load enterNewest() {
     Load load = newest;
     if (Thread.currentThread() instanceof CheckedThread checked) {
       checked.enter(load.loader);
     }
-    return load.blueprint;
-  }
-
-  private Optional<String> callerOf(Authenticator.Knock knock) {
-    while (true) {
-      Blueprint asked = enterNewest();
-      try {
-        Optional<String> caller = asked.doorkeeper().orElseThrow().authenticator().callerOf(knock);
-        if (asked == newest.blueprint) {
-          return caller;
-        }
-      } catch (RuntimeException | Error failure) {
-        if (asked == newest.blueprint || HelperThread.isStopped()) {
-          throw failure;
-        }
-      }
-      if (HelperThread.isStopped()) {
-        throw new IllegalStateException("the authenticator answered after it was given up");
-      }
-    }
+    return load;
   }
 
   private void run(int overflowsAtStart) {

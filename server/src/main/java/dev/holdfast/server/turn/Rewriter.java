@@ -39,7 +39,9 @@ import java.lang.reflect.Method;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Puts {@link CancellationPoints} into one class file. */
 final class Rewriter {
@@ -64,7 +66,10 @@ final class Rewriter {
           "java/util/zip/GZIPInputStream.readAllBytes", InputStream.class,
           "java/util/zip/InflaterInputStream.readAllBytes", InputStream.class);
 
-  /** The JDK's calls that make an array as long as their last argument, and of what. */
+  /**
+   * The JDK's calls that make an array as long as their last argument, and of what. The compiler
+   * replaces some of their bodies, and with them the checkpoints of {@link JdkArrays}.
+   */
   private static final Map<String, TypeKind> SIZED =
       Map.ofEntries(
           entry("java/nio/ByteBuffer.allocate(I)", TypeKind.BYTE),
@@ -72,6 +77,10 @@ final class Rewriter {
           entry("java/io/ByteArrayOutputStream.<init>(I)", TypeKind.BYTE),
           entry("java/lang/StringBuilder.<init>(I)", TypeKind.BYTE),
           entry("java/lang/StringBuffer.<init>(I)", TypeKind.BYTE),
+          entry("java/lang/reflect/Array.newInstance(Ljava/lang/Class;I)", TypeKind.REFERENCE),
+          entry(
+              "jdk/internal/misc/Unsafe.allocateUninitializedArray(Ljava/lang/Class;I)",
+              TypeKind.BYTE),
           entry("java/util/ArrayList.<init>(I)", TypeKind.REFERENCE),
           entry("java/util/ArrayDeque.<init>(I)", TypeKind.REFERENCE),
           entry("java/util/Arrays.copyOf([BI)", TypeKind.BYTE),
@@ -98,11 +107,20 @@ final class Rewriter {
   }
 
   byte[] rewritten() {
+    return withEachBody(Rewriter::rewrite);
+  }
+
+  /** Returns the class with its methods' code copied by {@code copier}, which may add no branch. */
+  byte[] withEachBody(BiConsumer<CodeModel, CodeBuilder> copier) {
     return CLASS_FILES.transformClass(
         original,
         ClassTransform.transformingMethods((method, element) -> {
           if (element instanceof CodeModel code) {
-            method.withCode(out -> rewrite(code, out));
+            method.withCode(out -> {
+              copier.accept(code, out);
+              code.findAttribute(Attributes.stackMapTable())
+                  .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
+            });
           } else {
             method.with(element);
           }
@@ -125,6 +143,10 @@ final class Rewriter {
         }
         catching = false;
       }
+      TypeKind elements = elementsMadeBy(element);
+      if (elements != null) {
+        beforeArray(elements, out);
+      }
       switch (element) {
         case LabelTarget target -> {
           passed.add(target.label());
@@ -132,8 +154,6 @@ final class Rewriter {
         }
         case BranchInstruction branch when passed.contains(branch.target()) ->
             out.invokestatic(CHECKPOINTS, "pass", MTD_void);
-        case NewPrimitiveArrayInstruction array -> beforeArray(array.typeKind(), out);
-        case NewReferenceArrayInstruction _ -> beforeArray(TypeKind.REFERENCE, out);
         case NewMultiArrayInstruction arrays ->
             beforeArrays(arrays, ((CodeAttribute) code).maxLocals(), out);
         case InvokeInstruction call when replace(call, out) -> {
@@ -153,8 +173,6 @@ final class Rewriter {
             CHECKPOINTS, "harmless", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle));
       }
     }
-    code.findAttribute(Attributes.stackMapTable())
-        .ifPresent(frames -> out.with(StackMapTableAttribute.of(frames.entries())));
   }
 
   /**
@@ -169,13 +187,21 @@ final class Rewriter {
     return catches;
   }
 
+  /** If an instruction makes an array as long as the top of the stack says, returns of what. */
+  static @Nullable TypeKind elementsMadeBy(CodeElement instruction) {
+    return switch (instruction) {
+      case NewPrimitiveArrayInstruction array -> array.typeKind();
+      case NewReferenceArrayInstruction _ -> TypeKind.REFERENCE;
+      case InvokeInstruction call -> {
+        String type = call.type().stringValue();
+        yield SIZED.get(nameOf(call) + type.substring(0, type.indexOf(')') + 1));
+      }
+      default -> null;
+    };
+  }
+
   private static void beforeCall(InvokeInstruction call, CodeBuilder out) {
-    String method = nameOf(call);
-    String type = call.type().stringValue();
-    TypeKind elements = SIZED.get(method + type.substring(0, type.indexOf(')') + 1));
-    if (elements != null) {
-      beforeArray(elements, out);
-    } else if (method.equals("java/lang/reflect/Method.invoke")) {
+    if (nameOf(call).equals("java/lang/reflect/Method.invoke")) {
       // It judges access by its caller, so it cannot be replaced. The method lies under two
       // arguments.
       out.dup2_x1().pop2().dup_x2();
@@ -240,7 +266,7 @@ final class Rewriter {
     }
   }
 
-  private static long bytesOf(TypeKind element) {
+  static long bytesOf(TypeKind element) {
     return switch (element) {
       case BOOLEAN, BYTE -> 1;
       case CHAR, SHORT -> 2;

@@ -3,6 +3,7 @@ package dev.holdfast.server.turn;
 import dev.holdfast.server.process.HeapReserve;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of a {@link HelperThread}. Its task is {@linkplain #abort stopped} at its next
@@ -35,6 +36,8 @@ final class StoppableThread extends CheckedThread {
   /** After this many ever larger allocations, a task is taken to be doubling a buffer. */
   private static final int GROWTHS_MAX = 4;
 
+  private static final int CAUSES_MAX = 8;
+
   private volatile boolean givenUp;
   private volatile boolean unawaited;
   private Runnable onPause = () -> {};
@@ -47,6 +50,9 @@ final class StoppableThread extends CheckedThread {
   private long leastUsedBytes;
   private long largestStepBytes;
   private int growths;
+  private @Nullable ApplicationLoader spoiledByOverflow;
+  private Object call = this;
+  private boolean hasSpoiled;
 
   StoppableThread(Runnable work, String name) {
     super(work, name);
@@ -64,6 +70,7 @@ final class StoppableThread extends CheckedThread {
     leastUsedBytes = HEAP_BYTES;
     largestStepBytes = 0;
     growths = 0;
+    hasSpoiled = false;
     allocatedAtReading = METER.getCurrentThreadAllocatedBytes();
     allocatedAtCollection = allocatedAtReading;
     allocatedAtStart = allocatedAtReading;
@@ -71,6 +78,33 @@ final class StoppableThread extends CheckedThread {
     if (places > 0) {
       PLACES_TO_PAUSE.release(places);
     }
+  }
+
+  /** Has an overflow of the calling helper's stack spoil a load, or with null no longer. */
+  static void tellOfOverflows(@Nullable ApplicationLoader loader, Object call) {
+    if (currentThread() instanceof StoppableThread self) {
+      self.spoiledByOverflow = loader;
+      self.call = call;
+    }
+  }
+
+  /** Looks for an overflow in what was thrown, since reflection and futures wrap one. */
+  static void onThrown(Object thrown) {
+    if (currentThread() instanceof StoppableThread self && self.spoiledByOverflow != null) {
+      Object cause = thrown;
+      for (int i = 0; i < CAUSES_MAX && cause instanceof Throwable it; i++) {
+        if (it instanceof StackOverflowError) {
+          self.spoiledByOverflow.spoil(self.call);
+          self.hasSpoiled = true;
+        }
+        cause = it.getCause();
+      }
+    }
+  }
+
+  /** Whether its task has spoiled a load. */
+  boolean hasSpoiled() {
+    return hasSpoiled;
   }
 
   /** Any thread may call it. */
