@@ -6,6 +6,8 @@
 
 **Fix.** They share the WebSockets' places (`WaitingPlaces`), and an object takes no more than it leaves free. They may also use half of what WebSockets must leave, or a full audience would end every wait.
 
+**What failed first.** The node's assembly did not pass the places on, which only a rerun on real nodes showed.
+
 **Cost.** One object keeps about 10,600 clients waiting at a node with the default heap. Others get 503 `pending`. Each pipelined wait counts as a connection.
 
 **Test.** `ReplyWaitersTest#oneObjectsCrowdTakesHalfOfTheConnectionsAndGivesThemBack` and `WatchersTest#watchersAndWaitingClientsShareTheirPlaces`.

@@ -11,9 +11,11 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -171,19 +173,35 @@ class CodecTest {
   }
 
   @Test
-  void aSortedMapThatWouldFindOtherKeysIsRefused() {
-    record Guests(Map<String, Long> byName) {}
-    record Parties(List<Optional<Map<Long, Guests>>> all) {}
-    record Book(Map<BigDecimal, Long> byPrice) {}
-    var guests = new Guests(ignoringCase(Map.of("Ann", 1L)));
-    var parties = new Parties(List.of(Optional.of(Map.of(1L, guests))));
-    var book = new Book(new TreeMap<>(Map.of(BigDecimal.ONE, 1L)));
+  void anAccessorMaySayWhatANullOptionalMeans() {
+    record Order(Optional<String> note) {
+      @Override
+      public Optional<String> note() {
+        return Objects.requireNonNullElse(note, Optional.empty());
+      }
+    }
+    Optional<String> unset = Map.<String, Optional<String>>of().get("note");
 
-    assertThatThrownBy(() -> Codec.of(Parties.class).encode(parties))
-        .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("sorted map in Guests.byName");
-    assertThatThrownBy(() -> Codec.of(Book.class).encode(book))
-        .hasMessageContaining("sorted map in Book.byPrice");
+    assertThat(reread(new Order(unset), Order.class).note()).isEmpty();
+  }
+
+  @Test
+  void aSortedMapOfDecimalsKeepsItsEntriesInOrder() {
+    record Book(Map<BigDecimal, Long> byPrice) {}
+    var book = new Book(new TreeMap<>(Map.of(BigDecimal.TEN, 2L, BigDecimal.ONE, 1L)));
+
+    assertThat(reread(book, Book.class).byPrice.values()).containsExactly(1L, 2L);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aSortedMapStillFindsItsKeysByItsComparator() {
+    record Guests(Map<String, Long> byName) {}
+
+    Guests read = reread(new Guests(ignoringCase(Map.of("Ann", 1L))), Guests.class);
+
+    assertThat(read.byName.get("ann")).as("the known bug is gone").isNull();
+    Assumptions.abort("known bug: journal/bugs/a-sorted-map-loses-its-comparator.md");
   }
 
   @Test

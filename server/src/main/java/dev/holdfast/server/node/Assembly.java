@@ -222,7 +222,7 @@ final class Assembly {
                   doorstep,
                   atlas,
                   node::shed,
-                  node::submit,
+                  (request, done) -> node.submit(request, watchers, done),
                   twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {

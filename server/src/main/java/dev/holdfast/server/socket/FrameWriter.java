@@ -2,6 +2,7 @@ package dev.holdfast.server.socket;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.ArrayDeque;
 
@@ -53,11 +54,14 @@ final class FrameWriter {
       }
     }
     if (hangsUp && frames.isEmpty()) {
-      channel.close();
+      ((DuplexChannel) channel).shutdownOutput();
     }
   }
 
-  /** Closes the connection once all is written. */
+  /**
+   * Ends the output once all is written. Closing would answer the client's next pong with a reset,
+   * which destroys what it has yet to read.
+   */
   void hangUp() {
     hangsUp = true;
     flush();

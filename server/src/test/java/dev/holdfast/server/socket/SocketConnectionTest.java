@@ -63,6 +63,27 @@ class SocketConnectionTest {
   }
 
   @Test
+  void aClientThatClosesFirstStillReadsAllThatWasSent() throws IOException {
+    var guest = new Guest();
+    node.ask(
+            () -> {
+              guest.beSent(20, new byte[20_000]);
+              return true;
+            })
+        .join();
+    assertThat(guest.read(Frames.BINARY).length).isEqualTo(20_000);
+
+    guest.socket.getOutputStream().write(emptyFrame(Frames.CLOSE));
+    for (int i = 1; i < 20; i++) {
+      assertThat(guest.read(Frames.BINARY).length).isEqualTo(20_000);
+      guest.letSecondsPass(1);
+    }
+
+    assertThat(ByteBuffer.wrap(guest.read(Frames.CLOSE)).getShort()).isEqualTo((short) 1000);
+    assertThat(guest.socket.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
   void aRevokedSocketIsToldWhy() throws IOException {
     var guest = new Guest();
 
