@@ -9,7 +9,8 @@ import java.util.List;
  * <p>A timer fires exactly once, as a turn, and never early by its owner's clock. It fires whether
  * or not the object is in memory, and after any change of owner. If the handler throws, the timer
  * stays set and is tried again, with back-off. After eight failures it is <em>parked</em> until an
- * operator retries or drops it, or the object sets or cancels it.
+ * operator retries or drops it, or the object sets or cancels it. Until it is parked it counts as
+ * late, so requests wait for it.
  *
  * <p>A timer may be the time-out of {@linkplain Calls calls}, which it is said to <em>guard</em>.
  * It never passes an answer that came in time, so <b>it does not fire while a call that it guards

@@ -10,7 +10,6 @@ import java.util.function.BiConsumer;
 
 /** The turn of a timer that is due. */
 record Firing(Schedule.Entry timer, ShardTimers shard) implements Event {
-  private static final long FIRST_RETRY_MILLIS = 100;
   private static final long SHORT_REST_MILLIS = 200;
 
   @Override
@@ -28,18 +27,11 @@ record Firing(Schedule.Entry timer, ShardTimers shard) implements Event {
 
   @Override
   public void failed(Turn turn, ApplicationException failure) {
-    int failures = timer.failures() + 1;
-    if (failures >= Notice.Kind.TIMER.throwsUntilParked()) {
+    if (timer.failures() + 1 >= Notice.Kind.TIMER.throwsUntilParked()) {
       park(turn, failure.getMessage());
-      return;
+    } else {
+      ifStillSet(turn, TimerLane::retryLater);
     }
-    long dueMillis = turn.wallMillis() + (FIRST_RETRY_MILLIS << timer.failures());
-    ifStillSet(
-        turn,
-        (lane, current) -> {
-          var later = new Schedule.Entry(current.name(), dueMillis, failures, current.detail());
-          lane.schedule().replace(current, later);
-        });
   }
 
   @Override

@@ -26,7 +26,7 @@ final class TimerLane implements Runner, Guarded.Listener {
   /**
    * A3: a request may pass a timer that is only this late. A busy object always has some just due.
    */
-  private static final long SLACK_MILLIS = 900;
+  static final long SLACK_MILLIS = 900;
 
   private static final int READ_AT_ONCE_MAX = 256;
 
@@ -35,6 +35,7 @@ final class TimerLane implements Runner, Guarded.Listener {
   private final Lane lane;
   private final Schedule schedule;
   private final BlockedTimers blocked;
+  private final Retries retries;
   private final ShardTimers shard;
   private boolean awaitsWatermark;
   private boolean isDeleted;
@@ -50,6 +51,7 @@ final class TimerLane implements Runner, Guarded.Listener {
     turn = queues.turn();
     schedule = new Schedule(lane);
     blocked = new BlockedTimers(queues, lane, schedule);
+    retries = new Retries(lane);
   }
 
   /** Returns the timers of the object whose turn it is. */
@@ -103,7 +105,8 @@ final class TimerLane implements Runner, Guarded.Listener {
   @Override
   public boolean holdsBack(long cameAtMillis) {
     // The clock may have been set back since.
-    return firstDueMillis() <= Math.min(cameAtMillis, turn.wallMillis()) - SLACK_MILLIS
+    return retries.firstPromisedMillis(firstDueMillis())
+            <= Math.min(cameAtMillis, turn.wallMillis()) - SLACK_MILLIS
         || (isHeld() && !lane.table(Lane.Table.PARKED).isEmpty());
   }
 
@@ -159,11 +162,15 @@ final class TimerLane implements Runner, Guarded.Listener {
   /** A2: the only way to a timer's handler. */
   void fireOrBlock(Schedule.Entry timer) {
     schedule.remove(timer);
-    if (!blocked.addIfInDoubt(timer)) {
+    if (!blocked.addIfInDoubt(retries.asPromised(timer))) {
       var id = TimerId.of(timer.name());
       queues.setCleaningUp(true);
       turn.instance().handler(TimerFamily.Handler.class, id.family()).body().accept(id.name());
     }
+  }
+
+  void retryLater(Schedule.Entry timer) {
+    schedule.replace(timer, retries.after(timer, turn.wallMillis()));
   }
 
   /**

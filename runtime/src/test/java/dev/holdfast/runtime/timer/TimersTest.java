@@ -3,6 +3,7 @@ package dev.holdfast.runtime.timer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Thing;
 import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -90,13 +91,72 @@ class TimersTest {
     rig.poison.add("bad");
     rig.turn("x", thing -> thing.timers.set("bad", Duration.ZERO));
     rig.turn("x", thing -> thing.timers.set("good", SECOND));
-    rig.passMillis(5000);
-    assertThat(rig.diary("x")).containsExactly("good");
+    var lines = new ArrayList<String>();
+    rig.onLine = lines::add;
+    rig.passMillis(1010);
+    assertThat(lines).containsOnlyOnce("good");
+    rig.passMillis(3990);
+    assertThat(lines).containsOnlyOnce("good");
     assertThat(rig.constructed).isLessThan(10);
 
     rig.poison.clear();
     rig.passMillis(5000);
     assertThat(rig.diary("x")).containsExactly("good", "bad");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noRequestPassesAnOverdueTimerWhoseHandlerThrew(boolean changesOwner) {
+    rig.poison.add("close");
+    rig.turn("x", thing -> thing.timers.set("close", Duration.ZERO));
+    rig.passMillis(890);
+    assertThat(rig.diary("x")).isEmpty();
+    rig.passMillis(20);
+    if (changesOwner) {
+      rig.takeOver(rig.b);
+    }
+
+    Rig.Answer read = rig.owner().send(rig.get("x", Thing::diary));
+    rig.poison.clear();
+    rig.passMillis(700);
+
+    assertThat(read.body).isEqualTo("[\"close\"]");
+  }
+
+  @Test
+  void requestsGoOnOnceATimerThatThrowsIsParked() {
+    rig.poison.add("bad");
+    rig.turn("x", thing -> thing.timers.set("bad", Duration.ZERO));
+    rig.passMillis(12_500);
+    Rig.Answer read = rig.a.send(rig.get("x", Thing::diary));
+    assertThat(read.status).isZero();
+
+    rig.passMillis(300);
+
+    assertThat(rig.parked()).hasSize(1);
+    assertThat(read.body).isEqualTo("[]");
+  }
+
+  @Test
+  void aStreamOfTimersThatEachThrowTwiceHoldsBackNoRequest() {
+    var tries = new HashMap<String, Integer>();
+    rig.onLine =
+        name -> {
+          if (tries.merge(name, 1, Integer::sum) <= 2) {
+            throw new IllegalStateException("not yet");
+          }
+        };
+    rig.turn(
+        "x",
+        x ->
+            IntStream.range(0, 200)
+                .forEach(i -> x.timers.set("t" + i, Duration.ofMillis(20L * i))));
+
+    for (int millis = 0; millis < 4500; millis += 50) {
+      rig.passMillis(50);
+      assertThat(rig.a.send(rig.get("x", _ -> "")).status).isEqualTo(200);
+    }
+    assertThat(rig.diary("x")).hasSize(200);
   }
 
   @Test
