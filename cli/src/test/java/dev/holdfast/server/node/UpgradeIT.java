@@ -85,6 +85,10 @@ class UpgradeIT {
         return complaint.contains("no such event of cart/c1");
       });
 
+      // Each byte of the longest name may be listed as an escape.
+      String longest = "timer a/" + "\\u0001".repeat(1024);
+      assertThat(cluster.command("parked", "--drop=cart/c1", "--event=" + longest))
+          .contains("no such event of cart/c1");
       assertThat(cluster.admin(0, "POST", "/parked/carts/c1/drop", "timer a/b").body())
           .contains("no such type");
     }

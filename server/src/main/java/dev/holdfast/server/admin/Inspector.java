@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inspector {
   private static final int COORDINATOR_TIMEOUT_MILLIS = 500;
-  private static final int NAME_LENGTH_MAX = 4096;
+
+  /** Far above any name that is listed. A timer's 1,024 bytes may each take six characters. */
+  private static final int NAME_LENGTH_MAX = 64 << 10;
+
   private static final int PAGE_ENTRIES = 20;
   private static final Response SILENT_OWNER =
       Problems.of(503, "unavailable", "The object's owner did not answer in time. Try again.");
