@@ -1,14 +1,20 @@
-# A watcher's first map passes overdue timers
+# A watcher's first map passed overdue timers
 
-**Open.** Just after an outage, or a jump of the owner's clock, a watcher's first map can show the seats of a hold as held when the hold is over a second late
-and in no doubt. A read sent at the same moment waits for the expiry (A3). The map is true at its version and as new as anything that anyone had seen, and the expiry follows as a change.
+**Fixed.** Just after an outage, or a jump of the owner's clock, a watcher's first map could show the seats of a hold as held when the hold was over a second late
+and in no doubt. A read sent at the same moment waited for the expiry (A3).
 
-**How it was found.** The simulator's judge of late holds at first counted a first map as a request. It failed 3 of 5,000 seeds, and in each the map was one version short of the expiry.
-Two followed a forward jump of the clock, and one a loss of the majority. The judge now leaves first maps out, as the three judges of real clusters do.
+**Found by** the simulator's judge of late holds, which at first counted a first map as a request. It failed 3 of 5,000 seeds, and in each the map was one version short of the expiry. The judge was then changed to leave first maps out.
 
 **Cause.** A relay gets its map with a probe, and [probes skip the waiting room](002-overdue-holds.md) and [the mailbox's queue](../folding-changes.md).
 
-**Why it stays.** A relay has one probe under way for a feed. If that waited in line with the requests, the watchers who are already connected would lose their repairs
-in just the overload that urgent probes were made for. A fix needs a line of its own for the probes that admit a watcher. It has not been tried.
+**Fix.** A probe still waits for nothing, but its answer says for how long timers have been holding requests back. The relay admits only those who joined before that, and asks again for the others every 100 ms (`Joiners`).
+The simulator's judge, `holdfast check` and the outside check count a first map as a read.
 
-**Test.** `PaceStoriesTest.aWatchersFirstMapAfterAnOutageShowsNoOverdueHold` is expected to fail.
+| also weighed | why not |
+|---|---|
+| Have a joiner's probe wait in line | A relay has one probe under way for a feed, so its watchers would lose their repairs in an overload. |
+| Say only whether a timer is late | An object whose timers stay a second behind answers reads, and would never admit a watcher. |
+
+**Cost.** One more number in the answer, in link version 11. It comes last, so 0.1.0 ignores it. A joiner that timers keep waiting for 5 s gets 429.
+
+**Tests.** `PaceStoriesTest.aWatchersFirstMapAfterAnOutageShowsNoOverdueHold` and two of `LateTimersTest` fail without the fix.

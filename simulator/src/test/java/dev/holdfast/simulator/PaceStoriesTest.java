@@ -174,7 +174,6 @@ class PaceStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("a-first-map-passes-overdue-timers")
   void aWatchersFirstMapAfterAnOutageShowsNoOverdueHold() {
     givenReplicasWithPaymentsOff();
     BoxOffice rush = world.addShow("rush", HOLDS, 0, 8_000);

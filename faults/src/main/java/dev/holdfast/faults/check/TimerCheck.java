@@ -3,7 +3,9 @@ package dev.holdfast.faults.check;
 import dev.holdfast.faults.Time;
 import dev.holdfast.faults.check.Frontier.Sighting;
 import dev.holdfast.faults.history.Event.Exchange;
+import dev.holdfast.faults.history.Event.Push;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,18 +20,21 @@ final class TimerCheck {
   private final Case show;
   private final Doubts doubts;
 
-  /** The show's reads, in the order in which they were sent. */
+  /** The show's reads and first maps, in the order in which they were sent. */
   private final List<Sighting> reads;
 
   TimerCheck(Case show, Doubts doubts) {
     this.show = show;
     this.doubts = doubts;
+    var watchers = new HashSet<Long>();
     reads =
         show.dossier.sightings().stream()
             .filter(seen ->
-                seen.event() instanceof Exchange read
-                    && read.method().equals("GET")
-                    && read.path().startsWith("/shows/"))
+                switch (seen.event()) {
+                  case Exchange it -> it.method().equals("GET") && it.path().startsWith("/shows/");
+                  case Push it -> watchers.add(it.watcher());
+                  default -> false;
+                })
             .sorted(Comparator.comparingLong(seen -> seen.event().start()))
             .toList();
   }

@@ -129,6 +129,13 @@ class EffectsTest {
     assertThat(story.read(2250, "/shows/s", summary(1, 2, 5)).broken()).containsExactly(TIMERS);
   }
 
+  @Test
+  void aFirstMapThatShowsALateHoldIsCaughtAsAReadIs() {
+    int[] wholeAt5 = {1, 5, 2 << 2 | 2 << 4, 1, 0};
+    assertThat(story.push(2200, 2210, wholeAt5).broken()).isEmpty();
+    assertThat(story.push(2250, 2260, wholeAt5).broken()).containsExactly(TIMERS);
+  }
+
   @ParameterizedTest
   @CsvSource({"s, 300000, true", "other, 300000, false", "s, -500000, false", "s, 2400000, false"})
   void aNewEpochExcusesOnlyALateHoldThatItMet(String show, long start, boolean excused) {

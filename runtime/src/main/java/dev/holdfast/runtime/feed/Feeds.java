@@ -150,7 +150,7 @@ public final class Feeds {
       subscriptions.put(topic, subscription);
       viewBytes += subscription.weightBytes();
     }
-    subscription.joiners().add(joiner);
+    subscription.joiners().add(joiner, clock.nanos());
     stirred.add(topic);
   }
 

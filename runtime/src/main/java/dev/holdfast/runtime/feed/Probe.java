@@ -51,6 +51,8 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
    * @param changes those after the relay's version
    * @param view the whole view, encoded
    * @param decodedBytes the memory that the view takes once it is decoded
+   * @param behindNanos A3: a read that had come less than this long before would still be waiting
+   *     for a timer. It comes last, so nodes of link versions below 11 ignore it and leave it out.
    */
   record Answer(
       Stamp stamp,
@@ -58,7 +60,8 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
       long pauseNanos,
       @Nullable Push changes,
       byte @Nullable [] view,
-      long decodedBytes) {
+      long decodedBytes,
+      long behindNanos) {
     static final int STATUS = 200;
 
     static Answer read(Response response) {
@@ -69,7 +72,8 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
           in.number(),
           in.flag() ? Push.read(in.bytes()) : null,
           in.flag() ? in.bytes() : null,
-          in.number());
+          in.number(),
+          in.hasMore() ? in.number() : 0);
     }
 
     Response toResponse() {
@@ -82,7 +86,7 @@ record Probe(NodeId relay, Extra wanted, long have, @Nullable Stamp stamp) {
       if (view != null) {
         out.bytes(view);
       }
-      return new Response(STATUS, out.number(decodedBytes).toBytes());
+      return new Response(STATUS, out.number(decodedBytes).number(behindNanos).toBytes());
     }
   }
 }

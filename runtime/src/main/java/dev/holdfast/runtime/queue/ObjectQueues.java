@@ -227,13 +227,12 @@ public final class ObjectQueues implements Companion {
   }
 
   @Override
-  public boolean holdsBack(long cameAtMillis) {
+  public long holdsBackFromMillis() {
+    long millis = Lane.NEVER;
     for (Open it : open) {
-      if (it.runner.holdsBack(cameAtMillis)) {
-        return true;
-      }
+      millis = Math.min(millis, it.runner.holdsBackFromMillis());
     }
-    return false;
+    return millis;
   }
 
   @Override

@@ -32,9 +32,9 @@ public interface Runner {
     return 1;
   }
 
-  /** As {@link Companion#holdsBack}. */
-  default boolean holdsBack(long cameAtMillis) {
-    return false;
+  /** As {@link Companion#holdsBackFromMillis}. */
+  default long holdsBackFromMillis() {
+    return Lane.NEVER;
   }
 
   /** Makes its last changes in a turn. */

@@ -103,11 +103,12 @@ final class TimerLane implements Runner, Guarded.Listener {
   }
 
   @Override
-  public boolean holdsBack(long cameAtMillis) {
-    // The clock may have been set back since.
-    return retries.firstPromisedMillis(firstDueMillis())
-            <= Math.min(cameAtMillis, turn.wallMillis()) - SLACK_MILLIS
-        || (isHeld() && !lane.table(Lane.Table.PARKED).isEmpty());
+  public long holdsBackFromMillis() {
+    if (isHeld() && !lane.table(Lane.Table.PARKED).isEmpty()) {
+      return 0;
+    }
+    long promisedMillis = retries.firstPromisedMillis(firstDueMillis());
+    return Math.min(promisedMillis, Lane.NEVER - SLACK_MILLIS) + SLACK_MILLIS;
   }
 
   @Override

@@ -38,9 +38,9 @@ public interface Companion {
     return null;
   }
 
-  /** A3: returns whether an arrival that came then must wait for the next post or wake-up. */
-  default boolean holdsBack(long cameAtMillis) {
-    return false;
+  /** A3: returns the time from which arrivals must wait for the next post or wake-up. */
+  default long holdsBackFromMillis() {
+    return Long.MAX_VALUE;
   }
 
   /** E1: makes the last writes of a turn. The turn may yet be undone. */

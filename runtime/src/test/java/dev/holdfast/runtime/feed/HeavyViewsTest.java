@@ -37,7 +37,7 @@ class HeavyViewsTest {
     var readers = IntStream.range(0, 20).mapToObj(this::join).toList();
 
     room.tick();
-    room.probes.forEach(asked -> asked.reply().accept(feed.answer(asked.probe())));
+    room.probes.forEach(asked -> asked.reply().accept(feed.answer(asked.probe(), 0)));
 
     assertThat(readers.subList(0, 4)).allMatch(reader -> reader.watch != null);
     assertThat(readers.subList(4, 20))

@@ -52,6 +52,9 @@ final class Newsroom implements Clock, Network {
   /** How long it takes to make the view. */
   long viewNanos;
 
+  /** For how long late timers have been holding requests back. */
+  long behindNanos;
+
   private final Network ownersNetwork;
   private ViewSource<String> source = ViewSource.of(this::view);
   private Feeds owner;
@@ -127,7 +130,7 @@ final class Newsroom implements Clock, Network {
     Feeds other = node("other", this);
     other.watch(OBJECT, () -> WORDS, new Reader());
     other.tick();
-    feed.answer(probes.remove().probe);
+    feed.answer(probes.remove().probe, 0);
     gate.clear();
   }
 
@@ -190,7 +193,7 @@ final class Newsroom implements Clock, Network {
   void runProbes() {
     for (Asked asked = probes.poll(); asked != null; asked = probes.poll()) {
       probesRun++;
-      Response response = feed.answer(asked.probe);
+      Response response = feed.answer(asked.probe, behindNanos);
       if (response.status() == Probe.Answer.STATUS && Probe.Answer.read(response).view() != null) {
         viewsSent++;
       }

@@ -99,13 +99,13 @@ class OtherSchemasTest {
     var stamp = new Stamp(new Lineage(2, 1, 0, 0, Codec.of(ownersType).schema()), 0);
     byte[] view = Codec.of(Plain.class).encode(new Plain(1));
     Reader reader = join(Plain.class, relaysType);
-    answer(new Probe.Answer(stamp, 0, 0, null, view, 0).toResponse());
+    answer(new Probe.Answer(stamp, 0, 0, null, view, 0, 0).toResponse());
     reader.read();
     byte[] bytes = Codec.of(ownersType).encode(change, new ChangeHeader(stamp.lineage().changes()));
     var push =
         new Push(
             new Topic(Newsroom.OBJECT, "board"), stamp, 0, 1, new Encoder().bytes(bytes).toBytes());
-    answer(new Probe.Answer(stamp, 1, 0, push, view, 0).toResponse());
+    answer(new Probe.Answer(stamp, 1, 0, push, view, 0, 0).toResponse());
     return reader.read();
   }
 
@@ -117,7 +117,7 @@ class OtherSchemasTest {
   }
 
   private void answer(long version, byte[] view) {
-    answer(new Probe.Answer(STAMP, version, 0, null, view, 0).toResponse());
+    answer(new Probe.Answer(STAMP, version, 0, null, view, 0, 0).toResponse());
   }
 
   private void answer(Response response) {

@@ -426,7 +426,7 @@ class WatchersTest {
             new ShardMap(1),
             null, // A node's pushes to itself need no network.
             new RealClock(),
-            (probe, reply) -> reply.accept(sign.answer(probe)),
+            (probe, reply) -> reply.accept(sign.answer(probe, 0)),
             256 << 20,
             1,
             new FeedTimeLimit(() -> {}));

@@ -43,7 +43,7 @@ class WireVersionTest {
           "14184814",
           "a6f7f4ce",
           "cf563ee8",
-          "8345eb2d");
+          "3ab25d");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

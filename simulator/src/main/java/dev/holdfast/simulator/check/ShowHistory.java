@@ -118,11 +118,6 @@ public final class ShowHistory {
                 .formatted(
                     address, start.version(), Time.describe(start.time()), version, sighting));
     insight.answered(address, start.time());
-    // A watcher's first map does not wait for overdue timers, which is a known bug with a story of
-    // its own: journal/bugs/a-first-map-passes-overdue-timers.md.
-    if (by == Observer.WATCHER) {
-      return;
-    }
     exchangesBySending
         .computeIfAbsent(start.time(), _ -> new ArrayList<>())
         .add(new Exchange(start.time(), scheduler.now(), version));
