@@ -38,7 +38,8 @@ public final class AcceptLossCommand implements Callable<Integer> {
   private static final String REVIVED_MESSAGES =
       """
       If the best copy is an old disk that was put back, it may revive writes that the shard had
-      given up. Their messages count as sent, and may never be handled (docs/fault-model.md).\
+      given up. Their messages are parked if they are out of order (see holdfast parked). Those
+      from before format 7 may never be handled (docs/fault-model.md).\
       """;
 
   @Parameters(paramLabel = "NODE", description = "Missing nodes, to be declared lost first.")

@@ -145,7 +145,7 @@ public final class ShardEngine {
     switch (invocation) {
       case Invocation.Request(var request) -> receive(request, done);
       case Invocation.Delivery delivery ->
-          objects.offer(delivery.object(), new DeliveryEvent(delivery, parked, done));
+          objects.offer(delivery.object(), new DeliveryEvent(delivery, parked, objects.ports().format().getAsInt(), done));
       case Invocation.Answer passedOn ->
           done.accept(
               calls.take(passedOn)

@@ -79,6 +79,9 @@ public final class Layout {
   /** The object's sockets, their sessions, and what it has yet to see delivered to them. */
   public static final Key SOCKETS = STATE.tag('s');
 
+  /** Sender: the spans of numbers, below its mark, of which no message was accepted. */
+  public static final Key GAPS = STATE.tag('x');
+
   /** Outboxes, schedules and parked events. The next byte names the table. */
   public static final Key WORK = space(9);
 

@@ -66,6 +66,49 @@ class MessagesAfterLossTest {
   }
 
   @Test
+  void revivedMessagesThatNeverArrivedAreParkedAndHandledOnce() {
+    send("arrived");
+    revive(2);
+
+    assertThat(rig.diary("y")).containsExactly("arrived", "later", "later");
+    assertThat(rig.parked()).extracting(ParkedEvent::waiting).containsExactly(2L);
+    assertThat(rig.parked().toString()).contains("has never been handled");
+    rig.retry("y");
+    send("new");
+    assertThat(rig.diary("y"))
+        .containsExactly("arrived", "later", "later", "revived 1", "revived 2", "new");
+    assertThat(rig.store.countMessages()).isZero();
+  }
+
+  @Test
+  void theyAreParkedHoweverManyOwnersHaveFollowed() {
+    revive(2 * Gaps.COUNT_MAX);
+
+    assertThat(rig.parked()).extracting(ParkedEvent::waiting).containsExactly(2L);
+    assertThat(rig.parked().toString()).contains("may have been handled");
+  }
+
+  @Test
+  void aSendersVeryFirstMessageIsParkedTooIfItIsRevived() {
+    revive(1);
+
+    assertThat(rig.diary("y")).containsExactly("later");
+    assertThat(rig.parked()).extracting(ParkedEvent::waiting).containsExactly(2L);
+  }
+
+  @Test
+  void noGapIsStoredWhileANodeMayGoBackToTheLastRelease() {
+    rig.format = 6;
+    send("first");
+
+    loseWritesSince(() -> {});
+    send("second");
+
+    assertThat(rig.diary("y")).containsExactly("first", "second");
+    assertThat(rig.store.get(0, Layout.qualify(Y, Layout.GAPS.address(X)).bytes())).isNull();
+  }
+
+  @Test
   void questionsAreAnsweredAfterTheAskerWentBack() {
     Runnable savepoint = rig.store.savepoint(ROWS_OF_X);
     ask("lost");
@@ -142,6 +185,20 @@ class MessagesAfterLossTest {
     rig.passMillis(100);
     assertThat(rig.diary("y")).containsExactly("bad", "behind", "a", "b");
     assertThat(rig.parked()).isEmpty();
+  }
+
+  /** Two messages are lost before they leave, and a later loss brings them back. */
+  private void revive(int owners) {
+    Runnable without = rig.store.savepoint(ROWS_OF_X);
+    rig.owner().shards.cut();
+    send("revived 1", "revived 2");
+    Runnable with = rig.store.savepoint(ROWS_OF_X);
+    for (int owner = 0; owner < owners; owner++) {
+      loseWritesSince(without);
+      send("later");
+    }
+    loseWritesSince(with);
+    rig.passMillis(3000);
   }
 
   private static Key[] rowsOf(ObjectAddress object) {
