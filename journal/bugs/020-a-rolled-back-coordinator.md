@@ -28,7 +28,7 @@ To tell the two apart, every shard would have to wait for every node that ever j
 Only the node itself writes its notes of progress (D9), so other nodes cannot make up for lost ones. It keeps their count in the file `receipt`. If the coordinator has fewer, and any record
 differs from the one that the node remembers, it leaves the notice and keeps its copies. We chose not to stop on lost notes alone, which would have made a harmless rollback cost a rebuild.
 The tests are `LostWitnessStoriesTest` and `JoiningTest`. It costs a small synced file every five seconds on a node that writes, off the loop.
-It does not cover a node that noted nothing after the coordinator's copy was made. A rebuild cannot see such a fork either, so the notice says to copy the folder first.
+It did not cover a node that noted nothing after the coordinator's copy was made, nor a rebuild. Those were [mended later](a-second-history-got-true-copies-deleted.md).
 
 **A node that was cut off and never restarted** did not look at its receipt. Looking once after each break would not do: hints, claims and the next note run on other threads, and could take the second history's records,
 or make up for the lost notes, before the look. So the node compares the count after every read of records and before it uses them, and writes a note only onto a count that it has compared (`RollbackGuard.vouchForReads`).

@@ -19,7 +19,7 @@ We did not make nodes ignore their peers' records altogether: a voter that is cu
 **A restart in between.** A node that the second history recruits must save the peer's record before it promises (R1), and that replaces the one which it remembers. At its next start the two records would agree,
 and its lost notes would pass for harmless. So lost notes now also stop the cluster if a starting node's copy holds no entry of its record's epoch (`Rollback.findOvertakenCopy`).
 
-**The limit** is that of 020: a node that noted no progress after the coordinator's copy was made has no proof.
+A node that noted no progress after the coordinator's copy was made had no proof, which was [mended later](a-second-history-got-true-copies-deleted.md).
 
 **Tests.** `LostWitnessStoriesTest`, from `witnessesThatWerePausedDeleteNothingOnAPeersWord` on, and `JoiningTest.soDoesOneThatHasSavedThatHistorysRecordOnAPeersWord`. `AcceptedLossStoriesTest.butOnlyOnceTheCoordinatorItselfHasToldItOfTheLoss` covers the wait before a copy is disowned.
 

@@ -49,12 +49,13 @@ public interface Context {
   Instant now();
 
   /**
-   * Returns a name that changes whenever an operator restores a backup or accepts a loss, and so
-   * may have taken this object's state back in time. It is empty until then, and afterwards has up
-   * to 40 letters, digits and dots. No name is ever used again. It cannot see a rollback of disks
-   * that nothing notices: when all of a shard's go back together with a reboot, and either lose
-   * only the last few seconds or take the coordinator back with them. That looks like a power cut,
-   * so operators must restore a backup, and never roll machines back to snapshots.
+   * Returns a name that changes whenever an operator restores a backup, accepts a loss or rebuilds
+   * the coordinator, and so may have taken this object's state back in time. It is empty until
+   * then, and afterwards has up to 40 letters, digits and dots. No name is ever used again. It
+   * cannot see a rollback of disks that nothing notices: when all of a shard's go back together
+   * with a reboot, and either lose only the last few seconds or take the coordinator back with
+   * them. That looks like a power cut, so operators must restore a backup, and never roll machines
+   * back to snapshots.
    *
    * <p>Counters go back with the state, while clients and services remember the numbers that they
    * were given. So an id that must never be given out twice needs this name beside the number.

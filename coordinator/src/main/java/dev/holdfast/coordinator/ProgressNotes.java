@@ -2,8 +2,12 @@ package dev.holdfast.coordinator;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.recovery.Progress;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -16,7 +20,12 @@ final class ProgressNotes {
   private final Layout layout;
   private final RollbackGuard guard;
   private final RewindGuard rewinds;
-  private final AtomicBoolean writing = new AtomicBoolean();
+  private final Semaphore writing = new Semaphore(1);
+
+  /** At most one for each shard. */
+  private final BlockingQueue<Runnable> awaitingReceipt = new LinkedBlockingQueue<>();
+
+  private volatile @Nullable Progress latest;
   private volatile @Nullable Progress written;
   private volatile LongConsumer keepReceipt = _ -> {};
 
@@ -25,6 +34,7 @@ final class ProgressNotes {
     this.guard = guard;
     this.connection = connection;
     this.layout = layout;
+    connection.spawn(this::fetchReceipts);
   }
 
   /** How often a node's progress has been written in this generation. It never falls (D7). */
@@ -41,29 +51,54 @@ final class ProgressNotes {
 
   /** A failure is not repeated, since the node offers its progress again before long. */
   void offer(Progress progress) {
-    if (progress.equals(written) || !writing.compareAndSet(false, true)) {
-      return;
+    latest = progress;
+    if (!progress.equals(written) && writing.tryAcquire()) {
+      var _ = connection.ask(this::write).whenComplete((_, _) -> writing.release());
     }
-    var _ =
-        connection
-            .ask(znodes -> {
-              NodeId node = progress.run().node();
-              // A note on top of too few would make up for the lost ones, which are the evidence.
-              long notes = guard.vouchedNotes(znodes, node);
-              String path = layout.progress(node);
-              Op write =
-                  notes == 0
-                      ? Znodes.create(path, progress::write)
-                      : Znodes.replace(path, (int) (notes - 1), progress::write);
-              rewinds.beforeSending(progress);
-              if (znodes.commit(List.of(write))) {
-                rewinds.onConfirmed(progress);
-                guard.expectNotes(notes + 1);
-                keepReceipt.accept(notes + 1);
-                written = progress;
-              }
-              return progress;
-            })
-            .whenComplete((_, _) -> writing.set(false));
+  }
+
+  /** Runs {@code done} once the receipt is kept for a note that was written after this call. */
+  void insistOn(Progress progress, Runnable done) {
+    latest = progress;
+    awaitingReceipt.add(done);
+  }
+
+  private void fetchReceipts() throws InterruptedException {
+    while (!Thread.currentThread().isInterrupted()) {
+      var batch = new ArrayList<>(List.of(awaitingReceipt.take()));
+      awaitingReceipt.drainTo(batch);
+      writing.acquire();
+      try {
+        boolean isWritten = false;
+        while (!isWritten) {
+          isWritten = connection.retry(this::write);
+        }
+      } finally {
+        writing.release();
+      }
+      batch.forEach(Runnable::run);
+    }
+  }
+
+  /** Returns false if an earlier attempt has landed meanwhile. */
+  private boolean write(Znodes znodes) throws KeeperException, InterruptedException {
+    Progress progress = Objects.requireNonNull(latest);
+    NodeId node = progress.run().node();
+    // A note on top of too few would make up for the lost ones, which are the evidence.
+    long notes = guard.vouchedNotes(znodes, node);
+    String path = layout.progress(node);
+    Op write =
+        notes == 0
+            ? Znodes.create(path, progress::write)
+            : Znodes.replace(path, (int) (notes - 1), progress::write);
+    rewinds.beforeSending(progress);
+    if (!znodes.commit(List.of(write))) {
+      return false;
+    }
+    rewinds.onConfirmed(progress);
+    guard.expectNotes(notes + 1);
+    keepReceipt.accept(notes + 1);
+    written = progress;
+    return true;
   }
 }

@@ -31,10 +31,16 @@ final class RollbackGuard {
   private final AtomicLong receipt = new AtomicLong();
 
   private volatile @Nullable NodeId witness;
+  private volatile Runnable keepFinding = () -> {};
+  private volatile boolean areCopiesThreatened;
 
   RollbackGuard(Layout layout, RewindGuard rewinds) {
     this.rewinds = rewinds;
     this.layout = layout;
+  }
+
+  void onFinding(Runnable keep) {
+    keepFinding = keep;
   }
 
   /** Takes the count of its notes that the coordinator last confirmed to this node. */
@@ -124,6 +130,9 @@ final class RollbackGuard {
 
   /** Leaves the notice, unless there is one. Only emptying the coordinator removes it. */
   void report(Znodes znodes, Rollback rollback) throws KeeperException, InterruptedException {
+    if (areCopiesThreatened) {
+      keepFinding.run();
+    }
     znodes.commit(List.of(Znodes.create(layout.rollback(), out -> out.text(rollback.evidence()))));
   }
 
@@ -139,6 +148,7 @@ final class RollbackGuard {
       return Optional.of(new Rollback("it lacks a shard that node %s has seen".formatted(self)));
     }
     IntFunction<ShardMetadata> held = shard -> Objects.requireNonNull(fresh.get(shard));
+    areCopiesThreatened = Rollback.threatensCopies(self, known, held);
     long notes = owed == 0 ? 0 : ProgressNotes.count(znodes, layout, self);
     Optional<Rollback> found =
         Rollback.find(self, known, held)

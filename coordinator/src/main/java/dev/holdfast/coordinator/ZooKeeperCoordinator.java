@@ -211,6 +211,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   @Override
+  public void fetchReceipt(Progress progress, Runnable done) {
+    progressNotes.insistOn(progress, () -> loop.execute(done));
+  }
+
+  @Override
   public void readNote(NodeId node, Consumer<Optional<Progress>> done) {
     petitions.readNote(node, note -> loop.execute(() -> done.accept(note)));
   }
@@ -227,6 +232,14 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   public void keepReceipts(long last, LongConsumer keep) {
     guard.expectNotes(last);
     progressNotes.onWritten(keep);
+  }
+
+  /**
+   * D7: runs {@code keep}, off the loop, before this node reports a rollback that threatens its
+   * copies.
+   */
+  public void onFindingRollback(Runnable keep) {
+    guard.onFinding(keep);
   }
 
   @Override
@@ -257,7 +270,14 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     rewinds.onRegistered(self);
     joined = self;
     return new Registration(
-        self, run - 1, markedRun, isNew, settings().shards(), directory.roster(), records);
+        self,
+        run - 1,
+        markedRun,
+        isNew,
+        generation(),
+        settings().shards(),
+        directory.roster(),
+        records);
   }
 
   @Override

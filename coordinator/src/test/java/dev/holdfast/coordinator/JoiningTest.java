@@ -412,6 +412,23 @@ class JoiningTest extends CoordinatorFixture {
   }
 
   @Test
+  void eachReceiptThatIsFetchedIsForANewNoteThoughTheProgressIsTheSame() throws Exception {
+    form(1, 3);
+    var receipt = new AtomicLong();
+    Applicant applicant = TestNode.applicant("n0", 1, Set.of());
+    try (var node = new TestNode(relay.connectString(), applicant, receipt)) {
+      var progress = new Progress(node.registration.self(), 1);
+      for (long notes = 1; notes <= 2; notes++) {
+        var kept = new CompletableFuture<Long>();
+
+        node.coordinator.fetchReceipt(progress, () -> kept.complete(receipt.get()));
+
+        assertThat(kept.get()).isEqualTo(notes);
+      }
+    }
+  }
+
+  @Test
   void aRunningNodeGoesOnIfOnlyItsNotesOfProgressWereLost() throws Exception {
     ShardMetadata first = form(1, 3).getFirst().firstRecord();
     var receipt = new AtomicLong();

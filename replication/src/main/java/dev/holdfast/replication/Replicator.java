@@ -321,7 +321,8 @@ public final class Replicator {
 
   /**
    * Starts an empty copy, but only on the word of a fresh record. A deposed owner may be showing an
-   * old one, from before this node was removed and, in an earlier run, promised a higher epoch.
+   * old one, from before this node was removed and, in an earlier run, promised a higher epoch. The
+   * receipt gives away any coordinator that goes back to before this copy (D7).
    */
   private void takeUp(int shard) {
     if (beingDropped.contains(shard) || !beingRead.add(shard)) {
@@ -331,13 +332,17 @@ public final class Replicator {
         shard,
         fresh -> {
           map.learnFromCoordinator(fresh);
-          beingRead.remove(shard);
-          ShardMetadata record = Objects.requireNonNull(map.record(shard));
-          if (isMember(record)) {
-            var empty = new Recovery.Recovered(new ShardLog(LogPoint.ORIGIN), Trust.LOST);
-            replicas.put(shard, new Replica(host, record, empty));
-          }
+          coordinator.fetchReceipt(host.progress(), () -> startEmptyCopy(shard));
         });
+  }
+
+  private void startEmptyCopy(int shard) {
+    beingRead.remove(shard);
+    ShardMetadata record = Objects.requireNonNull(map.record(shard));
+    if (isMember(record)) {
+      var empty = new Recovery.Recovered(new ShardLog(LogPoint.ORIGIN), Trust.LOST);
+      replicas.put(shard, new Replica(host, record, empty));
+    }
   }
 
   /**

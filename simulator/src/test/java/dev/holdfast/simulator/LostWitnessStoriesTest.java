@@ -13,6 +13,7 @@ import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.FakeCoordinator;
 import dev.holdfast.simulator.world.Machine;
 import dev.holdfast.simulator.world.Rebuilder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +36,58 @@ class LostWitnessStoriesTest extends Stories {
 
     assertThat(List.of(d, e)).allMatch(it -> it.folder().open().shardsHeld().contains(0));
     assertThat(machines()).noneMatch(Machine::isRunning);
+  }
+
+  @Test
+  void norIfItsWitnessesHeldThemForLessThanTheTimeBetweenNotes() {
+    givenReplicasAndSpares(3, 2);
+    pass(seconds(4)); // Each node has just noted its progress.
+    Runnable goBack = moveOnFromHere();
+    hold(a, 14);
+    machines().forEach(Machine::cutPower);
+    goBack.run();
+    overtake();
+
+    Stream.of(d, e).forEach(Machine::start);
+    pass(seconds(5));
+
+    assertThat(List.of(d, e)).allMatch(it -> it.folder().open().shardsHeld().contains(0));
+    assertThat(machines()).noneMatch(Machine::isRunning);
+  }
+
+  @Test
+  void norDoesARebuildChooseItOverTheWordOfOneWitness() {
+    moveOnAndPutTheFirstVotersBack();
+    overtake();
+    d.start();
+    pass(seconds(5));
+    e.wipeDisk();
+
+    assertThat(rebuild().obstacle()).get().asString().contains("two histories, one on [d]");
+  }
+
+  @Test
+  void norOverMostOfTheTrueVotersThoughTheyNeverMetIt() {
+    moveOnAndPutTheFirstVotersBack();
+    overtake();
+
+    assertThat(rebuild().obstacle()).get().asString().contains("two histories, one on [d, e]");
+  }
+
+  @Test
+  void rebuildsFromOldDisksGiveNoIdOutTwice() {
+    givenReplicas(3);
+    List<DataFolder> old = imagesOf(a, b, c);
+    var ids = new ArrayList<>(List.of(firstHoldOfANewShow()));
+
+    for (int time = 0; time < 2; time++) {
+      coordinator().lose();
+      rebootOn(old);
+      rebuild();
+      ids.add(firstHoldOfANewShow());
+    }
+
+    assertThat(ids).doesNotHaveDuplicates();
   }
 
   @Test
@@ -141,6 +194,10 @@ class LostWitnessStoriesTest extends Stories {
   /** Moves the shard to a, d and e. Returns what puts the coordinator and the first voters back. */
   private Runnable moveOn() {
     givenReplicasAndSpares(3, 2);
+    return moveOnFromHere();
+  }
+
+  private Runnable moveOnFromHere() {
     Runnable rollBack = coordinator().snapshot();
     List<DataFolder> old = imagesOf(a, b, c);
     move(a, c, d);
@@ -157,6 +214,27 @@ class LostWitnessStoriesTest extends Stories {
     loseCoordinator(d, e);
     goBack.run();
     overtake();
+  }
+
+  /** The old disks lack this show, and its checks begin afresh with it. */
+  private String firstHoldOfANewShow() {
+    show = world.addShow("encore", 10, 0, 3_600_000);
+    answer(show.create(() -> {}).persist());
+    String id = hold(b, 1);
+    pass(seconds(1));
+    return id;
+  }
+
+  private Rebuilder rebuild() {
+    coordinator().lose();
+    machines().forEach(Machine::kill);
+    machines().forEach(Machine::start);
+    var rebuild = new Rebuilder(world.cluster, _ -> false);
+    for (int step = 0; step < 2; step++) {
+      machines().forEach(rebuild::hear);
+      rebuild.advance();
+    }
+    return rebuild;
   }
 
   private void recruitD() {

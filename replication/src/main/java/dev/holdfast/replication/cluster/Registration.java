@@ -16,6 +16,7 @@ public record Registration(
     long previousRun,
     long markedRun,
     boolean isNew,
+    Generation generation,
     int shardCount,
     Roster roster,
     List<ShardMetadata> records) {}

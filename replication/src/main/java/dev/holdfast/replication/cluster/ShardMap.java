@@ -11,13 +11,25 @@ import org.jspecify.annotations.Nullable;
  * never a wrong answer. Only the loop changes it; any thread may read it.
  */
 public final class ShardMap {
+  private final Generation generation;
   private final @Nullable ShardMetadata[] records;
   private final @Nullable ShardMetadata[] vouched;
   private final List<Consumer<ShardMetadata>> listeners = new ArrayList<>();
 
+  /** For a cluster whose coordinator has never been rebuilt. */
   public ShardMap(int shardCount) {
+    this(shardCount, Generation.FIRST);
+  }
+
+  public ShardMap(int shardCount, Generation generation) {
+    this.generation = generation;
     records = new ShardMetadata[shardCount];
     vouched = new ShardMetadata[shardCount];
+  }
+
+  /** That of all the records. */
+  public Generation generation() {
+    return generation;
   }
 
   public int shardCount() {

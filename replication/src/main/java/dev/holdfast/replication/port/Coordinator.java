@@ -46,6 +46,12 @@ public interface Coordinator {
   /** Keeps {@code progress} for the node's next start, if it can. Nothing waits for that. */
   void noteProgress(Progress progress);
 
+  /**
+   * Notes {@code progress}, even if it is no news, and calls back once the node has its receipt
+   * (D7), however long that takes.
+   */
+  void fetchReceipt(Progress progress, Runnable done);
+
   /** Reads any node's last note of progress, as fresh and as patiently as {@link #readFresh}. */
   void readNote(NodeId node, Consumer<Optional<Progress>> done);
 

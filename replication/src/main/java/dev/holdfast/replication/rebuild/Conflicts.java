@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Where the disks contradict each other, in words for an operator. A rebuild would overwrite the
@@ -110,8 +111,27 @@ final class Conflicts {
   private boolean hasParted(ShardMetadata record) {
     ShardMetadata latest = newestOf(record);
     return record.isOfGenerationOf(latest)
-        && !latest.mayFollow(record)
-        && !record.voters().equals(latest.voters());
+        && (latest.mayFollow(record)
+            ? isOvertaken(record, latest)
+            : !record.voters().equals(latest.voters()));
+  }
+
+  /**
+   * A second history can pass the first in every number. It shows in the voters whose copies it
+   * would delete, and who never heard of that: one that has found a rollback, or most of them,
+   * which R2 rules out unless a loss was accepted.
+   */
+  private boolean isOvertaken(ShardMetadata record, ShardMetadata latest) {
+    List<ReplicaId> voters = record.electorates().getLast();
+    List<DiskReport> unaware =
+        voters.stream()
+            .filter(voter -> !latest.members().contains(voter.node()))
+            .flatMap(voter -> Stream.ofNullable(reports.get(voter.node())))
+            .filter(report -> voters.contains(report.self().replica()))
+            .filter(report -> report.remembered().records().contains(record))
+            .toList();
+    return unaware.stream().anyMatch(DiskReport::hasFoundRollback)
+        || (unaware.size() > voters.size() / 2 && latest.lossEpoch() <= record.epoch());
   }
 
   private ShardMetadata newestOf(ShardMetadata record) {

@@ -3,6 +3,7 @@ package dev.holdfast.replication.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
@@ -123,7 +124,14 @@ class RecoveryTest {
   private static Recovery recovery(long previousRun, FoundDisk disk, Optional<Mark> mark) {
     var registration =
         new Registration(
-            SELF, previousRun, previousRun, previousRun == 0, 1, Roster.of(List.of()), List.of());
+            SELF,
+            previousRun,
+            previousRun,
+            previousRun == 0,
+            Generation.FIRST,
+            1,
+            Roster.of(List.of()),
+            List.of());
     return new Recovery(registration, disk, mark);
   }
 

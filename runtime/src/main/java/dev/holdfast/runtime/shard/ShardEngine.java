@@ -57,7 +57,8 @@ public final class ShardEngine {
   private final Blueprint application;
   private final Subscribers subscribers;
   private final long epoch;
-  private final long lossEpoch;
+  private final long timelineEpoch;
+  private final String timeline;
   private final Origin origin;
   private final ObjectHost objects;
   private final ParkedEvents parked;
@@ -80,8 +81,9 @@ public final class ShardEngine {
     application = node.application();
     subscribers = node.subscribers();
     epoch = ownership.epoch();
-    lossEpoch = node.lossEpochOf(ownership.shard());
+    timelineEpoch = node.timelineEpochOf(ownership.shard());
     origin = Origin.of(head);
+    timeline = origin.timeline(timelineEpoch, node.generation());
     objects =
         new ObjectHost(
             ownership,
@@ -145,7 +147,9 @@ public final class ShardEngine {
     switch (invocation) {
       case Invocation.Request(var request) -> receive(request, done);
       case Invocation.Delivery delivery ->
-          objects.offer(delivery.object(), new DeliveryEvent(delivery, parked, objects.ports().format().getAsInt(), done));
+          objects.offer(
+              delivery.object(),
+              new DeliveryEvent(delivery, parked, objects.ports().format().getAsInt(), done));
       case Invocation.Answer passedOn ->
           done.accept(
               calls.take(passedOn)
@@ -220,15 +224,15 @@ public final class ShardEngine {
   }
 
   Lineage lineageOf(Life life, long buildEpoch, Schema changes) {
-    return new Lineage(application.build(), buildEpoch, lossEpoch, life.number(), changes);
+    return new Lineage(application.build(), buildEpoch, timelineEpoch, life.number(), changes);
   }
 
   String timeline() {
-    return origin.timeline(lossEpoch);
+    return timeline;
   }
 
   AskedQuestions askedQuestions() {
-    return new AskedQuestions(origin.epochs() + lossEpoch);
+    return new AskedQuestions(origin.epochs() + timelineEpoch);
   }
 
   ShardQueues queues() {

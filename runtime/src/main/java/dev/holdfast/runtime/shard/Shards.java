@@ -2,6 +2,7 @@ package dev.holdfast.runtime.shard;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
@@ -366,8 +367,16 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   }
 
   /** An ownership begins only on a record that this node has, and a later loss would fence it. */
-  long lossEpochOf(int shard) {
+  long timelineEpochOf(int shard) {
+    return Math.max(lossEpochOf(shard), generation().floor());
+  }
+
+  private long lossEpochOf(int shard) {
     return Objects.requireNonNull(map.record(shard)).lossEpoch();
+  }
+
+  Generation generation() {
+    return map.generation();
   }
 
   Blueprint application() {

@@ -1,9 +1,12 @@
 package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Ownership;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The restore that a shard came from, as its head records it.
@@ -42,12 +45,19 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
   }
 
   /**
-   * Names the shard's history since it last went back in time, given the epoch of its last accepted
-   * loss or 0. The cluster's id tells two restores of one backup apart.
+   * Names the shard's history since it may last have gone back in time, given the epoch of its last
+   * accepted loss or rebuild, or 0. The cluster's id tells two restores of one backup apart, and
+   * the generation's token two rebuilds from the same disks.
    */
-  public String timeline(long lossEpoch) {
-    String loss = lossEpoch == 0 ? "" : Long.toString(lossEpoch);
-    return cluster.isEmpty() || loss.isEmpty() ? cluster + loss : cluster + "." + loss;
+  public String timeline(long sinceEpoch, Generation generation) {
+    String since = sinceEpoch == 0 ? "" : Long.toString(sinceEpoch);
+    String rebuild =
+        generation.equals(Generation.FIRST)
+            ? ""
+            : Integer.toUnsignedString(Long.hashCode(generation.token()), Character.MAX_RADIX);
+    return Stream.of(cluster, since, rebuild)
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("."));
   }
 
   /** Returns the log entry that records this origin. */

@@ -49,6 +49,7 @@ public final class DataFolder implements AutoCloseable {
   private static final String RUN_NOTE = "last-run";
   private static final String SET_ASIDE = "set-aside";
   private static final int IDENTITY_BYTES_MAX = 4096;
+  private static final int FIRST_FORMAT_WITH_ROLLBACK_NOTE = 7;
   private static final long ROOMY_BYTES = 4L << 30;
 
   private final Path folder;
@@ -188,6 +189,26 @@ public final class DataFolder implements AutoCloseable {
   /** D9: to be called before the coordinator counts {@code run}. */
   public void noteRun(long run) throws IOException {
     runNote.write(new Encoder().number(run).toBytes());
+  }
+
+  /**
+   * D7: notes for a rebuild, until the next run, that the node has found the coordinator behind.
+   */
+  public void noteRollback() throws IOException {
+    if (format >= FIRST_FORMAT_WITH_ROLLBACK_NOTE) {
+      runNote.write(new Encoder().number(runNote().run()).flag(true).toBytes());
+    }
+  }
+
+  public boolean hasFoundRollback() throws IOException {
+    return runNote
+        .read()
+        .map(Decoder::new)
+        .filter(in -> {
+          var _ = in.number();
+          return in.hasMore() && in.flag();
+        })
+        .isPresent();
   }
 
   /** What the folder held. It is handed over once, since its log is soon written over. */

@@ -120,6 +120,11 @@ public final class ScratchCoordinator {
     public void noteProgress(Progress progress) {}
 
     @Override
+    public void fetchReceipt(Progress progress, Runnable done) {
+      loop.execute(done);
+    }
+
+    @Override
     public void readNote(NodeId node, Consumer<Optional<Progress>> done) {
       loop.execute(() -> done.accept(Optional.empty()));
     }
@@ -135,7 +140,7 @@ public final class ScratchCoordinator {
       register(new Member(replica, applicant.zone(), Member.State.ACTIVE));
       List<ShardMetadata> first = placed.join();
       var self = new Peer(applicant.node(), applicant.disk(), 1);
-      return new Registration(self, 0, 0, true, SHARDS, Roster.of(everyone()), first);
+      return new Registration(self, 0, 0, true, generation(), SHARDS, Roster.of(everyone()), first);
     }
 
     @Override

@@ -50,6 +50,25 @@ class DataFolderTest {
   }
 
   @Test
+  void aRollbackIsNotedUntilTheNextRunOnceTheFormatAllowsIt() throws IOException {
+    try (var folder = DataFolder.open(data, Run.CLUSTER, Run.NODE, Runnable::run, _ -> {})) {
+      folder.noteRun(5);
+      folder.noteRollback();
+      assertThat(folder.hasFoundRollback()).isFalse();
+
+      folder.raiseFormat(7);
+      folder.noteRollback();
+    }
+
+    try (var folder = DataFolder.open(data, Run.CLUSTER, Run.NODE, Runnable::run, _ -> {})) {
+      assertThat(folder.hasFoundRollback()).isTrue();
+      assertThat(folder.runNote().run()).isEqualTo(5);
+      folder.noteRun(6);
+      assertThat(folder.hasFoundRollback()).isFalse();
+    }
+  }
+
+  @Test
   void aFolderOfAnotherClusterOrNodeIsRefusedAndLeftAlone() throws IOException {
     assertThatThrownBy(() -> open("cluster-b", Run.NODE))
         .isInstanceOf(FolderRefusedException.class)

@@ -2,6 +2,7 @@ package dev.holdfast.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.Registration;
 import dev.holdfast.replication.cluster.Roster;
@@ -59,7 +60,8 @@ class LongLogTest {
     try (var run = new Run(Path.of(arguments[0]), 2)) {
       FoundDisk found = run.folder.reapply(run.found);
       var self = new Peer(Run.NODE, run.folder.disk(), 2);
-      var registration = new Registration(self, 1, 1, false, 1, Roster.of(List.of()), List.of());
+      var registration =
+          new Registration(self, 1, 1, false, Generation.FIRST, 1, Roster.of(List.of()), List.of());
       var record = ShardMetadata.initial(0, List.of(self.replica())).claimedBy(self);
       ShardLog log = new Recovery(registration, found, Optional.empty()).recover(record).log();
       for (long after = log.base().position(); after < log.end(); after++) {
