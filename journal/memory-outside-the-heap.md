@@ -24,4 +24,6 @@ One node of three, in a sale of 12,000 holds a second with the usual other shows
 All three runs had too few cores, so their waits say little. The last one's were the lowest.
 **We have not seen the memory level off.** The runs ended about when the cache had filled, and the ten minutes were not run again.
 
-A node that is restarted by the `command` in `cluster.json` has its caller's environment, and so usually glibc's default.
+A node that is restarted by the `command` in `cluster.json` has its caller's environment, and so usually glibc's default. So has one that is started with plain `java`.
+By our reading glibc fixes its limit once it has eight arenas, which a JVM has before `main`, so the process cannot set it.
+Every node therefore trims whenever its anonymous memory has grown by 64 MB (`NativeHeap.keepTrim`, `NativeHeapTest`). That is rare once it has levelled off, unlike a trim every 10 s.

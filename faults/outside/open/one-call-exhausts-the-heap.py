@@ -19,7 +19,8 @@ SOURCE = """import dev.holdfast.api.*;
 import java.util.stream.*;
 public final class Greedy implements Application {
   public void define(Definition app) {
-    app.authenticator(knock -> knock.query("bytes").map(bytes -> "ann" + new java.util.LinkedList<>(java.util.Collections.nCopies(Integer.parseInt(bytes), "")).size()));
+    app.authenticator(knock -> knock.query("bytes").map(bytes -> "ann" + IntStream.range(0, Integer.parseInt(bytes))
+        .boxed().collect(Collectors.toCollection(java.util.LinkedList::new)).size()));
     app.type("thing", _ -> new Object()).get("/things/{id}", (_, _) -> Reply.noContent());
   }
 }"""

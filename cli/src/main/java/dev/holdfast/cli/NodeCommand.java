@@ -14,6 +14,7 @@ import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.MemoryKeeper;
+import dev.holdfast.server.process.NativeHeap;
 import dev.holdfast.server.turn.JdkArrays;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -189,6 +190,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = config();
     MemoryKeeper.start();
+    NativeHeap.keepTrim();
     JdkArrays.addCheckpoints();
     NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
     application.watchSecrets(config.settings(), node::changeSettings);

@@ -24,7 +24,7 @@ class PackagesTest {
   /** A module's layers run from the bottom up. A package may use only those that come before it. */
   @ParameterizedTest
   @CsvSource({
-    "host, log release folder security",
+    "host, thread log release folder security",
     "server, metrics process store disk loop turn link call http feed socket backup admin rehearsal"
         + " node"
   })
@@ -71,5 +71,23 @@ class PackagesTest {
 
   private static String layerOf(JavaClass type, String prefix) {
     return type.getPackageName().substring(prefix.length()).split("\\.")[0];
+  }
+
+  /** An application's loops can take every carrier of virtual threads, and all the common pool. */
+  @Test
+  void aNodesOwnWorkSharesNoSchedulerWithTheApplication() {
+    var shared =
+        CODE.stream()
+            .filter(
+                it -> it.getPackageName().matches("dev\\.holdfast\\.(coordinator|(host|server).*)"))
+            .flatMap(it -> it.getAccessesFromSelf().stream())
+            .filter(it ->
+                it.getTarget()
+                    .getFullName()
+                    .matches(
+                        "java\\..*(Virtual(Thread\\w*)?\\((java.lang.Runnable)?\\)|commonPool.*|parallel.*|Async\\((?!.*Executor).*)"))
+            .map(it -> it.getDescription());
+
+    assertThat(shared).isEmpty();
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.coordinator;
 
 import dev.holdfast.host.security.Security;
+import dev.holdfast.host.thread.Errands;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A connection to the ensemble that outlives its sessions. Curator replaces an expired session;
- * this class repeats the work that was cut short, on virtual threads of its own.
+ * this class repeats the work that was cut short, on threads of its own.
  */
 final class Connection implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -32,12 +33,15 @@ final class Connection implements AutoCloseable {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int RETRY_MILLIS = 50;
+  private static final int QUESTIONS_AT_ONCE_MAX = 128;
 
   private final String servers;
   private final CuratorFramework curator;
   private final SpareSession spare;
   private final ExecutorService threads =
-      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("coordinator").factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("coordinator").factory());
+
+  private final ExecutorService questions = Errands.pool("coordinator", QUESTIONS_AT_ONCE_MAX);
 
   /** Calls within one session that are safe to repeat from the start, whatever their outcome. */
   interface Attempt<T> {
@@ -95,7 +99,7 @@ final class Connection implements AutoCloseable {
    */
   <T> CompletableFuture<T> ask(Attempt<T> attempt) {
     var result = new CompletableFuture<T>();
-    spawn(() -> {
+    queue(() -> {
       try {
         result.complete(once(attempt));
       } catch (KeeperException e) {
@@ -186,8 +190,17 @@ final class Connection implements AutoCloseable {
 
   /** Runs a task in the background, until it ends or this connection is closed. */
   void spawn(Task task) {
+    runOn(threads, task);
+  }
+
+  /** As {@link #spawn}, for a task that ends soon, and of which each shard may have one. */
+  void queue(Task task) {
+    runOn(questions, task);
+  }
+
+  private static void runOn(ExecutorService pool, Task task) {
     try {
-      threads.execute(() -> runUntilInterrupted(task));
+      pool.execute(() -> runUntilInterrupted(task));
     } catch (RejectedExecutionException _) {
       LOG.debug("Not started, because the connection is closed");
     }
@@ -195,7 +208,7 @@ final class Connection implements AutoCloseable {
 
   /** Runs a task on a thread that the caller must interrupt. */
   private static Thread aside(Task task) {
-    return Thread.ofVirtual().name("coordinator").start(() -> runUntilInterrupted(task));
+    return Errands.start("coordinator", () -> runUntilInterrupted(task));
   }
 
   private static void runUntilInterrupted(Task task) {
@@ -209,9 +222,10 @@ final class Connection implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+    questions.shutdownNow();
     // Ending the session waits for the ensemble, which must not hold up a node that is stopping.
     try {
-      Thread.ofVirtual().start(curator::close).join(TIMEOUT);
+      Errands.start("coordinator", curator::close).join(TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -120,7 +120,7 @@ final class Petitions {
     if (found.version() >= proposed.version()) {
       change.settled().accept(found);
     } else {
-      connection.spawn(() -> change.settled().accept(connection.hurry(z -> askAlone(z, proposed))));
+      connection.queue(() -> change.settled().accept(connection.hurry(z -> askAlone(z, proposed))));
     }
   }
 

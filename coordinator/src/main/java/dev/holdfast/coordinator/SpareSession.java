@@ -1,5 +1,6 @@
 package dev.holdfast.coordinator;
 
+import dev.holdfast.host.thread.Errands;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -98,13 +99,15 @@ final class SpareSession {
   /** Closing waits for the member, which may be the very one that does not answer. */
   private void discard() {
     for (ZooKeeper old : handles) {
-      Thread.startVirtualThread(() -> {
-        try {
-          old.close();
-        } catch (InterruptedException _) {
-          Thread.currentThread().interrupt();
-        }
-      });
+      Errands.start(
+          "coordinator",
+          () -> {
+            try {
+              old.close();
+            } catch (InterruptedException _) {
+              Thread.currentThread().interrupt();
+            }
+          });
     }
     handles.clear();
   }

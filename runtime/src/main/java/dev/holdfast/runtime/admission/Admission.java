@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one activation holds, and whether it is within its share of memory and of time. */
 public final class Admission {
+  private static final int LARGE_INSTANCE_PART = 64;
+
   private final ShardRoom shard;
   private final Budget arrivals;
   private final Budget results;
@@ -86,6 +88,16 @@ public final class Admission {
   public void setBusyBytes(long bytes) {
     // Without a cap, one huge object would keep all others from being loaded.
     footprint.set(Math.min(bytes, shard.node.limits.nodeWaitingBytes()));
+  }
+
+  /**
+   * For any thread: returns whether a busy object should rather build its instance again than keep
+   * others from being loaded. That is so only if the instance is large, and much of the object.
+   */
+  public boolean lacksRoomForInstance(long instanceBytes, long objectBytes) {
+    long countedMax = shard.node.limits.nodeWaitingBytes();
+    return instanceBytes > Math.max(countedMax / LARGE_INSTANCE_PART, objectBytes / 3)
+        && !shard.leavesRoomToLoadAfter(Math.min(objectBytes, countedMax) - footprint.bytes());
   }
 
   /** Gives back all that an activation held, once nothing more can be added. */

@@ -21,12 +21,15 @@ public final class NodeRoom {
   /** Activations that cannot be evicted until their work is done and the store has it. */
   final Budget busyObjects;
 
+  final AlarmRoom alarms;
+
   private boolean wasOverloaded;
   private long overloadedAtNanos;
 
   /** Makes the room of a node that holds nothing. */
   public NodeRoom(Limits limits) {
     this.limits = limits;
+    alarms = new AlarmRoom(limits.nodeAlarmBytes());
     arrivals = new Budget(limits.nodeWaitingBytes());
     results = new Budget(limits.nodeWaitingBytes());
     busyObjects = new Budget(limits.nodeCacheBytes() + 2 * limits.nodeWaitingBytes());

@@ -46,6 +46,20 @@ public final class ShardRoom {
     return busyObjects.room() > node.limits.nodeWaitingBytes() / 4 * 3;
   }
 
+  /** Returns whether arrivals or busy objects hold so much that others may soon be refused. */
+  public boolean isCrowded() {
+    return node.arrivals.bytes() > node.limits.nodeWaitingBytes() / 4 || !leavesRoomToLoadAfter(0);
+  }
+
+  boolean leavesRoomToLoadAfter(long moreBytes) {
+    return busyObjects.room() - moreBytes > node.limits.nodeWaitingBytes();
+  }
+
+  /** Returns the node's room for alarms. */
+  public AlarmRoom alarms() {
+    return node.alarms;
+  }
+
   /** Returns a share for arrivals that wait outside a mailbox. */
   public Budget shareForArrivals() {
     return arrivals.share();

@@ -25,13 +25,13 @@ public interface Supervised {
   /** Returns whether it has been evicted, given up or fenced. */
   boolean isOver();
 
-  /** Returns whether a worker is running it, or has been sent for. */
-  boolean isAttended();
+  /** Returns whether a worker is running it or has been sent for, or arrivals wait for one. */
+  boolean hasWork();
 
   /** Returns the turn that is running, or is about to. */
   @Nullable Work currentWork();
 
-  /** Called at each tick while it is attended. */
+  /** Called at each tick while it has work. */
   void tick(long nowNanos);
 
   /** Sends a worker back to a turn that has waited so long for its accusation to be committed. */

@@ -78,7 +78,7 @@ public final class Supervisor {
     }
     // In this order, or a post from another thread could go unsupervised.
     listed.set(false);
-    return object.isAttended() && listed.compareAndSet(false, true);
+    return object.hasWork() && listed.compareAndSet(false, true);
   }
 
   private void inspectTurn(long nowNanos) {

@@ -63,6 +63,16 @@ public record Limits(
     return nodeWindowBytes / 2;
   }
 
+  /** Returns what one object's filters may take. With its cache, that leaves others a fifth. */
+  public long objectFilterBytes() {
+    return Math.max(nodeCacheBytes / 5 * 4 - objectCacheBytes, nodeCacheBytes / 2);
+  }
+
+  /** Returns the size of all alarms of objects that are not in memory. */
+  public long nodeAlarmBytes() {
+    return nodeWindowBytes / 4;
+  }
+
   /** Returns these limits with other bounds for the node. An object's own only ever come down. */
   public Limits withMemory(long waiting, long caches, long windows, long views) {
     return new Limits(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * memory. The rest are found again, by a pass over the wake rows, before their time comes.
  */
 final class Agenda {
-  private final int sleepersMax;
+  private final IntSupplier sleepersMax;
   private final Map<ObjectAddress, Alarm> alarms = new HashMap<>();
   private final NavigableSet<Alarm> awake = new TreeSet<>();
   private final NavigableSet<Alarm> asleep = new TreeSet<>();
@@ -39,7 +40,7 @@ final class Agenda {
     }
   }
 
-  Agenda(int sleepersMax) {
+  Agenda(IntSupplier sleepersMax) {
     this.sleepersMax = sleepersMax;
   }
 
@@ -86,13 +87,21 @@ final class Agenda {
     return first != null && first.millis <= nowMillis ? first.object : null;
   }
 
+  /** Comes down to a bound that has fallen, and returns whether it needs any room. */
+  boolean fit() {
+    if (asleep.size() > sleepersMax.getAsInt()) {
+      trim();
+    }
+    return !asleep.isEmpty() || horizonMillis != Lane.NEVER;
+  }
+
   Stream<ObjectAddress> objects() {
     return Stream.concat(awake.stream(), asleep.stream()).map(Alarm::object);
   }
 
   /** Returns whether it lacks alarms that are due by then, and has room for a good many. */
   boolean needsScanBy(long millis) {
-    return horizonMillis <= millis && asleep.size() <= sleepersMax / 2;
+    return horizonMillis <= millis && asleep.size() <= sleepersMax.getAsInt() / 2;
   }
 
   /**
@@ -111,8 +120,8 @@ final class Agenda {
 
   /** Alarms beyond the horizon would keep the room that those before them need. */
   private void trim() {
-    while (asleep.size() > sleepersMax
-        || (!asleep.isEmpty() && asleep.last().millis > horizonMillis)) {
+    int most = sleepersMax.getAsInt();
+    while (asleep.size() > most || (!asleep.isEmpty() && asleep.last().millis > horizonMillis)) {
       Alarm last = asleep.removeLast();
       alarms.remove(last.object);
       horizonMillis = Math.min(horizonMillis, last.millis);

@@ -96,6 +96,7 @@ public final class ShardQueues implements Companion.Keeper {
   public void fence() {
 
     active.values().forEach(ObjectQueues::close);
+    waker.fence();
   }
 
   /** Returns the ordinal of the ownership. */

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.runtime.admission.AlarmRoom;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.ObjectHost;
@@ -25,13 +26,14 @@ final class Waker {
   /** It is cheaper to wait out a smaller step of the clock than to wake every object. */
   private static final long SET_BACK_MILLIS_MIN = 1_000;
 
-  /** An agenda takes about a sixth of an outlet's room. */
+  /** An agenda takes at most about a sixth of an outlet's room. */
   private static final int OUTLET_BYTES_PER_ALARM = 1024;
 
   private final ObjectHost host;
   private final ShardQueues shard;
-  private final int sleepersMax;
+  private final AlarmRoom room;
   private final Map<Outlet, Line> lines = new LinkedHashMap<>();
+  private int agendasCounted;
   private boolean hasScanned;
   private boolean isScanning;
   private long lookedAtMillis;
@@ -39,7 +41,7 @@ final class Waker {
   /** One outlet's agenda, and the objects that have been woken for it and have yet to run. */
   private final class Line {
     final Outlet outlet;
-    final Agenda agenda = new Agenda(sleepersMax);
+    final Agenda agenda = new Agenda(Waker.this::sleepersMax);
     final Set<ObjectAddress> waking = new LinkedHashSet<>();
 
     Line(Outlet outlet) {
@@ -90,16 +92,38 @@ final class Waker {
   Waker(ObjectHost host, ShardQueues shard) {
     this.host = host;
     this.shard = shard;
-    sleepersMax = Math.clamp(host.limits().windowBytes() / OUTLET_BYTES_PER_ALARM, 2, 1 << 20);
+    room = host.room().alarms();
   }
 
   void advance() {
     noticeSetBack();
+    int agendas = 0;
     for (Line line : lines.values()) {
       line.waking.removeIf(host::isStuck);
       line.wakeDue();
+      agendas += line.agenda.fit() ? 1 : 0;
     }
     scanIfNeeded();
+    // A scan fills agendas of its own.
+    count(isScanning ? agendas + 1 : agendas);
+  }
+
+  /** G4: leaves the shard's room to the others. */
+  void fence() {
+    count(0);
+  }
+
+  private void count(int agendas) {
+    if (agendas != agendasCounted) {
+      room.addAgendas(agendas - agendasCounted);
+      agendasCounted = agendas;
+    }
+  }
+
+  /** For any thread. */
+  private int sleepersMax() {
+    long forOutlet = host.limits().windowBytes() / OUTLET_BYTES_PER_ALARM;
+    return Math.clamp(Math.min(forOutlet, room.alarmsForEach()), 2, 1 << 20);
   }
 
   boolean isBusy() {
@@ -181,7 +205,7 @@ final class Waker {
     long neededMillis = host.ports().clock().wallMillis() + LOOK_AHEAD_MILLIS;
     for (Line line : lines.values()) {
       // A scan would only find those again that are still on their way.
-      if (line.waking.size() <= sleepersMax / 2 && line.agenda.needsScanBy(neededMillis)) {
+      if (line.waking.size() <= sleepersMax() / 2 && line.agenda.needsScanBy(neededMillis)) {
         return true;
       }
     }
@@ -200,7 +224,9 @@ final class Waker {
               outlet.status() == Outlet.Status.OPEN
                   ? Math.min(lane.dueMillis(), Backoff.reviewMillis(lane, nowMillis))
                   : lane.dueMillisWithout(outlet);
-          found.computeIfAbsent(outlet, _ -> new Agenda(sleepersMax)).add(object, millis, false);
+          found
+              .computeIfAbsent(outlet, _ -> new Agenda(this::sleepersMax))
+              .add(object, millis, false);
         });
     return found;
   }

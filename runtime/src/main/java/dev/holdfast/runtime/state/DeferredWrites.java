@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,9 @@ final class DeferredWrites {
       rows.put(keys[done], values[done], stamps[done], applied);
       values[done] = null;
     }
+    int used = count;
     count = 0;
     done = 0;
+    Arrays.fill(keys, 0, used, null);
   }
 }

@@ -19,6 +19,7 @@ final class Section {
   private static final int ROWS_KEPT_MAX = 2048;
   private static final int SPARSE_UNTIL_SHRUNK = 64;
   private static final int ROWS_MIN = 8;
+  private static final int SCRATCH_BYTES_PER_ROW = 64;
   private static final int PROBES_MAX = 8;
   private static final Key[] NO_KEYS = {};
   private static final byte[] @Nullable [] NO_VALUES = {};
@@ -59,6 +60,7 @@ final class Section {
 
   private long sealed;
   private int bytes;
+  private int mostRows;
 
   Section(byte[] label) {
     this.label = label;
@@ -82,6 +84,14 @@ final class Section {
   /** Returns the most that {@link #seal} would. */
   int sizeBytes() {
     return count == 0 ? 0 : headerBytes() + bytes;
+  }
+
+  /**
+   * Returns about what the arrays take that are kept for the next batch, here and in the object's
+   * queues and outputs. All have grown with its largest.
+   */
+  long scratchBytes() {
+    return (long) SCRATCH_BYTES_PER_ROW * Math.max(0, Math.max(mostRows, count) - ROWS_MIN);
   }
 
   long stamp() {
@@ -115,6 +125,7 @@ final class Section {
       return null;
     }
     byte[] changes = encode();
+    mostRows = Math.max(mostRows, count);
     if (keys.length > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
       keys = NO_KEYS;
       values = NO_VALUES;
@@ -122,6 +133,7 @@ final class Section {
       base = 1;
       slotCount = 0;
     } else {
+      Arrays.fill(keys, 0, count, null);
       Arrays.fill(values, 0, count, null);
       base += count;
       sparseSections = 8 * count < slotCount ? sparseSections + 1 : 0;

@@ -32,7 +32,7 @@ final class Tables {
 
   private static final int LOADED_CELLS_BYTES = 64 << 10;
   private static final int MISSES_UNTIL_FILTER = 16;
-  private static final long FILTERS_BYTES_MAX = 176 << 20;
+
   private static final int INNER_RANGES_MAX = 64;
   private static final int SCANS_PER_KEPT = 8;
   private static final int FEW_REQUEST_KEYS = 48;
@@ -47,6 +47,7 @@ final class Tables {
   private final TableList tables = new TableList();
   private long rowBytes;
   private long rowBytesMax = Long.MAX_VALUE;
+  private long filterBytesMax = Long.MAX_VALUE;
 
   /** The store has every row whose stamp is below this. */
   private long applied = Section.stampAfter(0);
@@ -91,6 +92,10 @@ final class Tables {
     return read(image::load, Layout.STATE, Layout.STATE.end(), load);
   }
 
+  void limitFilters(long bytesMax) {
+    filterBytesMax = bytesMax;
+  }
+
   /** Notes how many sections the store has, and comes down to {@code bytesMax} if it can. */
   void advance(long appliedSections, long bytesMax) {
     applied = Section.stampAfter(appliedSections);
@@ -99,7 +104,7 @@ final class Tables {
     for (int i = 0; i < filters.size(); i++) {
       filters.get(i).beforeTurn(store, workers);
     }
-    if (filterBytes() > FILTERS_BYTES_MAX) {
+    if (filterBytes() > filterBytesMax) {
       Collections.max(filters, Comparator.comparingLong(TableFilter::weightBytes)).giveUp();
     }
   }

@@ -117,9 +117,9 @@ final class TurnRows {
     emptyList();
   }
 
-  /** The keys may stay, since they are short. */
   private void emptyList() {
     for (; count > 0; count--) {
+      keys[count - 1] = Layout.END;
       values[count - 1] = null;
     }
     bits = 0;

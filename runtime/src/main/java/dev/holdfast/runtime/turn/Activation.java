@@ -3,6 +3,7 @@ package dev.holdfast.runtime.turn;
 import dev.holdfast.runtime.admission.Admission;
 import dev.holdfast.runtime.containment.Supervised;
 import dev.holdfast.runtime.containment.Supervisor;
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics;
@@ -201,6 +202,20 @@ final class Activation implements Postbox, Supervised {
       host.collectAtFlush(this);
     }
     resumeIfRoom();
+    if (!intake.isAttended() && !mailbox.isIdle()) {
+      refuseHeldBack(nowNanos);
+    }
+  }
+
+  /**
+   * A3 holds arrivals back behind a timer that may wait for days, as for another jar. They keep
+   * their room only until their deadline, and only briefly if others need it.
+   */
+  private void refuseHeldBack(long nowNanos) {
+    Limits limits = node.limits();
+    long patienceNanos = host.room().isCrowded() ? limits.burstNanos() : limits.deadlineNanos();
+    refuseOlderThan(nowNanos - patienceNanos, Refusal.OVERLOADED);
+    releaseMemoryIfIdle();
   }
 
   /** The worker has stopped, and must be sent back once a turn has room. */
@@ -274,8 +289,8 @@ final class Activation implements Postbox, Supervised {
   }
 
   @Override
-  public boolean isAttended() {
-    return intake.isAttended();
+  public boolean hasWork() {
+    return intake.isAttended() || !mailbox.isIdle();
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AgendaTest {
-  private final Agenda agenda = new Agenda(2);
+  private final Agenda agenda = new Agenda(() -> 2);
 
   @Test
   void itDropsTheLatestSleepersButNoActivationAndAsksForAScanBeforeTheirTime() {
@@ -25,7 +25,7 @@ class AgendaTest {
   void anAlarmThatIsDroppedDuringAScanCallsForAnother() {
     agenda.onScanBegun();
     List.of(10, 20, 30).forEach(millis -> agenda.add(thing("at" + millis), millis, false));
-    agenda.merge(new Agenda(2), _ -> false);
+    agenda.merge(new Agenda(() -> 2), _ -> false);
 
     assertThat(takeDue(100)).hasSize(2);
     assertThat(agenda.needsScanBy(30)).isTrue();

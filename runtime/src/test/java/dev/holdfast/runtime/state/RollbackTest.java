@@ -17,6 +17,7 @@ import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
@@ -459,6 +460,48 @@ class RollbackTest {
     rig.passMillis(3000);
 
     assertThat(handled).containsExactly(ALICE, "a request");
+  }
+
+  @Test
+  void requestsBehindATimerThatWaitsLeaveAtTheirDeadlineAndSoDoesTheirObject() {
+    rig = new Rig(Rig.limits(16 << 10, 1), Rig.SERVICE);
+    haveTimersWait(1);
+
+    rig.turn("x0", _ -> {});
+    rig.passMillis(30_000);
+
+    assertThat(rig.owner().shards.stats().waitingBytes()).isZero();
+    assertThat(rig.owner().shards.stats().objects()).isZero();
+  }
+
+  @Test
+  void theyLeaveSoonerIfOthersNeedTheRoom() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+    haveTimersWait(100);
+
+    for (int i = 0; i < 100; i++) {
+      sendLarge("x" + i);
+      rig.passMillis(100);
+      assertThat(sendLarge("neighbour").status).isEqualTo(200);
+    }
+  }
+
+  private void haveTimersWait(int objects) {
+    Map<String, Timers> timers = install(self -> self.timers("new", _ -> {}));
+    for (int i = 0; i < objects; i++) {
+      String id = "x" + i;
+      rig.turn(id, _ -> timers.get(id).set("soon", Duration.ofSeconds(1)));
+    }
+    install(self -> self);
+    rig.passMillis(3000);
+  }
+
+  private Rig.Answer sendLarge(String id) {
+    ObjectRequest small = rig.post(id, _ -> "done");
+    return rig.owner()
+        .send(
+            new ObjectRequest(
+                small.object(), "POST", small.target(), new byte[100_000], null, false));
   }
 
   @Test

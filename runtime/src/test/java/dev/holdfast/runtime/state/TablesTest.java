@@ -6,6 +6,7 @@ import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.MemoryStore;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -134,6 +135,36 @@ class TablesTest {
     turn(() -> keys.subList(0, 500).forEach(key -> state.write(key, new byte[1_000])));
 
     turn(() -> assertReadsStayWithinTheCache(keys));
+  }
+
+  @Test
+  void aSealedSectionKeepsNoKey() {
+    var section = new Section(Layout.labelOf(X));
+    Key key = QUEUE.number(1);
+    var written = new WeakReference<>(key);
+    section.put(key, new byte[1]);
+    key = QUEUE.number(2);
+    var _ = section.seal();
+
+    System.gc();
+
+    assertThat(written.get()).isNull();
+    section.put(key, null);
+  }
+
+  @Test
+  void filtersStayWithinTheirBound() {
+    state.limitFilters(20_000);
+    for (long n = 0; n < 100_000; n++) {
+      Key key = KEYS.number(n * 0x9E3779B97F4A7C15L);
+      turn(() -> {
+        assertThat(state.get(key)).isNull();
+        state.write(key, new byte[1]);
+      });
+      applyAll();
+    }
+
+    assertThat(state.weightBytes()).isLessThan(cacheBytes + 30_000);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.host.thread.Errands;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,6 +63,7 @@ final class Canvass<A> {
     }
   }
 
+  private final Executor errands = Errands.pool("admin-errand", 4);
   private final Reach reach;
   private final Question<A> question;
 
@@ -134,7 +137,7 @@ final class Canvass<A> {
       return;
     }
     deflatingFor.add(to);
-    CompletableFuture.supplyAsync(() -> Deflated.of(body))
+    CompletableFuture.supplyAsync(() -> Deflated.of(body), errands)
         .thenAcceptAsync(
             deflated -> {
               deflatingFor.remove(to);
@@ -196,7 +199,7 @@ final class Canvass<A> {
 
     private void finish() {
       current = null;
-      result.completeAsync(() -> new Heard<>(asked, heard));
+      result.completeAsync(() -> new Heard<>(asked, heard), errands);
       startNext();
     }
   }

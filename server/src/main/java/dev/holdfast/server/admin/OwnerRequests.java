@@ -1,5 +1,6 @@
 package dev.holdfast.server.admin;
 
+import dev.holdfast.host.thread.Errands;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** Carries one kind of an operator's requests to an object's owner, and brings the answers back. */
@@ -26,6 +28,7 @@ final class OwnerRequests {
     void handle(Decoder request, Consumer<byte[]> answer);
   }
 
+  private final Executor errands = Errands.pool("admin-errand", 4);
   private final Canvass.Reach reach;
   private final byte protocol;
   private final Handler handler;
@@ -73,7 +76,7 @@ final class OwnerRequests {
   private void finish(long number, Optional<byte[]> answer) {
     CompletableFuture<Optional<byte[]>> waiting = awaited.remove(number);
     if (waiting != null) {
-      waiting.completeAsync(() -> answer);
+      waiting.completeAsync(() -> answer, errands);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.server.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.host.thread.Errands;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.server.link.Packet.Kind;
 import dev.holdfast.server.loop.Loop;
@@ -51,15 +52,17 @@ final class Histories {
     waiting.add(from);
     if (!isSaving) {
       isSaving = true;
-      Thread.startVirtualThread(() -> {
-        try {
-          jars.saver().save(history.frames().getFirst());
-        } catch (IOException | MalformedException e) {
-          log.warn("Could not save a peer's history of jars", e);
-        } finally {
-          loop.execute(() -> onTried(history, from));
-        }
-      });
+      Errands.start(
+          "history",
+          () -> {
+            try {
+              jars.saver().save(history.frames().getFirst());
+            } catch (IOException | MalformedException e) {
+              log.warn("Could not save a peer's history of jars", e);
+            } finally {
+              loop.execute(() -> onTried(history, from));
+            }
+          });
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.holdfast.server.link;
 
 import dev.holdfast.host.security.Security;
+import dev.holdfast.host.thread.Errands;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -216,7 +217,7 @@ public final class Links implements Network {
           if (address == null) {
             link.onDialFailed();
           } else if (address.isUnresolved()) {
-            Thread.startVirtualThread(() -> resolveAndConnect(link, address));
+            Errands.start("dial", () -> resolveAndConnect(link, address));
           } else {
             connect(link, address);
           }

@@ -1,6 +1,7 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.thread.Errands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -42,7 +43,7 @@ final class TemporaryFolder implements AutoCloseable {
     var _ = lock.lock();
     Files.move(draft, path.resolve(LOCK));
     deleteAbandonedIn(parent, Files.getOwner(path));
-    keeper = Thread.ofVirtual().name("temporary-folder").start(this::keepFresh);
+    keeper = Errands.start("temporary-folder", this::keepFresh);
   }
 
   /** Makes one in the first of these folders that can be written to. */

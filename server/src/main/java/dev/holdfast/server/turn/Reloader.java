@@ -3,6 +3,7 @@ package dev.holdfast.server.turn;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Authenticator;
 import dev.holdfast.api.Destination;
+import dev.holdfast.host.thread.Errands;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.guard.ApplicationException;
@@ -213,13 +214,15 @@ public final class Reloader implements AutoCloseable {
   /** It may wait for ever for a lock that stopped code has left held. */
   private static void closeInBackground(Application application) {
     if (application instanceof AutoCloseable closeable) {
-      Thread.startVirtualThread(() -> {
-        try {
-          Guard.run(() -> closeUnchecked(closeable));
-        } catch (ApplicationException failure) {
-          log.warn("Failed to close an earlier load of the application", failure);
-        }
-      });
+      Errands.start(
+          "close-application",
+          () -> {
+            try {
+              Guard.run(() -> closeUnchecked(closeable));
+            } catch (ApplicationException failure) {
+              log.warn("Failed to close an earlier load of the application", failure);
+            }
+          });
     }
   }
 

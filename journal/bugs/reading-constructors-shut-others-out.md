@@ -1,0 +1,17 @@
+# A few constructors that read much got other objects refused
+
+**Fixed.**
+
+**How it showed.** Two dozen busy ledgers added up 8 MB each in their constructors. On heaps of 256 MB, half of all requests to tiny objects got 429.
+
+**Found by** an independent test of the object engine, at 965d927b.
+
+**Cause.** An instance is charged for all that its constructor read, since nobody can tell what it keeps. Four busy ones took the room that loading any object needs.
+
+**Fix.** An object whose large instance would leave no room to load another drops that instance, and its cache, as its batch ends (`Admission.lacksRoomForInstance`).
+
+**Not chosen.** Ignoring the estimate, since a constructor may well keep all that it reads.
+
+**Cost.** Objects that do not fit run their constructors for each batch, where they and their neighbours used to be refused.
+
+**Test.** `FootprintsTest.busyObjectsWithCostlyConstructorsLeaveRoomToLoadASmallOne`.
