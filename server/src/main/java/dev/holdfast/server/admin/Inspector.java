@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inspector {
   private static final int COORDINATOR_TIMEOUT_MILLIS = 500;
+  private static final int CALL_ID_LENGTH_MAX = 4096;
 
   /** Far above any name that is listed. A timer's 1,024 bytes may each take six characters. */
   private static final int NAME_LENGTH_MAX = 64 << 10;
@@ -148,7 +149,8 @@ public final class Inspector {
 
   CompletableFuture<Response> orderOwner(
       OwnerOrders.Order order, String type, String id, String name) {
-    if (name.isEmpty() || name.length() > NAME_LENGTH_MAX) {
+    int lengthMax = order == OwnerOrders.Order.DROP_EVENT ? NAME_LENGTH_MAX : CALL_ID_LENGTH_MAX;
+    if (name.isEmpty() || name.length() > lengthMax) {
       return CompletableFuture.completedFuture(
           Problems.badRequest("The body must be a call's id or an event's name, as it is listed."));
     }
