@@ -7,23 +7,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** What HTTP/1.1 and HTTP/2 share in the headers of a call and of its response. */
 final class CallHeaders {
   private static final Set<String> METHODS_WITH_BODY = Set.of("POST", "PUT", "PATCH");
 
+  private static final Headers.Field AGENT = new Headers.Field("user-agent", "Holdfast");
+
   private CallHeaders() {}
 
-  /** Returns the author's headers and the secrets, which take the place of any of their names. */
+  /** Returns the secrets, the author's headers and a User-Agent. The first to have a name wins. */
   static List<Headers.Field> toSend(Attempt attempt, Headers secrets) {
     Head head = attempt.head();
-    if (head == null) {
-      return secrets.fields();
+    Headers own = head == null ? Headers.NONE : head.headers();
+    var fields = new ArrayList<>(own.fields());
+    fields.removeIf(it -> secrets.first(it.name()).isPresent());
+    fields.addAll(secrets.fields());
+    if (own.first(AGENT.name()).isEmpty() && secrets.first(AGENT.name()).isEmpty()) {
+      fields.add(AGENT);
     }
-    Stream<Headers.Field> own =
-        head.headers().fields().stream().filter(it -> secrets.first(it.name()).isEmpty());
-    return Stream.concat(own, secrets.fields().stream()).toList();
+    return fields;
   }
 
   /** Some servers refuse a {@code GET} with a length, and others a {@code POST} without. */

@@ -39,6 +39,9 @@ final class Dialer {
    */
   private static final int READS_PER_LOOK_MAX = 1024;
 
+  /** A handshake takes several round trips, so it may need longer than an answer does. */
+  private static final long SLOW_DIAL_NANOS_MAX = Duration.ofSeconds(10).toNanos();
+
   /** A channel that has closed may no longer know its own. */
   private static final AttributeKey<InetAddress> ADDRESS = AttributeKey.valueOf("dialed address");
 
@@ -51,6 +54,9 @@ final class Dialer {
   private long lookedUpNanos;
   private @Nullable InetAddress preferred;
   private int dialsBeside;
+
+  /** How long the last dial took, or had taken when it failed. The next may take twice that. */
+  private long lastDialNanos;
 
   /** Finds a host's addresses. It may block. */
   interface Resolver {
@@ -93,7 +99,10 @@ final class Dialer {
 
   /** The connection will tell {@code onRoom} whenever one of its calls has made room. */
   Future<Connection> dial(Consumer<Connection> onRoom) {
-    return dial(found -> found.orFirst(preferred), timeoutNanos, onRoom);
+    long withinNanos = Math.max(timeoutNanos, Math.min(2 * lastDialNanos, SLOW_DIAL_NANOS_MAX));
+    long beganAtNanos = System.nanoTime();
+    return dial(found -> found.orFirst(preferred), withinNanos, onRoom)
+        .addListener(_ -> lastDialNanos = System.nanoTime() - beganAtNanos);
   }
 
   /** Dials another of the name's addresses, which changes nothing for later dials. */

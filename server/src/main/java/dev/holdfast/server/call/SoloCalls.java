@@ -4,10 +4,12 @@ import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Head;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.util.concurrent.Future;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a connection of its own to a call that may break a shared one. A service may answer one bad
@@ -25,6 +27,9 @@ final class SoloCalls {
 
   private static final int CALLS_REMEMBERED_MAX = 8192;
 
+  /** A long call that had to share, and was not served, is followed by no other for this long. */
+  private static final long SHARING_REST_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final Dialer dialer;
   private final SocketBudget sockets;
   private final BiConsumer<Call, Connection> send;
@@ -37,6 +42,8 @@ final class SoloCalls {
   private int safeTargetBytes = SAFE_BYTES;
   private int safeHeaderBytes = SAFE_BYTES;
   private int connections;
+  private @Nullable Call sharing;
+  private long mayShareAtNanos = System.nanoTime();
 
   /** {@code share} takes back a call that is to go the usual way after all. */
   SoloCalls(
@@ -53,7 +60,8 @@ final class SoloCalls {
 
   /**
    * Returns whether it takes the call. One that is longer than any that the service has answered
-   * never shares. A suspect does if it must, since an outage makes suspects of thousands.
+   * shares only if the service allows no further connection. A suspect does if it must, since an
+   * outage makes suspects of thousands.
    */
   boolean take(Call call) {
     if (!isMultiplexed) {
@@ -77,6 +85,10 @@ final class SoloCalls {
     isMultiplexed = call.connection() instanceof Http2Connection;
     if (!isMultiplexed) {
       return;
+    }
+    if (call.equals(sharing)) {
+      sharing = null;
+      mayShareAtNanos = call.wasServed() ? System.nanoTime() : mayShareAtNanos;
     }
     if (call.wasServed()) {
       if (call.succeeded()) {
@@ -109,12 +121,22 @@ final class SoloCalls {
         return;
       }
       giveBack();
-      if (isLong) {
+      if (isLong && !mayShare(call)) {
         call.fail(opening.cause());
       } else {
         share.accept(call);
       }
     });
+  }
+
+  private boolean mayShare(Call call) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - mayShareAtNanos < 0) {
+      return false;
+    }
+    sharing = call;
+    mayShareAtNanos = nowNanos + SHARING_REST_NANOS;
+    return true;
   }
 
   private void giveBack() {

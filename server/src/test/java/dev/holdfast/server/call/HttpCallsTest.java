@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -310,7 +310,6 @@ class HttpCallsTest {
     }
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aHandshakeThatOutlastsTheTimeOutServesALaterAttempt() throws Exception {
     try (var provider = new Provider(Wire.HTTP_2_TLS, certificate);
@@ -318,11 +317,9 @@ class HttpCallsTest {
       Destination destination = provider.destination().withTimeout(Duration.ofMillis(400));
       provider.handshakeMillis = 500;
 
-      for (int i = 0; i < 10; i++) {
-        assertThat(caller.call(destination, "/charges")).as("the known bug").isNotEqualTo(ECHO);
-      }
+      assertThat(Stream.generate(() -> caller.call(destination, "/charges")).limit(10))
+          .contains(ECHO);
     }
-    Assumptions.abort("known bug: journal/bugs/a-short-time-out-never-connected.md");
   }
 
   @Test

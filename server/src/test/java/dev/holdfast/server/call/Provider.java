@@ -234,6 +234,7 @@ final class Provider implements AutoCloseable {
                     .map(request.headers()::getAll)
                     .toList()
                     .toString());
+        case "/v1/agent" -> answer(context, 200, request.headers().getAll("User-Agent").toString());
         case "/v1/drop" -> context.close();
         case String uri when uri.startsWith("/v1/break") ->
             context.channel().parent().pipeline().firstContext().close();

@@ -77,6 +77,24 @@ class SoloCallsTest {
     assertThat(provider.accepted).hasValue(2);
   }
 
+  @Test
+  void whereNoFurtherConnectionOpensALongCallSharesUnlessOneHasJustFailed() {
+    assertThat(caller.call(service, "/search")).startsWith("200");
+    provider.full = true;
+
+    assertThat(caller.call(service, "/search" + LONG_QUERY)).startsWith("200");
+    assertThat(caller.kindOf(service, "/break" + LONG_QUERY + "z".repeat(9)).join())
+        .isEqualTo("BROKEN");
+
+    provider.full = false;
+    var other = startHeldCall();
+    provider.full = true;
+    assertThat(caller.kindOf(service, "/break" + LONG_QUERY + "z".repeat(9)).join())
+        .isEqualTo("UNSENT");
+    provider.release();
+    assertThat(other.join()).startsWith("200");
+  }
+
   private CompletableFuture<String> startHeldCall() {
     var outcome = caller.start(service, "/held", "another key", "{}");
     await().atMost(PATIENCE).until(() -> provider.held.size() == 1);

@@ -52,6 +52,21 @@ class WholeRequestsTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"HTTP_1", "HTTP_2"})
+  void aCallHasOneUserAgentWhichItsAuthorMayChoose(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = new Caller()) {
+      Destination to = provider.destination();
+      var head = new Head("GET", Headers.NONE.with("User-Agent", "Shop/2"));
+      var own = new Attempt(to, "/agent", "key", new byte[0], null, _ -> true, head, () -> true);
+
+      assertThat(caller.call(to, "/agent")).isEqualTo("200 [Holdfast]");
+      assertThat(caller.start(attempt(to, "GET", "/agent", "")).join()).isEqualTo("200 [Holdfast]");
+      assertThat(caller.start(own).join()).isEqualTo("200 [Shop/2]");
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = "HTTP_1")
   void theResponseToAHeadEndsWithoutTheBodyThatItsLengthNames(Wire wire) throws Exception {
     try (var provider = new Provider(wire, certificate);
