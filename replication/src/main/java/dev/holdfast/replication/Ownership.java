@@ -65,4 +65,10 @@ public interface Ownership {
 
   /** G3: a majority has confirmed the epoch in this round, which vouches for all before it. */
   long confirmedRound();
+
+  /**
+   * True once every node that was a member as this ownership began has acknowledged it. None of
+   * them then believes itself the owner.
+   */
+  boolean isFollowedByAll();
 }

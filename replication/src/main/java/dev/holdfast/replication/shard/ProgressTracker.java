@@ -8,6 +8,7 @@ import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.copy.RetainedLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ final class ProgressTracker {
   /** Those whose acknowledgments have last made a majority come first. */
   private final SequencedMap<NodeId, FollowerProgress> byNode = new LinkedHashMap<>();
 
+  /** The first members that have yet to acknowledge this epoch, even if they have left since. */
+  private final List<NodeId> unheard;
+
   private long countedWeight;
   private long countedAt;
   private boolean isBusy;
@@ -41,6 +45,8 @@ final class ProgressTracker {
   ProgressTracker(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
+    unheard = new ArrayList<>(replica.record().members());
+    unheard.removeIf(host::isSelf);
     countedWeight = replica.copy.log().totalWeight();
     countedAt = host.now();
   }
@@ -62,7 +68,14 @@ final class ProgressTracker {
     }
   }
 
+  boolean hasHeardFromAll() {
+    return unheard.isEmpty();
+  }
+
   void onMessage(Peer from, Message.AboutShard message) {
+    if (message instanceof Message.Ack ack && ack.epoch() == replica.epoch()) {
+      unheard.remove(from.node());
+    }
     FollowerProgress follower = byNode.get(from.node());
     if (follower != null) {
       follower.onMessage(from, message);

@@ -20,6 +20,7 @@ import dev.holdfast.runtime.queue.WakeRows;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.turn.Turn;
 import dev.holdfast.runtime.turn.WaitingObjects;
 import java.util.List;
@@ -107,6 +108,7 @@ public final class ShardCalls implements Runner.Factory {
     for (CallLane lane : ObjectQueues.of(turn).runners(CallLane.class)) {
       PendingCall call = lane.findUnanswered(id.number());
       if (call != null && call.stored().series() == id.series()) {
+        awaitFormerOwners(turn, call);
         return lane.cancel(call);
       }
     }
@@ -141,6 +143,9 @@ public final class ShardCalls implements Runner.Factory {
   /** Keeps the ownership confirmed, and looks for objects whose calls cannot end by themselves. */
   public void tick(long nowNanos) {
     host.tenure().tick(node.areBusy() && size() > 0);
+    if (host.tenure().becomesAlone()) {
+      host.advanced();
+    }
     if (nowNanos - reviewedAtNanos >= host.limits().burstNanos()) {
       reviewedAtNanos = nowNanos;
       node.destinations().forEach(it -> stuckCalls.put(it.name(), stuckCallsTo(it)));
@@ -209,7 +214,15 @@ public final class ShardCalls implements Runner.Factory {
     }
     lane.end(call);
     turn.emit(call::withdraw);
+    awaitFormerOwners(turn, call);
     return true;
+  }
+
+  /** A6: nobody may hear that a call is withdrawn while a former owner can still send it. */
+  private static void awaitFormerOwners(Turn turn, PendingCall call) {
+    if (call.number().ownership() != ObjectQueues.of(turn).latestNumber().ownership()) {
+      turn.emit(Output.AFTER_FORMER_OWNERS);
+    }
   }
 
   private void order(

@@ -42,6 +42,7 @@ final class Batch {
   // What the batch waits for at the gate. No log reaches this position before it is given its own.
   long position = Long.MAX_VALUE;
   long round;
+  boolean awaitsFormerOwners;
   boolean awaited;
 
   Batch(long openedAtNanos) {

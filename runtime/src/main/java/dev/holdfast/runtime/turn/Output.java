@@ -6,6 +6,9 @@ package dev.holdfast.runtime.turn;
  */
 @FunctionalInterface
 public interface Output {
+  /** A6: holds its turn at the gate until no former owner can begin an attempt at a call. */
+  Output AFTER_FORMER_OWNERS = () -> {};
+
   /** Called on the loop, in the object's order, once G2 and G3 allow. */
   void release();
 

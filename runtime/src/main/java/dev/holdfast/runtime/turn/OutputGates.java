@@ -27,6 +27,7 @@ final class OutputGates {
   private final ArrayDeque<Waiter> awaitingCommitted = new ArrayDeque<>();
   private final ArrayDeque<Waiter> awaitingRound = new ArrayDeque<>();
   private final ArrayDeque<Waiter> awaitingStore = new ArrayDeque<>();
+  private final ArrayDeque<Activation> awaitingFormerOwners = new ArrayDeque<>(0);
 
   private record Staged(Activation activation, Batch batch) {}
 
@@ -83,6 +84,9 @@ final class OutputGates {
     while (isDue(awaitingRound, ownership.confirmedRound())) {
       awaitingRound.remove().activation.release(nowNanos);
     }
+    while (tenure.isAlone() && !awaitingFormerOwners.isEmpty()) {
+      awaitingFormerOwners.remove().release(nowNanos);
+    }
     while (isDue(awaitingStore, ownership.applied())) {
       awaitingStore.remove().activation.onApplied();
     }
@@ -93,7 +97,9 @@ final class OutputGates {
    * That order gives G2 for turns that wrote nothing, and yet may reveal the writes before them.
    */
   boolean isOpenFor(Batch batch) {
-    return batch.position <= ownership.committed() && batch.round <= ownership.confirmedRound();
+    return batch.position <= ownership.committed()
+        && batch.round <= ownership.confirmedRound()
+        && (!batch.awaitsFormerOwners || tenure.isAlone());
   }
 
   /** G4: forgets all that waits. */
@@ -101,6 +107,7 @@ final class OutputGates {
     awaitingCommitted.clear();
     awaitingRound.clear();
     awaitingStore.clear();
+    awaitingFormerOwners.clear();
   }
 
   private long append() {
@@ -117,6 +124,10 @@ final class OutputGates {
     if (batch.section != null) {
       batch.section = null;
       awaitingCommitted.add(new Waiter(activation, position));
+    }
+    if (!tenure.isAlone() && batch.outputs.awaitsFormerOwners()) {
+      batch.awaitsFormerOwners = true;
+      awaitingFormerOwners.add(activation);
     }
     if (batch.needsRound) {
       batch.round = round;

@@ -61,6 +61,10 @@ final class Outputs {
     return mayRevealReads;
   }
 
+  boolean awaitsFormerOwners() {
+    return singles.contains(Output.AFTER_FORMER_OWNERS);
+  }
+
   boolean hasStoredItems() {
     return !lots.isEmpty() && lots.stream().anyMatch(lot -> lot.sink.takesOnlyStoredItems());
   }

@@ -12,8 +12,17 @@ import org.jspecify.annotations.Nullable;
  * loop, but where a method says otherwise.
  */
 public final class Tenure {
-  /** How long a confirmation counts, which is less than it takes to replace a silent owner. */
+  /** How long a confirmation counts from its arrival, so that a cut-off owner soon stops. */
   private static final long VALID_MILLIS = 500;
+
+  /**
+   * How long it counts from its question, which came before any successor. So a successor need only
+   * wait this long. A shard whose majority takes longer to answer sends no calls.
+   */
+  private static final long LEASE_MILLIS = 3500;
+
+  /** A lease, and a margin for clocks that run at different rates. */
+  private static final long FORMER_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(LEASE_MILLIS + 100);
 
   private static final long RENEWAL_MILLIS = 100;
 
@@ -24,18 +33,26 @@ public final class Tenure {
   private final Clock clock;
 
   // The entries and rounds that a majority has yet to accept.
-  private final ArrayDeque<Long> positions = new ArrayDeque<>();
-  private final ArrayDeque<Long> rounds = new ArrayDeque<>();
+  private final ArrayDeque<Question> positions = new ArrayDeque<>();
+  private final ArrayDeque<Question> rounds = new ArrayDeque<>();
 
+  private final long beganAtNanos;
+  private boolean isAlone;
   private Reading ranAt;
   private Reading askedAt;
   private volatile @Nullable Reading confirmedAt;
+
+  private record Question(long number, Reading askedAt) {}
 
   /** Of both clocks, since only the wall clock counts the time for which a host is suspended. */
   private record Reading(long nanos, long wallMillis) {
     long millisSince(Reading earlier) {
       return Math.max(
           TimeUnit.NANOSECONDS.toMillis(nanos - earlier.nanos), wallMillis - earlier.wallMillis);
+    }
+
+    Reading minus(long millis) {
+      return new Reading(nanos - TimeUnit.MILLISECONDS.toNanos(millis), wallMillis - millis);
     }
   }
 
@@ -44,6 +61,7 @@ public final class Tenure {
     this.clock = clock;
     ranAt = now();
     askedAt = ranAt;
+    beganAtNanos = ranAt.nanos;
   }
 
   /** For any thread: returns whether an attempt may leave now. */
@@ -60,11 +78,29 @@ public final class Tenure {
     }
   }
 
+  /** Returns true once, as every former owner has stepped down or run out of its lease. */
+  public boolean becomesAlone() {
+    boolean becomes =
+        !isAlone
+            && (ranAt.nanos - beganAtNanos >= FORMER_LEASE_NANOS || ownership.isFollowedByAll());
+    isAlone |= becomes;
+    return becomes;
+  }
+
+  /** Returns whether no former owner can begin an attempt any more. */
+  boolean isAlone() {
+    return isAlone || ownership.isFollowedByAll();
+  }
+
   /** Notes an entry and a round that have yet to be sent. Zero stands for none. */
   void onAsked(long position, long round) {
     noticeStall();
     note(positions, position);
     note(rounds, round);
+    // While entries take too long to be synced, rounds may yet be quick enough.
+    if (round != 0 || (position != 0 && isConfirmed())) {
+      askedAt = ranAt;
+    }
   }
 
   void advanced() {
@@ -73,17 +109,20 @@ public final class Tenure {
     settle(rounds, ownership.confirmedRound());
   }
 
-  private void note(ArrayDeque<Long> questions, long number) {
+  private void note(ArrayDeque<Question> questions, long number) {
     if (number != 0 && questions.size() < QUESTIONS_MAX) {
-      questions.add(number);
-      askedAt = ranAt;
+      questions.add(new Question(number, ranAt));
     }
   }
 
-  private void settle(ArrayDeque<Long> questions, long reached) {
-    while (!questions.isEmpty() && questions.element() <= reached) {
-      questions.remove();
-      confirmedAt = ranAt;
+  private void settle(ArrayDeque<Question> questions, long reached) {
+    while (!questions.isEmpty() && questions.element().number <= reached) {
+      long leftMillis = LEASE_MILLIS - ranAt.millisSince(questions.remove().askedAt);
+      Reading asOf = ranAt.minus(Math.max(0, VALID_MILLIS - leftMillis));
+      Reading last = confirmedAt;
+      if (last == null || ranAt.millisSince(asOf) <= ranAt.millisSince(last)) {
+        confirmedAt = asOf;
+      }
     }
   }
 

@@ -2,10 +2,14 @@ package dev.holdfast.runtime.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Call;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A6: an owner may have been replaced, and its calls cancelled, before it hears of that. */
 class FormerOwnersTest {
@@ -77,6 +81,37 @@ class FormerOwnersTest {
     rig.settle();
 
     assertThat(rig.calls).hasSize(1);
+  }
+
+  @Test
+  void anAcknowledgmentThatWasLongOnItsWayConfirmsNothing() {
+    setMajority(false);
+    charge();
+    rig.passMillis(3500);
+
+    rig.log.syncThrough(rig.log.length());
+
+    assertThatOneCallWaitsForAMajority();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuccessorConfirmsACancellationOnlyOnceNoFormerOwnerCanSendTheCall(boolean stepsDown) {
+    var inherited = new AtomicReference<Call>();
+    rig.turn("x", thing -> inherited.set(thing.calls.start("/", "charge")));
+    rig.beginTakeOver(rig.b);
+    rig.log.followedByAll = false;
+    rig.settle();
+
+    Rig.Answer cancelled = rig.turn("x", thing -> thing.self.cancel(inherited.get()));
+    Rig.Answer ofItsOwn = rig.turn("y", it -> it.self.cancel(it.calls.start("/", "charge")));
+    assertThat(ofItsOwn.status).isEqualTo(200);
+    rig.passMillis(stepsDown ? 100 : 3500);
+    assertThat(cancelled.status).isZero();
+
+    rig.log.followedByAll = stepsDown;
+    rig.passMillis(100);
+    assertThat(cancelled.status).isEqualTo(200);
   }
 
   private void assertThatOneCallWaitsForAMajority() {

@@ -114,4 +114,9 @@ final class MemoryLog implements Ownership {
   public long confirmedRound() {
     return confirmedRound;
   }
+
+  @Override
+  public boolean isFollowedByAll() {
+    return true;
+  }
 }

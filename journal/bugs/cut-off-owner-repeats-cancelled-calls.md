@@ -1,0 +1,23 @@
+# A cut-off owner repeated calls that its successor had cancelled
+
+**Fixed.** It was a gap in [the fix for a woken owner](woken-owner-repeats-cancelled-calls.md).
+
+**How it showed.** Other traffic built a queue of 1.5 s on an owner's downlink, and the owner was then cut off from its peers. Its successor cancelled 300 refused calls, and said so. Some 50 attempts reached the service up to 0.8 s later.
+A cut that reset the links let a few through with no queue at all.
+
+**Found by** an independent test of the core.
+
+**Cause.** `Tenure` dated a confirmation by its arrival, so queued acknowledgments renewed it. It also assumed that a takeover needs 500 ms, and one that follows a closed link needs a few.
+
+**Fix.** A confirmation also runs out 3.5 s after its question, which came before any successor. A turn that cancels or ends an inherited call waits at the gate until the ownership is 3.6 s old, or every member has acknowledged it.
+
+| also tried or weighed | why not |
+|---|---|
+| 500 ms from the question | A shard whose majority is that slow would grant holds and never charge them. |
+| Always wait out the lease | Built. It stalls such a turn after every planned handover too, and two tests of takeovers failed. |
+
+**Cost.** After a takeover from an owner that is dead or out of reach, an object that cancels an inherited call lets nothing out for up to 3.6 s. A shard whose rounds take over 3.5 s sends no calls.
+
+**What it leaves, by reading.** If the successor is itself replaced within those seconds, the third owner shows the cancellation at once.
+
+**Tests.** `FormerOwnersTest.anAcknowledgmentThatWasLongOnItsWayConfirmsNothing` and `aSuccessorConfirmsACancellationOnlyOnceNoFormerOwnerCanSendTheCall` fail without the fix. On real nodes the first case now has no late attempt, twice.
