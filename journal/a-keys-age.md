@@ -26,5 +26,7 @@ It keeps no time for a hold either. One that is `held` reads "waiting for paymen
 **Costs and limits.** An answer is 30 bytes longer, which we have not timed. Nodes' clocks must agree within five minutes for the promise to hold, and a node whose clock is wrong by more ends some changes in `OutcomeUnknown`.
 An older node, or a proxy that strips the header, checks nothing. A key that a caller sends again in a new call gets a new time, unless TypeScript's `keyTime` is given, so there the hour is still the caller's to keep.
 
+**Since then,** [a greeting and dated keys](bugs/clients-began-without-knowing-their-cluster.md) have ended the cases of the slow clock, the stripped header and the key that is sent again.
+
 **Tests.** Twelve cases of `orders.test.js` failed before, with sleeps that set the clock back by less than, as much as and more than their length. So did the new cases of `holdfast.test.js`, `HoldfastTest` and `GatewayTest`.
 `SeatMapIT.anUnansweredOrderWhoseKeyHasExpiredFindsItsOwnHoldAfterAReload` joins a browser to real nodes.

@@ -16,8 +16,7 @@ pass to a server that is no node at all. Its 2xx has no mark, and its error is n
 `GatewayTest.aRequestForAnotherClusterIsNeitherRunNorSettled`.
 
 **Cost.** A cluster that is restored, or made anew, at the same addresses is another cluster, and running Java clients get `wrong_cluster` until they
-are built anew. We chose that over following the seeds, whose addresses can change hands too. The addresses that the caller gives are believed until
-the first map, and always with `onlyTheseNodes()` or in TypeScript.
+are built anew. We chose that over following the seeds, whose addresses can change hands too. A client without a map learns its cluster from [a greeting](clients-began-without-knowing-their-cluster.md).
 
 **Review.** The outside script passes. We read it for a mapped address that is used before its cluster's id, and for a map of another cluster that replaces the first, and found neither.
 

@@ -79,7 +79,18 @@ export declare class OutcomeUnknown extends Error {
     readonly name = "OutcomeUnknown";
     constructor(message: string, key: string, options: ErrorOptions);
 }
-/** Sends calls under idempotency keys, and repeats them through failures until it has an answer. */
+/** The call succeeded, so a change was made, but its answer is a redirect, or is not JSON. Do not send it anew. */
+export declare class UnreadableAnswer extends Error {
+    readonly status: number;
+    readonly headers: Headers;
+    readonly body: string;
+    readonly name = "UnreadableAnswer";
+    constructor(status: number, headers: Headers, body: string);
+}
+/**
+ * Sends calls under idempotency keys, and repeats them through failures until it has an answer.
+ * It stays with the cluster that first answers it. One that is restored from a backup is another, and takes a new client.
+ */
 export declare class Holdfast {
     #private;
     constructor(options?: Options);
@@ -90,7 +101,7 @@ export declare class Holdfast {
     put<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;
     delete<A>(path: string, options?: CallOptions): Promise<A>;
     /**
-     * Returns the body of a success, or throws `Refused`, `NotRun` or `OutcomeUnknown`.
+     * Returns the body of a success, or throws `Refused`, `NotRun`, `OutcomeUnknown` or `UnreadableAnswer`.
      *
      * Once a change has left this process, only its object's answer says what became of it. Any other
      * answer, even a 429 or a 431, may be to a duplicate that the browser or a proxy sent after the original had run.

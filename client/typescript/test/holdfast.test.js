@@ -8,6 +8,7 @@ import { test } from "node:test";
 import { WebSocket, WebSocketServer } from "ws";
 import { Decimal, Holdfast, NotRun, OutcomeUnknown, Refused } from "../dist/holdfast.js";
 
+const GREETING = "/.holdfast/greeting";
 const HANG_UP = [0];
 const FINAL = { "Holdfast-Refusal": "final" };
 const SUCCESS = { "Holdfast-Success": "final" };
@@ -16,6 +17,7 @@ const SUCCESS = { "Holdfast-Success": "final" };
 async function node(context, ...answers) {
   const seen = [];
   const server = createServer((request, response) => {
+    if (request.url === GREETING) return void response.writeHead(412, { Connection: "close" }).end();
     const [status, body, headers = status < 300 ? SUCCESS : {}] = answers[Math.min(seen.length, answers.length - 1)];
     seen.push({ ...request.headers, url: request.url });
     if (status) response.writeHead(status, headers).end(JSON.stringify(body));
@@ -26,7 +28,9 @@ async function node(context, ...answers) {
   return { server, seen, url: `http://127.0.0.1:${server.address().port}` };
 }
 
-const clientOf = ({ url }, options) => new Holdfast({ nodes: [url], ...options });
+/** Answers the greeting, so that `fetch` sees only attempts. */
+const greeted = (fetch) => async (url, init) => (url.pathname.endsWith(GREETING) ? new Response(null, { status: 412 }) : fetch(url, init));
+const clientOf = ({ url }, options) => new Holdfast({ nodes: [url], ...options, fetch: greeted(options?.fetch ?? fetch) });
 const keyTimesAt = ({ seen }) => seen.map((it) => Number(it["holdfast-key-time"]));
 
 test("every attempt has the same key", async (t) => {
@@ -69,7 +73,7 @@ test("one object's 503 steers no other call to a node that gave no answer", asyn
     stop.abort();
     return new Response("{}", { status: 503 });
   };
-  const client = new Holdfast({ nodes: ["http://dead", "http://live"], fetch });
+  const client = new Holdfast({ nodes: ["http://dead", "http://live"], fetch: greeted(fetch) });
   await assert.rejects(client.get("/stuck", { signal: stop.signal }), NotRun);
 
   assert.equal(await client.get("/well"), 1);
@@ -198,6 +202,7 @@ test("a watch outlasts a path that throws, credentials that never come, and a so
   const open = new Promise((resolve) => (opened = resolve));
   const holdfast = new Holdfast({
     nodes: ["http://node"],
+    fetch: greeted(assert.fail),
     credentials: failsOnce(() => new Promise(() => {}), () => ({})),
     openSocket: failsOnce(() => assert.fail("no socket"), () => (opened(), socket)),
   });
@@ -306,16 +311,16 @@ test("every attempt has its key's first time, whatever the clock does, and a nod
   }
 });
 
-test("a client whose clock is ahead takes the node's time, unless its key may have been sent before", async (t) => {
+test("a client whose clock is ahead takes the node's time, unless its caller keeps the key's time", async (t) => {
   t.mock.method(Date, "now", () => 9_000_000);
   const ahead = [412, { code: "clock_ahead" }, { "Holdfast-Time": "1000" }];
   const [fresh, repeated, reloaded] = [await node(t, ahead, [201, 7]), await node(t, HANG_UP, ahead, [201, 7]), await node(t, ahead, [201, 7])];
 
   assert.equal(await clientOf(fresh).post("/a", {}), 7);
-  await assert.rejects(clientOf(repeated).post("/a", {}), OutcomeUnknown);
+  assert.equal(await clientOf(repeated).post("/a", {}), 7);
   await assert.rejects(clientOf(reloaded).post("/a", {}, { key: "k", keyTime: 8_000_000 }), OutcomeUnknown);
 
-  assert.deepEqual([fresh, repeated, reloaded].map(keyTimesAt), [[9_000_000, 1000], [9_000_000, 9_000_000], [8_000_000]]);
+  assert.deepEqual([fresh, repeated, reloaded].map(keyTimesAt), [[9_000_000, 1000], [9_000_000, 9_000_000, 1000], [8_000_000]]);
 });
 
 test("a key or a path that would be changed on its way is refused before it is sent", async (t) => {
@@ -414,7 +419,7 @@ test("a listener that throws is given a whole view, and not the changes that fol
   const add = (sum, more) => (more < 0 ? assert.fail("a bug in the page") : sum + more);
   const seen = [];
   const first = nextSocket();
-  const holdfast = new Holdfast({ nodes: ["http://node"], openSocket });
+  const holdfast = clientOf({ url: "http://node" }, { openSocket });
   const stop = holdfast.watchView("/w", add, (view) => seen.push(view), () => seen.push("lost"));
   try {
     await first;
@@ -438,4 +443,94 @@ test("a watch without a WebSocket says at once what to do", (t) => {
   globalThis.WebSocket = undefined;
 
   assert.throws(() => new Holdfast({ nodes: ["http://127.0.0.1:1"] }).watch("/w", {}), /openSocket/);
+});
+
+test("a success with text or a redirect settles a change at once", async () => {
+  for (const [status, body, more] of [[200, "Thank you"], [303, ""], [200, "", { "Holdfast-Status": "303" }]]) {
+    const fetch = async () => new Response(body, { status, headers: { ...SUCCESS, ...more } });
+
+    await assert.rejects(clientOf({ url: "http://node" }, { fetch, patienceMillis: 1000 }).post("/a", {}), { name: "UnreadableAnswer", body });
+  }
+});
+
+test("a Map or a Set is sent with its contents, and what JSON would empty is refused", async () => {
+  const holdfast = clientOf({ url: "http://node" }, { fetch: async (_, { body }) => new Response(body, { headers: SUCCESS }) });
+
+  assert.deepEqual(await holdfast.put("/a", new Map([["seats", new Set([1, 2n ** 60n])]])), { seats: [1, 2n ** 60n] });
+  for (const value of [new Map([[{}, 1]]), new Map([[1, 1], ["1", 2]]), Promise.resolve(1), new URLSearchParams("a=b"), new ArrayBuffer(1)]) {
+    await assert.rejects(holdfast.put("/a", { value }), TypeError);
+  }
+});
+
+/** What a node checks before a request may run. */
+class Doorstep {
+  cluster = "ours";
+  time = Date.now();
+  isBehindAStrippingProxy = false;
+  ran = [];
+
+  fetch = async (url, { headers }) => {
+    const answer = (status, code, mark) =>
+      Response.json({ code }, { status, headers: { "Holdfast-Time": this.time, "Holdfast-Answered-By": this.cluster, ...mark } });
+    const keyTime = this.isBehindAStrippingProxy ? null : headers.get("Holdfast-Key-Time");
+    if ((headers.get("Holdfast-Cluster") ?? this.cluster) !== this.cluster) return answer(503, "wrong_cluster");
+    if ((keyTime ?? this.time) < this.time - 50 * 60_000) return answer(412, "key_expired");
+    if (url.pathname === GREETING) return answer(404, "no_route");
+    this.ran.push(headers.get("Idempotency-Key"));
+    return answer(200, "done", SUCCESS);
+  };
+
+  client(options) {
+    return new Holdfast({ nodes: ["http://node"], fetch: this.fetch, patienceMillis: 500, ...options });
+  }
+}
+
+test("the first change of a client whose clock is hours slow runs", async () => {
+  const door = new Doorstep();
+  door.time += 3 * 3_600_000;
+
+  assert.deepEqual(await door.client().post("/a", {}), { code: "done" });
+});
+
+test("a key that a client made keeps its age in another client", async () => {
+  const door = new Doorstep();
+  await door.client().post("/a", {});
+  door.time += 3 * 3_600_000;
+  const later = door.client();
+  await later.get("/a");
+
+  await assert.rejects(later.post("/a", {}, { key: door.ran[0] }), (error) => error.cause.code === "key_expired");
+});
+
+test("no change is sent through a proxy that strips its key's time", async () => {
+  const door = new Doorstep();
+  door.isBehindAStrippingProxy = true;
+
+  await assert.rejects(door.client().post("/a", {}), { name: "NotRun", message: /Holdfast-Key-Time/ });
+  assert.deepEqual(door.ran, []);
+  assert.deepEqual(await door.client().get("/a"), { code: "done" });
+});
+
+test("a change does not go to another cluster that has taken the address", async () => {
+  const door = new Doorstep();
+  const holdfast = door.client();
+  await holdfast.get("/a");
+  [door.cluster, door.ran] = ["theirs", []];
+
+  await assert.rejects(holdfast.post("/a", {}), (error) => error.cause.code === "wrong_cluster");
+  assert.deepEqual(door.ran, []);
+});
+
+test("a watch names its cluster when it connects again", async (t) => {
+  const urls = [];
+  await new Promise((resolve) => {
+    const openSocket = (url) => {
+      const socket = { close() {} };
+      setImmediate(urls.push(url) === 1 ? () => socket.onclose() : resolve);
+      return socket;
+    };
+    t.after(new Doorstep().client({ openSocket }).watch("/w", {}));
+  });
+
+  assert.equal(urls[1], "ws://node/w?heartbeat=true&holdfast-cluster=ours");
 });

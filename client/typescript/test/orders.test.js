@@ -53,6 +53,7 @@ class Shop {
 
   async #fetch({ pathname }, { method, headers, body }) {
     const last = this.holds.at(-1);
+    if (pathname === "/.holdfast/greeting") return this.#answer(412, { code: "key_expired" });
     if (method === "GET") return this.#answer(200, pathname.includes("/seats/") ? { hold: last?.state === "held" ? last.hold : null } : { ...last });
     const [key, keyTime] = [headers.get("Idempotency-Key"), headers.get("Holdfast-Key-Time") ?? this.#time];
     if (keyTime < this.#time - 50 * MINUTE) return this.#answer(412, { code: "key_expired" });

@@ -107,7 +107,7 @@ public abstract sealed class HoldfastException extends RuntimeException {
       return key;
     }
 
-    /** Returns the answer's JSON. */
+    /** Returns the answer's JSON or text. A redirect's is empty. */
     public String body() {
       return body;
     }

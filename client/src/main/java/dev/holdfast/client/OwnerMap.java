@@ -20,11 +20,6 @@ record OwnerMap(String cluster, List<String> nodes, int[] owners, Map<String, St
     types = Map.copyOf(types);
   }
 
-  /** A client stays with the first cluster that it hears of. */
-  boolean mayFollow(OwnerMap earlier) {
-    return earlier.cluster.isEmpty() || earlier.cluster.equals(cluster);
-  }
-
   /** Returns the host and port of the node that owns the object of a call. */
   Optional<String> ownerOf(Call<?, ?> call) {
     String type = types.get(call.route.shape());

@@ -9,9 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
@@ -37,6 +40,9 @@ import tools.jackson.databind.type.MapType;
  * every process. A node knows a repeat by its bytes, and each JVM shuffles {@code Set.of} anew.
  */
 final class StableOrder extends ValueSerializerModifier {
+  /** The spliterator of a collection that has none of its own. */
+  private static final Class<?> SAYS_NOTHING = Spliterators.spliterator(List.of(), 0).getClass();
+
   @Override
   public ValueSerializer<?> modifyCollectionSerializer(
       SerializationConfig config,
@@ -84,8 +90,27 @@ final class StableOrder extends ValueSerializerModifier {
             .forEach(key -> ordered.put(key, map.get(key)));
         yield ordered;
       }
+      case SequencedCollection<?> _ -> value;
+      case Collection<?> bare -> hasOrder(bare) ? bare : byJson(bare, element -> element);
       default -> value;
     };
+  }
+
+  /** A view or a wrapper shows what lies behind it only through its spliterator. */
+  private static boolean hasOrder(Collection<?> bare) {
+    Spliterator<?> elements = bare.spliterator();
+    if (elements.hasCharacteristics(Spliterator.ORDERED)
+        || bare.getClass().getNestHost() == EnumMap.class) {
+      return true;
+    }
+    if (elements.getClass() == SAYS_NOTHING && !elements.hasCharacteristics(Spliterator.DISTINCT)) {
+      throw new IllegalArgumentException(
+          "a "
+              + bare.getClass().getName()
+              + " does not say whether its order matters, so a repeat could have other bytes. Copy"
+              + " it into a List or a Set");
+    }
+    return false;
   }
 
   /** Elements need not be comparable, so they are ordered by the JSON of their {@code form}. */

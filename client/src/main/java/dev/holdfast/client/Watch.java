@@ -143,6 +143,8 @@ public final class Watch implements AutoCloseable {
     try {
       WebSocket socket = opening.get();
       if (!needsProof || socket.getSubprotocol().equals(Wire.PROTOCOL)) {
+        // A handshake shows no headers, and the next connection must be to the same cluster.
+        var _ = guide.greet(node, headers, HANDSHAKE);
         read(socket, connection.events);
       }
     } catch (ExecutionException failure) {

@@ -97,6 +97,8 @@ class HoldfastTest {
   @Timeout(60)
   void callsWatchesAndTheMapKeepThePathOfTheirNodesAddress(String base) throws Exception {
     node("404!{\"status\":404,\"code\":\"not_found\",\"detail\":\"None.\"}");
+    server.createContext(
+        "/things/staging/.holdfast/greeting", it -> it.sendResponseHeaders(412, -1));
     var mapWasAsked = new CompletableFuture<Boolean>();
     server.createContext(
         "/things/staging/.holdfast/map",
@@ -167,7 +169,7 @@ class HoldfastTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"200 <html>Please log in</html>", "202?", "204?", "200?{\"back\":5}"})
+  @ValueSource(strings = {"200?<html>Please log in</html>", "202?", "204?", "200?{\"back\":5}"})
   void aProxysOwnPageIsNoSuccess(String page) throws IOException {
     client = node(page, "429 {}").build();
 
@@ -283,6 +285,23 @@ class HoldfastTest {
     assertThatThrownBy(() -> client.send(CALL.key("k"))).isInstanceOf(OutcomeUnknown.class);
   }
 
+  @Test
+  void norWasItIfTheNodeWentAwayAfterItsGreeting() throws Exception {
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    Guide guide;
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var uri = URI.create("http://127.0.0.1:" + node.getLocalPort() + "/");
+      guide = new Guide(wire, List.of(uri), false);
+      var greeting = guide.greet(uri, Map.of(), Duration.ofMinutes(1));
+      answerGreeting(node.accept()).close();
+      greeting.get();
+    }
+
+    assertThatThrownBy(new Delivery(CALL, wire, guide, Duration.ofSeconds(2))::run)
+        .isInstanceOf(NotRun.class);
+    wire.close();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"DELETE", "POST"})
   void aChangeWithNoBodyIsInDoubtOnceItHasLeft(String method) throws IOException {
@@ -311,15 +330,15 @@ class HoldfastTest {
   }
 
   @Test
-  void aClientWhoseClockIsAheadTakesTheNodesTimeUnlessItsKeyMayHaveBeenSent() throws IOException {
+  void aClientWhoseClockIsAheadTakesTheNodesEarlierTime() throws IOException {
     String ahead = "412{\"code\":\"clock_ahead\"}";
     client = node(ahead, "2017", HANG_UP, ahead, "2017").build();
     var wire = new Wire(HttpClient.newHttpClient(), Map::of);
 
-    assertThat(delivery(wire, () -> 1).run()).asString(UTF_8).isEqualTo("7");
-    assertThatThrownBy(delivery(wire, () -> 2)::run).isInstanceOf(OutcomeUnknown.class);
+    assertThat(delivery(wire, () -> 1).run().body()).asString(UTF_8).isEqualTo("7");
+    assertThat(delivery(wire, () -> 2).run().body()).asString(UTF_8).isEqualTo("7");
 
-    assertThat(keyTimes()).containsExactly("3600000", NODES_TIME, "7200000", "7200000");
+    assertThat(keyTimes()).containsExactly("3600000", NODES_TIME, "7200000", "7200000", NODES_TIME);
     wire.close();
   }
 
@@ -373,7 +392,8 @@ class HoldfastTest {
     public static void main(String[] args) throws IOException {
       var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
       Thread.startVirtualThread(() -> {
-        try (Socket socket = node.accept();
+        try (Socket _ = answerGreeting(node.accept());
+            Socket socket = node.accept();
             node) {
           awaitBody(socket);
         } catch (IOException e) {
@@ -422,7 +442,8 @@ class HoldfastTest {
 
       try (Socket silent = node.accept()) {
         sendOneMessage(silent, (byte) 1);
-        try (Socket next = node.accept()) {
+        try (Socket _ = node.accept(); // The greeting.
+            Socket next = node.accept()) {
           sendOneMessage(next, (byte) 2);
 
           assertThat(List.of(heard.take()[0], heard.take()[0])).containsExactly((byte) 1, (byte) 2);
@@ -591,8 +612,8 @@ class HoldfastTest {
   private Delivery delivery(Wire wire, IntSupplier wallClockHours) {
     var node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     InstantSource wallClock = () -> Instant.EPOCH.plus(Duration.ofHours(wallClockHours.getAsInt()));
-    var guide = new Guide(wire, List.of(node), false);
-    return new Delivery(CALL, wire, guide, Duration.ofSeconds(30), new ClusterClock(wallClock));
+    var guide = new Guide(wire, List.of(node), false, wallClock);
+    return new Delivery(CALL, wire, guide, Duration.ofSeconds(30));
   }
 
   /** Ends a call before its second attempt. The exception comes through if nothing is in doubt. */
@@ -622,9 +643,7 @@ class HoldfastTest {
       turns.add(wire.handshakes.awaitTurn(node, Duration.ZERO));
     }
 
-    var hasty =
-        new Delivery(
-            CALL, wire, guide, Duration.ofSeconds(3), new ClusterClock(InstantSource.system()));
+    var hasty = new Delivery(CALL, wire, guide, Duration.ofSeconds(3));
     assertThatThrownBy(hasty::run).isInstanceOf(NotRun.class);
 
     turns.getFirst().end();
@@ -645,9 +664,7 @@ class HoldfastTest {
             throw new IOException(e);
           }
         });
-    new Delivery(
-            CALL, wire, guide, Duration.ofSeconds(100), new ClusterClock(InstantSource.system()))
-        .run();
+    new Delivery(CALL, wire, guide, Duration.ofSeconds(100)).run();
 
     assertThat(turnsMeanwhile).startsWith(true, false);
     wire.close();
@@ -749,12 +766,22 @@ class HoldfastTest {
     Assumptions.abort("known bug: journal/bugs/stuck-watches-delay-healthy-ones.md");
   }
 
+  private static Socket answerGreeting(Socket socket) throws IOException {
+    new Scanner(socket.getInputStream(), UTF_8).findWithinHorizon("\r\n\r", 0);
+    socket
+        .getOutputStream()
+        .write("HTTP/1.1 412 No\r\nConnection: close\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+    return socket;
+  }
+
   private static void awaitBody(Socket socket) throws IOException {
     new Scanner(socket.getInputStream(), UTF_8).findWithinHorizon("\"x", 0);
   }
 
   private static void renegotiateAndHangUp(ServerSocket proxy, SSLContext tls) {
-    try (Socket plain = proxy.accept()) {
+    try (Socket _ =
+            answerGreeting(tls.getSocketFactory().createSocket(proxy.accept(), null, true));
+        Socket plain = proxy.accept()) {
       var secure = (SSLSocket) tls.getSocketFactory().createSocket(plain, null, false);
       secure.setEnabledProtocols(new String[] {"TLSv1.2"});
       awaitBody(secure);

@@ -2,6 +2,7 @@ package dev.holdfast.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.SerializationContext;
@@ -127,13 +127,21 @@ class StableOrderTest {
     }
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aViewOfAMapIsSortedToo() {
     var unsorted = new HashMap<>(Map.of("b", "b", "q", "q"));
 
-    assertThat(bodyOf(unsorted.values())).isEqualTo("['q','b']");
-    Assumptions.abort("known bug: journal/bugs/some-collections-are-sent-unsorted.md");
+    assertThat(bodyOf(unsorted.values())).isEqualTo("['b','q']");
+    assertThat(bodyOf(Collections.unmodifiableCollection(unsorted.keySet())))
+        .isEqualTo("['b','q']");
+  }
+
+  @Test
+  void aBareCollectionKeepsAnOrderThatWasChosenAndIsRefusedIfNothingTells() {
+    assertThat(bodyOf(Collections.unmodifiableCollection(List.of("q", "b"))))
+        .isEqualTo("['q','b']");
+    assertThatThrownBy(() -> bodyOf(Map.of("b", "b", "q", "q").values()))
+        .hasMessageContaining("Copy it into a List or a Set");
   }
 
   private static String bodyOf(Object value) {

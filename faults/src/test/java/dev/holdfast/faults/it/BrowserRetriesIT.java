@@ -38,7 +38,7 @@ class BrowserRetriesIT {
       const stop = new AbortController();
       let fetches = 0;
       const counting = async (url, init) => {
-        fetches++;
+        if (init.method === "POST") fetches++; // The greeting is no attempt.
         try {
           return await fetch(url, { ...init, signal: null });
         } finally {

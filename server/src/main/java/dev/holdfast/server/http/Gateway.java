@@ -97,12 +97,12 @@ public final class Gateway implements Service {
 
   @Override
   public void serve(Exchange exchange) {
-    exchange.signAs(doorstep.signerFor(exchange.head().headers()));
+    exchange.signAs(doorstep.signerFor(exchange.head()));
     Routed routed =
         router.route(
             exchange.method(), exchange.target(), exchange.body(), keyOf(exchange), exchange);
     boolean isAuthenticated = authentication != null && !(routed instanceof Routed.Asset);
-    Response refusal = doorstep.refusalOf(exchange.head().headers(), isAuthenticated);
+    Response refusal = doorstep.refusalOf(exchange.head(), isAuthenticated);
     if (refusal != null) {
       exchange.respond(refusal);
     } else if (asksAboutServer(exchange)) {
@@ -208,7 +208,8 @@ public final class Gateway implements Service {
         patience.cancel(false);
       }
       budget.giveBack(request, response);
-      exchange.respond(Answer.fromOwner(response));
+      Answer answer = Answer.fromOwner(response);
+      exchange.respond(exchange.signer() == null ? answer : answer.visibleToScripts());
     }
   }
 }

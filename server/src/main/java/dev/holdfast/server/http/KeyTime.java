@@ -5,6 +5,8 @@ import dev.holdfast.runtime.port.Response;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyTime {
   private static final AsciiString HEADER = AsciiString.cached("holdfast-key-time");
+  private static final AsciiString KEY = AsciiString.cached("idempotency-key");
+  private static final String DATED_PREFIX = "hf-";
+  private static final Pattern DATED_KEY =
+      Pattern.compile(DATED_PREFIX + "([0-9]{1,15})-[0-9a-f]{32}");
   private static final long BEHIND_MILLIS_MAX = TimeUnit.MINUTES.toMillis(50);
   private static final long AHEAD_MILLIS_MAX = TimeUnit.MINUTES.toMillis(5);
 
@@ -37,9 +43,9 @@ final class KeyTime {
 
   private KeyTime() {}
 
-  /** Returns null if the request may run, as one without the header always may. */
+  /** Returns null if the request may run, as one that names no time always may. */
   static @Nullable Response refusalOf(HttpHeaders headers) {
-    String text = headers.get(HEADER);
+    String text = timeIn(headers);
     if (text == null) {
       return null;
     }
@@ -54,5 +60,16 @@ final class KeyTime {
       return EXPIRED;
     }
     return millis > now + AHEAD_MILLIS_MAX ? AHEAD : null;
+  }
+
+  /** The keys that clients make have their time in them too, where no proxy can strip it. */
+  private static @Nullable String timeIn(HttpHeaders headers) {
+    String time = headers.get(HEADER);
+    String key = time == null ? headers.get(KEY) : null;
+    if (key == null || !key.startsWith(DATED_PREFIX)) {
+      return time;
+    }
+    Matcher dated = DATED_KEY.matcher(key);
+    return dated.matches() ? dated.group(1) : null;
   }
 }

@@ -165,6 +165,44 @@ class GatewayTest {
   }
 
   @Test
+  void aGreetingIsToldTheClusterAndTheTime() throws IOException {
+    RawClient.Reply reply = ask("GET /.holdfast/greeting", "Holdfast-Key-Time: 0");
+
+    assertThat(reply.status()).isEqualTo(412);
+    assertThat(reply.headers())
+        .containsEntry("holdfast-answered-by", "ours")
+        .containsKey("holdfast-time");
+  }
+
+  @Test
+  void aClientsKeyExpiresThoughAProxyHasStrippedItsTime() throws IOException {
+    String key = "Idempotency-Key: hf-%d-" + "0".repeat(32);
+    long now = System.currentTimeMillis();
+
+    assertThat(ask("POST /things/200", key.formatted(now - 3_600_000)).status()).isEqualTo(412);
+    assertThat(ask("POST /things/200", key.formatted(now)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatNamesItsClusterGetsARedirectInAFormThatABrowserShowsIt() throws IOException {
+    RawClient.Reply reply = ask("POST /things/303", "Holdfast-Cluster: ours");
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.headers())
+        .containsEntry("holdfast-status", "303")
+        .containsKey("holdfast-success");
+    assertThat(ask("POST /things/303", "").status()).isEqualTo(303);
+  }
+
+  @Test
+  void aWebSocketNamesItsClusterInItsQuery() throws IOException {
+    String socket = "Sec-WebSocket-Key: a";
+
+    assertThat(ask("GET /things/200?holdfast-cluster=theirs", socket).status()).isEqualTo(503);
+    assertThat(ask("GET /no/route?holdfast-cluster=ours", socket).status()).isEqualTo(404);
+  }
+
+  @Test
   void aRequestForAnotherClusterIsNeitherRunNorSettled() throws IOException {
     RawClient.Reply reply = ask("POST /things/200", "Holdfast-Cluster: theirs");
 

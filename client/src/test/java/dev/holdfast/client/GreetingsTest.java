@@ -1,0 +1,139 @@
+package dev.holdfast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.holdfast.client.HoldfastException.NotRun;
+import dev.holdfast.client.HoldfastException.OutcomeUnknown;
+import dev.holdfast.client.HoldfastException.UnreadableAnswer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A client with no map, and a scripted node that checks clusters and times as a real one does. */
+class GreetingsTest {
+  private static final Call<Void, Integer> READ = Route.get("/a/{id}", Integer.class).at("a");
+  private static final Call<Void, Integer> WRITE =
+      Route.post("/a/{id}", Void.class, Integer.class).at("a");
+
+  private final List<String> keysThatRan = new CopyOnWriteArrayList<>();
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final Holdfast client;
+  private volatile String cluster = "ours";
+  private volatile Duration ahead = Duration.ZERO;
+  private volatile boolean stripsKeyTime;
+  private volatile Success success = new Success(200, "7", Map.of());
+
+  private record Success(int status, String body, Map<String, String> headers) {}
+
+  GreetingsTest() throws IOException {
+    server.createContext("/", this::serve);
+    server.start();
+    client =
+        Holdfast.at("http://127.0.0.1:" + server.getAddress().getPort())
+            .onlyTheseNodes()
+            .patience(Duration.ofSeconds(8))
+            .build();
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    server.stop(0);
+  }
+
+  @Test
+  void theFirstChangeOfAClientWhoseClockIsHoursSlowRuns() {
+    ahead = Duration.ofHours(3);
+
+    assertThat(client.send(WRITE)).isEqualTo(7);
+  }
+
+  @Test
+  void aKeyThatAClientMadeKeepsItsAgeInALaterCall() {
+    client.send(WRITE);
+    ahead = Duration.ofHours(3);
+    client.send(READ);
+
+    assertThatThrownBy(() -> client.send(WRITE.key(keysThatRan.getFirst())))
+        .isInstanceOf(OutcomeUnknown.class)
+        .hasMessageContaining("key_expired");
+    assertThat(keysThatRan).hasSize(1);
+  }
+
+  @Test
+  void noChangeIsSentThroughAProxyThatStripsItsKeysTime() {
+    stripsKeyTime = true;
+
+    assertThatThrownBy(() -> client.send(WRITE)).isInstanceOf(NotRun.class);
+    assertThat(keysThatRan).isEmpty();
+    assertThat(client.send(READ)).isEqualTo(7);
+  }
+
+  @Test
+  void aChangeDoesNotGoToAnotherClusterThatHasTakenTheAddress() {
+    client.send(READ);
+    cluster = "theirs";
+
+    assertThatThrownBy(() -> client.send(WRITE)).isInstanceOf(OutcomeUnknown.class);
+    assertThat(keysThatRan).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "200, Thank you, Content-Language, en",
+    "303, '', Location, /b",
+    "200, '', Holdfast-Status, 303"
+  })
+  void aSuccessWithTextOrARedirectSettlesAChangeAtOnce(
+      int status, String body, String header, String value) {
+    success = new Success(status, body, Map.of(header, value));
+
+    assertThatThrownBy(() -> client.send(WRITE))
+        .isInstanceOfSatisfying(
+            UnreadableAnswer.class, it -> assertThat(it.body()).isEqualTo(body));
+    assertThat(client.send(Route.post("/a/{id}", Void.class, Void.class).at("a"))).isNull();
+    assertThat(keysThatRan).hasSize(2);
+  }
+
+  private void serve(HttpExchange exchange) throws IOException {
+    long now = System.currentTimeMillis() + ahead.toMillis();
+    String meant = exchange.getRequestHeaders().getFirst("Holdfast-Cluster");
+    String keyTime = exchange.getRequestHeaders().getFirst("Holdfast-Key-Time");
+    exchange.getResponseHeaders().set("Holdfast-Time", Long.toString(now));
+    exchange.getResponseHeaders().set("Holdfast-Answered-By", cluster);
+    if (meant != null && !meant.equals(cluster)) {
+      answer(exchange, 503, "{\"code\":\"wrong_cluster\"}");
+    } else if (keyTime != null
+        && !stripsKeyTime
+        && Long.parseLong(keyTime) < now - Duration.ofMinutes(50).toMillis()) {
+      answer(exchange, 412, "{\"code\":\"key_expired\"}");
+    } else if (!exchange.getRequestURI().getPath().startsWith("/a/")) {
+      answer(exchange, 404, "{\"code\":\"no_route\"}");
+    } else {
+      keysThatRan.addAll(exchange.getRequestHeaders().getOrDefault("Idempotency-Key", List.of()));
+      exchange.getResponseHeaders().set("Holdfast-Success", "final");
+      success.headers.forEach(exchange.getResponseHeaders()::set);
+      answer(exchange, success.status, success.body);
+    }
+  }
+
+  private static void answer(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}

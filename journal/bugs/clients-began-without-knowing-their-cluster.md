@@ -1,0 +1,23 @@
+# A client sent changes before it knew its cluster, the time, or what its proxy passed on
+
+**How it showed.** Reviews of earlier fixes left three cases on record.
+
+- A client without a map [wrote to whichever cluster had the address](006-java-client-writes-to-another-cluster.md).
+- Behind a proxy that stripped `Holdfast-Key-Time`, [a late repeat ran twice](../a-keys-age.md). So did a repeat of an `OutcomeUnknown` hours later, since its key got a new time.
+- The first change of a client whose clock was an hour slow ended in `OutcomeUnknown`.
+
+**Fix.** A client [greets each address](../../client/README.md#the-greeting) before its first call there. One refusal gives it the cluster and the time, and proves that the header arrives.
+Its own keys have their time in their text. An answer that may be cached has no `Holdfast-Time`, which would set clocks back.
+
+| rejected | why |
+|---|---|
+| Name the cluster in every answer. | It lengthens them all, and first changes that are sent together could still go to two clusters. |
+| Greet by fetching the map. | It can be large, and an authenticator may refuse it. |
+| Check the key's age in the client too. | A clock that steps forward would end sound calls, and a sleep can hide from both clocks. |
+
+**Cost.** One round trip for each address, which a browser's console shows as a 412. After a restore a page must be reloaded, as a Java client must be built anew.
+Nodes of 0.1.0 do not name their cluster in a greeting, and a proxy that does not pass its path on leaves the client knowing nothing.
+
+**Still open.** A repeat can run twice if it reaches a node whose clock is over five minutes behind that of the first attempt's node.
+
+**Tests.** `GreetingsTest`, the tests with `Doorstep` in `holdfast.test.js`, and `GatewayTest.aClientsKeyExpiresThoughAProxyHasStrippedItsTime`.
