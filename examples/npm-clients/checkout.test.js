@@ -67,7 +67,7 @@ test("one request is told that the card was declined", async () => {
 
 test("a refund that stripe has signed is believed, and a forged one is not", async () => {
   assert.deepEqual(await (await pay(cluster.nodes[0], "returned", "pm_card_visa")).json(), { state: "PAID" });
-  const charge = { payment_intent: "pi_returned", metadata: { order: "returned" }, description: "Café" };
+  const charge = { payment_intent: "pi_returned", refunded: true, metadata: { order: "returned" }, description: "Café" };
   const payload = JSON.stringify({ type: "charge.refunded", data: { object: charge } }, null, 2);
   const sign = (options) => Stripe.webhooks.generateTestHeaderString({ payload, secret: SECRET, ...options });
   const deliver = async (body, signature) => {

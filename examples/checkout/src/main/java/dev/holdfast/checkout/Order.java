@@ -8,7 +8,9 @@ import dev.holdfast.api.HttpCaller;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
+import dev.holdfast.api.Timers;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** One order. Its card is authorized, that is saved, and only then is the money captured. */
@@ -34,6 +36,9 @@ final class Order {
   /** What the provider calls a payment. */
   record Intent(String id) {}
 
+  /** What the provider says of an intent now. */
+  record Standing(String status) {}
+
   static final Message<Intent> REFUND = new Message<>("order", "refund", Intent.class);
 
   private static final Reply UNDECIDED = Reply.empty(202);
@@ -44,6 +49,9 @@ final class Order {
   private final Cell<Intent> intent;
   private final HttpCaller<PendingReply> authorizations;
   private final HttpCaller<PendingReply> captures;
+  private final HttpCaller<PendingReply> inquiries;
+  private final Cell<PendingReply> inquirer;
+  private final Timers nextInquiry;
 
   Order(Context self) {
     this.self = self;
@@ -52,6 +60,9 @@ final class Order {
     authorizations =
         self.httpCaller("authorized", "provider", PendingReply.class, this::authorized);
     captures = self.httpCaller("captured", "provider", PendingReply.class, this::captured);
+    inquiries = self.httpCaller("inquired", "provider", PendingReply.class, this::inquired);
+    inquirer = self.cell("inquirer", PendingReply.class);
+    nextInquiry = self.timers("inquire", _ -> inquire(inquirer.get().orElseThrow()));
     self.on(REFUND, this::refunded);
   }
 
@@ -88,12 +99,38 @@ final class Order {
 
   private void captured(PendingReply buyer, CallResult result) {
     if (result instanceof CallResult.Answered answer && answer.status() == 200) {
-      // The webhook of a refund may have overtaken this answer.
-      state.set(state.get().filter(State.REFUNDED::equals).orElse(State.PAID));
-      self.reply(buyer, show());
+      confirm(buyer);
+    } else if (result.mayHaveTakenEffect()) {
+      inquire(buyer); // An earlier attempt may have taken the money, and lost its answer.
     } else {
       decline(buyer);
     }
+  }
+
+  private void inquire(PendingReply buyer) {
+    inquiries.start(
+        CallRequest.get("/v1/payment_intents/" + intent.get().orElseThrow().id()), buyer);
+  }
+
+  private void inquired(PendingReply buyer, CallResult result) {
+    String status =
+        result instanceof CallResult.Answered answer && answer.status() == 200
+            ? answer.body(Standing.class).status()
+            : "unknown";
+    switch (status) {
+      case "succeeded" -> confirm(buyer);
+      case "requires_capture", "requires_payment_method", "canceled" -> decline(buyer);
+      case null, default -> {
+        inquirer.set(buyer);
+        nextInquiry.set("again", Duration.ofMinutes(1), List.of());
+      }
+    }
+  }
+
+  private void confirm(PendingReply buyer) {
+    // The webhook of a refund may have overtaken this answer.
+    state.set(state.get().filter(State.REFUNDED::equals).orElse(State.PAID));
+    self.reply(buyer, show());
   }
 
   private void decline(PendingReply buyer) {

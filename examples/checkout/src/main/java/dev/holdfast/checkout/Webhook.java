@@ -6,14 +6,22 @@ import dev.holdfast.api.Request;
 import dev.holdfast.api.Sender;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.regex.Pattern;
 
-/** Takes the provider's events, and passes a refund on to its order. */
+/** Takes the provider's events, and passes a whole refund on to its order. */
 final class Webhook {
-  record Event(String type, Data data) {}
+  /** Each type of event has data of another shape. */
+  record Event(String type) {}
+
+  record ChargeEvent(Data data) {}
 
   record Data(Charge object) {}
 
-  record Charge(String payment_intent, Map<String, String> metadata) {}
+  /** It is {@code refunded} only once all its money has been given back. */
+  record Charge(String payment_intent, boolean refunded, Map<String, String> metadata) {}
+
+  /** Other systems charge through the same account, and their orders need not be valid ids. */
+  private static final Pattern ORDER_ID = Pattern.compile("(?!\\.\\.?$)[\\w.-]{1,128}");
 
   private final Context self;
   private final Path secret;
@@ -30,11 +38,16 @@ final class Webhook {
     if (!Signatures.isValid(signature, request.bytes(), secret, self.now())) {
       return Reply.badRequest("The signature is wrong, or too old.");
     }
-    Event event = request.body(Event.class);
-    Charge charge = event.data().object();
-    if (event.type().equals("charge.refunded") && charge.metadata().containsKey("order")) {
-      refunds.send(charge.metadata().get("order"), new Order.Intent(charge.payment_intent()));
+    if ("charge.refunded".equals(request.body(Event.class).type())) {
+      passOn(request.body(ChargeEvent.class).data().object());
     }
     return Reply.noContent();
+  }
+
+  private void passOn(Charge charge) {
+    String order = charge.metadata() == null ? null : charge.metadata().get("order");
+    if (charge.refunded() && order != null && ORDER_ID.matcher(order).matches()) {
+      refunds.send(order, new Order.Intent(charge.payment_intent()));
+    }
   }
 }
