@@ -8,13 +8,12 @@ import tools.jackson.databind.JavaType;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedMethod;
-import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 
 /**
  * Lets a pattern such as {@code yyyy-MM-dd} be read strictly. To {@code java.time} its year is one
  * of an era, which the text does not name, so every date would be refused.
  */
-class YearsNeedNoEra extends JacksonAnnotationIntrospector {
+class YearsNeedNoEra extends ForeignAnnotations {
   private static final Pattern QUOTED = Pattern.compile("'[^']*'");
   private static final Pattern QUOTED_OR_YEAR = Pattern.compile(QUOTED + "|y");
 

@@ -20,6 +20,7 @@ import dev.holdfast.api.Socket;
 import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
 import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.app.ForeignAnnotations;
 import dev.holdfast.runtime.codec.AnswerSchema;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.codec.Schema;
@@ -131,7 +132,11 @@ final class RecordingContext implements Context {
     declare(
         Kind.CALLS,
         name,
-        () -> List.of(Codec.of(requestType).schema(), AnswerSchema.of(answerType).schema()));
+        () -> {
+          ForeignAnnotations.requireNoneIn(requestType);
+          ForeignAnnotations.requireNoneIn(answerType);
+          return schemasOfCalls(requestType, answerType);
+        });
     return (_, _) -> {
       throw refusal();
     };
@@ -140,8 +145,11 @@ final class RecordingContext implements Context {
   @Override
   public <M> HttpCaller<M> httpCaller(
       String name, String destination, Class<M> memoType, BiConsumer<M, CallResult> handler) {
-    Calls<M> calls = calls(name, destination, memoType, Void.class, (_, _) -> {});
-    return (request, memo) -> calls.start(request.target(), memo);
+    requestTypes.put(type + "/" + name, memoType);
+    declare(Kind.CALLS, name, () -> schemasOfCalls(memoType, Void.class));
+    return (_, _) -> {
+      throw refusal();
+    };
   }
 
   @Override
@@ -196,7 +204,14 @@ final class RecordingContext implements Context {
 
   @Override
   public <V, C> Publisher<C> publisher(Feed<V, C> feed, Supplier<Optional<V>> view) {
-    declare(Kind.FEED, feed.name(), () -> schemasOf(feed.viewType(), feed.changeType()));
+    declare(
+        Kind.FEED,
+        feed.name(),
+        () -> {
+          ForeignAnnotations.requireNoneIn(feed.viewType());
+          ForeignAnnotations.requireNoneIn(feed.changeType());
+          return schemasOf(feed.viewType(), feed.changeType());
+        });
     return new Publisher<>() {
       @Override
       public long version() {
@@ -221,6 +236,10 @@ final class RecordingContext implements Context {
 
   private static List<Schema> schemasOf(Class<?>... types) {
     return Stream.of(types).map(it -> Codec.of(it).schema()).toList();
+  }
+
+  private static List<Schema> schemasOfCalls(Class<?> requestType, Class<?> answerType) {
+    return List.of(Codec.of(requestType).schema(), AnswerSchema.of(answerType).schema());
   }
 
   private static void refuse() {

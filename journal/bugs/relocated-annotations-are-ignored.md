@@ -1,0 +1,12 @@
+# A relocated Jackson's annotations were ignored
+
+**How it showed.** An independent test as a new user followed the guide, and relocated Jackson with the shade plugin. Its tests passed, since they run before that. On a node, a renamed field was read as null, and a `@JsonIgnore` component was sent.
+
+**Cause.** Relocation also rewrites the author's own annotations, which the node's Jackson then does not know. The same holds for those of Jackson 2's databind.
+
+**Fix.** Wherever Jackson looks for an annotation and there is only a foreign namesake, `ForeignAnnotations` throws. The declared types of bodies, calls and feeds are checked as a jar loads. Any other type, such as a reply's, fails its turn.
+We did not refuse every jar that holds a relocated Jackson, since libraries bring their own.
+
+**Limit.** The JVM drops an annotation whose class is in no jar, so that of a `provided` Jackson 2 databind is still unseen.
+
+**Test.** `ForeignAnnotationsTest`.
