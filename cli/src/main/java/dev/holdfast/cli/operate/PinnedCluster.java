@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * A cluster's data at one moment, to be read at leisure. It leads every node through a {@link Cut}.
  */
 final class PinnedCluster {
+  private static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+
   private final AdminPort admin;
   private final Roll roll;
   private final long bytesPerSecond;
@@ -85,11 +87,30 @@ final class PinnedCluster {
       throws IOException, InterruptedException {
     everywhere(node -> {
       for (var shard : Objects.requireNonNull(held.get(node)).entrySet()) {
-        reader.read(
-            shard.getKey(), shard.getValue(), new Chunks(node, shard.getKey(), rows, progress));
+        Thread keeper = Thread.startVirtualThread(() -> keepPinned(node, shard.getKey()));
+        try {
+          reader.read(
+              shard.getKey(), shard.getValue(), new Chunks(node, shard.getKey(), rows, progress));
+        } finally {
+          keeper.interrupt();
+        }
         progress.finished(shard.getKey());
       }
     });
+  }
+
+  /** A node lets go after a minute without a read, and a pipe or a volume may stall for longer. */
+  private void keepPinned(Roll.Entry node, int shard) {
+    while (true) {
+      try {
+        Thread.sleep(KEEP_ALIVE);
+        admin.askAt(node, "POST", path + "/shards/" + shard, Layout.END.bytes());
+      } catch (IOException _) {
+        // If it lasts, the next read reports it.
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
   }
 
   void release() throws IOException, InterruptedException {

@@ -19,9 +19,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Against the admin port of a cluster of one node, whose address another cluster may take. */
 class BackupCommandTest {
   @TempDir Path folder;
+  private final Semaphore reads = new Semaphore(0);
   private HttpServer port;
   private volatile String cluster = "first";
   private volatile String replacedAfter = "never";
@@ -63,6 +66,22 @@ class BackupCommandTest {
     assertThat(folder.resolve("backup/backup.json")).doesNotExist();
   }
 
+  @Test
+  @Timeout(30)
+  void aNodeKeepsHearingFromAReaderThatIsStalled() throws Exception {
+    var admin = new AdminPort();
+    admin.addresses = List.of(port.getAddress());
+    var moment = new PinnedCluster(admin, admin.nodesUp(), 1 << 20);
+    moment.pin();
+
+    moment.readAll(
+        new Progress(new Report(), 1),
+        (_, _, chunks) -> {
+          reads.acquire();
+          assertThat(chunks.next()).isEmpty();
+        });
+  }
+
   private int run() throws Exception {
     var command = new BackupCommand();
     command.dir = folder.resolve("backup");
@@ -90,6 +109,7 @@ class BackupCommandTest {
 
   private byte[] bodyOf(String path) {
     if (path.contains("/shards/")) {
+      reads.release();
       return new Exports.Part(new byte[0], null).encode();
     }
     var node = new ClusterHealth.Node("n1", true, true, "default", "active", 1, 1, 0);
