@@ -90,6 +90,7 @@ public final class Commands {
         .registerConverter(InetSocketAddress.class, Commands::address)
         .registerConverter(ConnectString.class, ConnectString::parse)
         .registerConverter(Duration.class, Commands::duration)
+        .setExpandAtFiles(false)
         .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler((failure, _) -> badUsage(failure))
         .setExecutionExceptionHandler((failure, command, _) -> failed(failure, command));

@@ -2,23 +2,25 @@ package dev.holdfast.cli.operate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.runtime.app.OwnJson;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.StringNode;
 
 /** {@code inspect --state}. */
 final class StateOptions {
-  private static final JsonMapper JSON =
-      JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).build();
+  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Cs}]");
+  private static final Pattern BEYOND_ASCII = Pattern.compile("[^ -~]");
 
   @Option(names = "--state", required = true, description = "Show what the object has stored.")
   boolean wanted;
@@ -33,7 +35,7 @@ final class StateOptions {
   @Option(
       names = "--after",
       paramLabel = "KEY",
-      description = "Begin that map after this key.",
+      description = "Begin that map after this key. One in double quotes is read as JSON.",
       showDefaultValue = Visibility.NEVER)
   @Nullable String after;
 
@@ -47,8 +49,10 @@ final class StateOptions {
             .formatted(object, limit, URLEncoder.encode(name, UTF_8));
     byte[] json =
         admin.ask(
-            "GET", after == null ? path : path + "&after=" + URLEncoder.encode(after, UTF_8), "");
-    report.jsonResult(json, textOf(JSON.readTree(json)));
+            "GET",
+            after == null ? path : path + "&after=" + URLEncoder.encode(keyOf(after), UTF_8),
+            "");
+    report.jsonResult(json, textOf(OwnJson.treeOf(json)));
   }
 
   private String textOf(JsonNode view) {
@@ -61,7 +65,10 @@ final class StateOptions {
               .forEach(it -> lines.add("  " + it.path("key") + "  " + it.path("value")));
           if (page.hasNonNull("next")) {
             lines.add(
-                "  and more: --name " + map + " --after " + quoted(page.path("next").asString()));
+                "  and more: --name "
+                    + map
+                    + " --after="
+                    + argumentFor(page.path("next").asString()));
           }
         });
     for (JsonNode work : view.path("work")) {
@@ -75,9 +82,7 @@ final class StateOptions {
               + (name.isEmpty() ? "." : " there."));
     }
     // Stored text comes from outside, and must not be able to command a terminal.
-    return lines.stream()
-        .map(it -> it.replaceAll("\\p{Cc}", " "))
-        .collect(Collectors.joining("\n"));
+    return lines.stream().map(it -> escape(CONTROL, it)).collect(Collectors.joining("\n"));
   }
 
   private static String lineOf(JsonNode item) {
@@ -94,8 +99,29 @@ final class StateOptions {
     return String.join("  ", words).stripTrailing();
   }
 
-  /** For a shell, into which the operator will paste it. */
-  private static String quoted(String key) {
-    return key.matches("[\\w.-]+") ? key : "'" + key.replace("'", "'\\''") + "'";
+  /** For a shell, into which the operator will paste it. It survives any terminal and locale. */
+  private static String argumentFor(String key) {
+    if (key.matches("\\w[\\w.-]*")) {
+      return key;
+    }
+    String json = escape(BEYOND_ASCII, StringNode.valueOf(key).toString());
+    return "'" + json.replace("'", "'\\''") + "'";
+  }
+
+  private static String keyOf(String argument) {
+    try {
+      return argument.startsWith("\"")
+          ? OwnJson.treeOf(argument.getBytes(UTF_8)).asString()
+          : argument;
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException("--after begins with a double quote, but is not JSON", e);
+    }
+  }
+
+  private static String escape(Pattern unsafe, String text) {
+    return unsafe
+        .matcher(text)
+        .replaceAll(found ->
+            found.group().chars().mapToObj("\\\\u%04x"::formatted).collect(Collectors.joining()));
   }
 }

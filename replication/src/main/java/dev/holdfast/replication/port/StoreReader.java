@@ -1,5 +1,6 @@
 package dev.holdfast.replication.port;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's applied state. Any thread may call it, and it may block: the loop must not. */
@@ -19,4 +20,12 @@ public interface StoreReader {
 
   /** Visits the keys from {@code from}, inclusive, to {@code to}, exclusive, in ascending order. */
   void scan(int shard, byte[] from, byte[] to, Cursor cursor);
+
+  /**
+   * Runs reads that all see the store at one moment, which may cost a wait for the disk. The
+   * default suits a store that no other thread changes.
+   */
+  default <R> R atOneMoment(Function<StoreReader, R> reads) {
+    return reads.apply(this);
+  }
 }

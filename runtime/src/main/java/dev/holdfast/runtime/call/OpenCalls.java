@@ -3,7 +3,7 @@ package dev.holdfast.runtime.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.OwnJson;
 import dev.holdfast.runtime.queue.CallId;
 import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.queue.ItemNumber;
@@ -13,7 +13,6 @@ import dev.holdfast.runtime.queue.Schedule;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
 
 /** Lists an object's calls of one kind for an operator. */
 public final class OpenCalls {
@@ -48,7 +47,6 @@ public final class OpenCalls {
             + (failure.isEmpty() ? "" : ": " + failure),
         OpenItem.contentOf(
             call.content().body(),
-            body ->
-                call.head() == null ? Json.read(body, JsonNode.class) : new String(body, UTF_8)));
+            body -> call.head() == null ? OwnJson.treeOf(body) : new String(body, UTF_8)));
   }
 }

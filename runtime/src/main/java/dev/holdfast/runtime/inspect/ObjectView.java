@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.inspect;
 
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.OwnJson;
 import dev.holdfast.runtime.state.Key;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ public record ObjectView(
   /** Decodes what {@link StateQuery#read} returned. */
   public static ObjectView of(StateQuery query, byte[] rows) {
     var in = new Decoder(rows);
-    JsonNode work = Json.read(in.bytes(), JsonNode.class);
+    JsonNode work = OwnJson.treeOf(in.bytes());
     var decoder = new StateDecoder(query.object());
     decoder.useSchemas(in.bytes());
     var cells = new TreeMap<String, @Nullable Object>();

@@ -58,10 +58,14 @@ public record StateQuery(ObjectAddress object, String name, @Nullable String aft
   }
 
   /**
-   * On a worker: returns the rows for {@link ObjectView#of}, with one more of each map that goes
-   * on.
+   * Blocks, and returns the rows of one moment for {@link ObjectView#of}, with one more of each map
+   * that goes on.
    */
   public byte[] read(ShardStore store) {
+    return store.reader().atOneMoment(still -> rowsIn(new ShardStore(still, store.shard())));
+  }
+
+  private byte[] rowsIn(ShardStore store) {
     var rows = new Encoder();
     if (name.isEmpty()) {
       copy(store, Layout.CELLS, Layout.CELLS.end(), Integer.MAX_VALUE, rows);
@@ -73,7 +77,6 @@ public record StateQuery(ObjectAddress object, String name, @Nullable String aft
       copy(store, startOfPage(store), Layout.MAPS.name(name).end(), limit + 1, rows);
     }
     List<OpenWork> work = name.isEmpty() ? OpenWork.of(object, store, limit) : List.of();
-    // The schemas are read last, so that they cover whatever was written during the scans.
     return new Encoder()
         .bytes(Json.write(work))
         .bytes(schemasIn(store))

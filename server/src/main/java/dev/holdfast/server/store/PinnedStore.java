@@ -1,6 +1,9 @@
 package dev.holdfast.server.store;
 
 import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.port.StoreReader;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Snapshot;
@@ -10,7 +13,7 @@ import org.rocksdb.Snapshot;
  * blocks, and is for one thread at a time. It keeps nothing of the catalog in memory, since a node
  * may have a pin for each of its shards.
  */
-public final class PinnedStore implements AutoCloseable {
+public final class PinnedStore implements StoreReader, AutoCloseable {
   private final Database database;
   private final Snapshot pin;
 
@@ -40,6 +43,23 @@ public final class PinnedStore implements AutoCloseable {
         pin,
         (key, value) -> chunk.visit(Space.unqualify(key), value));
     return chunk.build();
+  }
+
+  @Override
+  public byte @Nullable [] get(int shard, byte[] key) {
+    var found = new ArrayList<byte[]>(1);
+    scan(shard, key, Arrays.copyOf(key, key.length + 1), (_, value) -> found.add(value));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  @Override
+  public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+    Space space = catalog(shard).spaces().getOrDefault(shard, Space.UNUSED);
+    database.scan(
+        space.qualify(from),
+        space.qualify(to),
+        pin,
+        (key, value) -> cursor.visit(Space.unqualify(key), value));
   }
 
   /** Returns the last entry that had been applied into a shard. */

@@ -5,6 +5,7 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.port.Store.Apply;
 import dev.holdfast.replication.port.Store.Checkpoint;
+import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.replication.port.StoreReader.Cursor;
 import dev.holdfast.server.process.Precedence;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,13 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
     spaces.scan(shard, from, to, cursor);
+  }
+
+  @Override
+  public <R> R atOneMoment(Function<StoreReader, R> reads) {
+    try (PinnedStore pinned = pin()) {
+      return reads.apply(pinned);
+    }
   }
 
   @Override
