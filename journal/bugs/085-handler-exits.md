@@ -24,3 +24,6 @@ before it runs, and a method handle is exchanged as it is looked up. `theProcess
 That did contain a class from a loader of the application's own. But it puts a walk of the stack before the node's own halt, which is what keeps a node with a broken invariant from answering.
 On a nearly full stack, `halt` then overflowed at 200 or more depths before it worked, against 39 without the agent, and in one run the JVM's support for agents printed failed assertions.
 It would also attach an agent to every correct application's node, and leave native code as it is. So this half can be fixed, but we judged the risk to the halt greater than the gain. We did not try it on a node.
+
+**The loader's half is now fixed,** for handlers, feeds and the authenticator. A node has an agent anyway, for [the JDK's arrays](091-greedy-fold.md#checkpoints-inside-the-jdk). `Runtime.exit` and `Runtime.halt` throw on the threads that run the application, unless `Halt` has begun.
+That takes no walk of the stack. `aClassThatTheApplicationLoadsItselfCannotEndTheProcess` now runs a JVM of its own, in which the node's halt must still work. Such a class on a thread of the application's own still gets past it.

@@ -24,3 +24,6 @@ Slowing the whole shard's messages would hit the neighbours too. A fix needs mes
 **Why there is no small fix.** Up to any moment, such a loop does just what a broadcast through a large enough tree does, and its messages may not be dropped. One can only choose whom to refuse.
 Refusing only heavy senders would admit the neighbours, but also each request that starts another honest broadcast, since it sends one message. Nothing would then bound a correct application's backlog, and the neighbours' messages would still wait behind the loop's.
 So a fix needs the chain in each message, and a queue on disk for each chain. That is possible, and has not been built.
+
+**A timer that floods others** was not slowed at all, since only the turns of messages rested. Now any turn's second and later messages count, and timers wait out the rest too (`NeighboursTest.aTimerThatFloodsOthersIsSlowed`).
+The cost is that such an object's timers are late while its backlog is full.

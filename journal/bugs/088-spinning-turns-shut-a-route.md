@@ -26,3 +26,6 @@ The tests of a fenced turn and of the halt fail without `stopIfOver`. For what i
 **An attempt that failed.** We had `OverdueTurns` give up timers and answers too, once they shut their handler. Unlike a request, a timer comes back, on this owner and on the next.
 With 40 timers that spin [where they cannot be stopped](stopped-half-way.md), two of three real nodes halted within 77 s. That turns one shut handler into owners that die in turn, so it was taken out.
 We weighed two other ways, and built neither. Counting the stop as a failure would park correct timers that are only long. Pausing old spinners to admit new ones would let each wave of them take the cores from all other handlers.
+
+**Narrowed since.** A timer or an answer whose handler is shut may pass the spinning turns, one at a time (`Bulkhead.pass`). If it spins too, the next passes two seconds later, by when it has been demoted. So no wave takes the cores.
+`timersThatSpinDoNotKeepTheirHandlerFromOtherObjects` now passes. Each spinner keeps a thread, so this ends at 128 of them, and `norDoOverAHundredOfThem` is expected to fail. We did not try it on real nodes.

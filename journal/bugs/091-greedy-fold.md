@@ -28,7 +28,7 @@ and `ApplicationLoaderTest` that every class of a large library still passes the
 
 ## Checkpoints inside the JDK
 
-The list of calls could never be complete, but every such call ends in one of some sixty classes that allocate. A node now rewrites those as it starts, through the agent that its own jar names (`JdkArrays`).
+The list of calls could never be complete, but every such call ends in one of some sixty classes that allocate. A node now rewrites those as it starts, through the agent that its own jar names (`JdkCheckpoints`).
 An array of over a 1,024th of the heap meets the same checkpoint, if the nearest caller outside the JDK is the application. So a method reference, a format's width and a `BigInteger` are covered too.
 
 - **Test.** `CheckpointsIT.soDoesOneThatHasTheJdkFillIt`. Each of its five cases ended a node before.

@@ -1,12 +1,12 @@
 # A view within its 8 MiB is never sent if its JSON is over 32 MiB
 
-**Open.** No watcher is shown anything false.
+**Narrowed.** No watcher is shown anything false.
 
 **How it showed.** Found by a tester of the clients. A view of 300,000 records took under 3 MB as stored. Each watcher was upgraded and then closed with no view, and so came back for ever. With 100,000 records each got its 12.8 MB.
 
 **Cause.** The view's limit counts stored bytes, which have no names of components. A message to watchers has a limit of its own, 32 MiB, which no page stated. [The guide](../../docs/guide.md#limits) now does.
 
-**Why it is open.** We tried no fix. That limit is all of the memory that one of a node's threads may have for messages, and JSON can be any number of times as large as what is stored, so no limit would cover every view.
+**Why it is open.** The limit now follows the heap, and is 64 MiB for the default one, which covers the tester's view (`FeedsTest.aViewWhoseJsonIsLargeIsSentByANodeThatHasRoomForIt`). But a message is made whole in memory, and JSON can be any number of times as large as what is stored, so no limit would cover every view.
 Split such a view, or encode it yourself.
 
 **Test.** `FeedsTest.aViewWithinItsLimitIsSentHoweverLargeItsJson` is expected to fail.

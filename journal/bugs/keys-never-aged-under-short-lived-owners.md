@@ -1,6 +1,6 @@
 # Request keys never aged if a shard kept changing owners
 
-**Fixed** for owners that last 60 ms or more, which is about as long as a handover takes. No key was ever forgotten early.
+**Fixed.** No key was ever forgotten early.
 
 **How it showed.** Found by a tester of the core promises, by reading. In a unit test with a takeover every 220 s, a key was still stored after five hours, so the disk would have grown without bound.
 
@@ -13,8 +13,9 @@ Age is still only what some owner has seen pass on its monotonic clock. An owner
 
 The first save was at first after 3.5 s, so keys did not age while every owner lasted less. `RequestKeysTest.andAlsoIfNoOwnerLastsOverSoManyMillis` fails with that wait. With owners of 100 ms and of 3 s, it finds the key after an hour, and gone after five.
 
-**The limit.** Keys do not age while a shard changes owners seventeen times a second, without a break. Counting time that no owner has saved would need a wall clock, which could forget a key early.
-`RequestKeysTest.andEvenIfEachOwnerIsGoneBeforeItsFirstSave` shows that, and is expected to fail.
+**Owners that never reach a save.** Keys still did not age while a shard changed owners seventeen times a second. A node now remembers when it first saw a shard's saved age.
+If it finds the same one at its next takeover, it counts the time since, up to a second, by its own monotonic clock (`KeyAges`).
+`RequestKeysTest.andEvenIfEachOwnerIsGoneBeforeItsFirstSave` finds the key after two hours, and gone after five.
 
 **The cost.** Up to nine more log entries of a few bytes after each change of owner, three of them in its first two seconds. Doubling from the start cost twelve, and one of those fell where a story of the simulator requires a quiet log.
 

@@ -8,7 +8,6 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Reply;
 import java.util.Map;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -65,8 +64,7 @@ class LargeFeedsTest {
     assertThat(cluster.post(turn, Map.of()).status()).isEqualTo(204);
     cluster.watch("/pages/a/watch").next();
 
-    assertThat(cluster.post(turn, Map.of()).status()).as("the known bug").isEqualTo(500);
-    Assumptions.abort("known bug: journal/bugs/a-watcher-made-a-large-turn-fail.md");
+    assertThat(cluster.post(turn, Map.of()).status()).isEqualTo(204);
   }
 
   private void givenALargeView() {

@@ -17,7 +17,14 @@ public final class Halt {
   private static final ThreadLocal<@Nullable Consumer<Throwable>> CONFINED =
       new InheritableThreadLocal<>();
 
+  private static volatile boolean hasBegun;
+
   private Halt() {}
+
+  /** Returns whether the process is being stopped from here. */
+  public static boolean hasBegun() {
+    return hasBegun;
+  }
 
   /** Never returns. It skips the shutdown hooks, since a hand-over needs a node that works. */
   public static void because(String reason, Throwable cause) {
@@ -26,6 +33,7 @@ public final class Halt {
       instead.accept(cause);
       throw new IllegalStateException("a throw-away node has stopped: " + reason, cause);
     }
+    hasBegun = true;
     try {
       log.error("Stopping this node: {}", reason, cause);
       Logs.finish();

@@ -31,8 +31,13 @@ public interface Network {
     send(to, Lane.LIVE, frame);
   }
 
-  /** Whether the live link could take more without growing a long queue. */
+  /** Whether the live link could take more of the runtime's frames without growing a long queue. */
   boolean hasRoom(NodeId to);
+
+  /** The same for replication's, which stop first, so that they do not get requests refused. */
+  default boolean hasRoomForAppends(NodeId to) {
+    return hasRoom(to);
+  }
 
   /**
    * Whether a frame on the live link from a node has begun to arrive, and its bytes still come. The

@@ -144,7 +144,7 @@ final class AppendStream {
     long inFlight = replica.copy.retained().weight(contact.acknowledged, sent);
     Settings settings = host.settings;
     return inFlight < (sent < committed() ? catchUpWindowBytes(settings) : settings.windowBytes())
-        && (inFlight < settings.batchBytes() || host.ports.network().hasRoom(node));
+        && (inFlight < settings.batchBytes() || host.ports.network().hasRoomForAppends(node));
   }
 
   private long committed() {

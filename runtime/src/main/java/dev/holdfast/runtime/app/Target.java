@@ -54,7 +54,8 @@ public final class Target {
     return decode(target.substring(slashes[index] + 1, slashes[index + 1]).replace("+", "%2B"));
   }
 
-  Optional<String> query(String name) {
+  /** Returns the value of a parameter. */
+  public Optional<String> query(String name) {
     String query = target.substring(Math.min(pathEnd + 1, target.length()));
     for (String pair : query.split("&")) {
       int equals = pair.indexOf('=');

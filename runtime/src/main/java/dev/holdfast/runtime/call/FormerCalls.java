@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.migration.Conversion;
 import dev.holdfast.runtime.migration.Converter;
@@ -17,6 +18,8 @@ import dev.holdfast.runtime.state.Key;
 public final class FormerCalls implements Converter {
   /** Destination, ownership, count: the call. */
   private static final Key PREFIX = Index.START.tag(4);
+
+  private static final int MOVABLE_BYTES_MAX = Ownership.ENTRY_BYTES_MAX / 2;
 
   private record Former(ObjectAddress caller, String kind, StoredCall call) {
     static Former decode(byte[] stored) {
@@ -47,15 +50,20 @@ public final class FormerCalls implements Converter {
     Decoder in = key.after(PREFIX);
     String lane = new LaneName(in.text(), former.kind).text();
     Key number = ItemNumber.read(in).toKey();
+    byte[] row = former.call.encode();
     ConvertedBooks.change(
-        former.caller,
-        into,
-        books ->
-            books
-                .lane(Lane.Kind.CALLS, lane)
-                .table(Lane.Table.READY)
-                .add(number, former.call.encode()));
+        former.caller, into, books -> add(books.lane(Lane.Kind.CALLS, lane), number, row));
     return true;
+  }
+
+  /** A call is set aside at its first failure, but no entry has room to move so large a one. */
+  private static void add(Lane lane, Key number, byte[] row) {
+    if (row.length <= MOVABLE_BYTES_MAX) {
+      lane.table(Lane.Table.READY).add(number, row);
+    } else {
+      lane.table(Lane.Table.ASIDE).add(number, row);
+      new Schedule(lane).add(new Schedule.Entry(number, 0, 0, Trouble.NONE.encode()));
+    }
   }
 
   /**

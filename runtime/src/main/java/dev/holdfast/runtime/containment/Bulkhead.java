@@ -4,6 +4,8 @@ import dev.holdfast.runtime.admission.Budget;
 import dev.holdfast.runtime.port.Limits;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +27,20 @@ public final class Bulkhead {
   /** A turn that spins takes a share of the cores from the whole node, and not only a thread. */
   static final int TURNS_WHILE_SPINNING_MAX = 16;
 
+  /** Nothing gives up timers and answers that spin, so others may pass up to this many of them. */
+  private static final int PASSED_TURNS_MAX = 128;
+
+  /** One passes at a time, and the next after this long if that one spins too. */
+  private static final long PASSING_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
+
   private final long roomBytes;
   private final AtomicInteger workers = new AtomicInteger();
 
   /** At most one for each handler that the application declares. */
   private final Map<String, Handler> handlers = new HashMap<>();
+
+  /** By handler, the last turn that was let past those that spin, while it runs. */
+  private final Map<String, Passing> passing = new HashMap<>();
 
   private int free = Limits.TURNS_AT_ONCE_MAX - UNCOUNTED_MAX;
 
@@ -38,6 +49,8 @@ public final class Bulkhead {
    * that a flood of new ones that all block cannot take the route away from those that are in use.
    */
   private record Handler(Budget bodies, AtomicInteger ofUsedObjects, AtomicInteger ofNewObjects) {}
+
+  private record Passing(Place place, long sinceNanos) {}
 
   /** One running turn's thread and body. */
   public final class Place {
@@ -59,6 +72,7 @@ public final class Bulkhead {
       releaseBody();
       synchronized (Bulkhead.this) {
         turns.decrementAndGet();
+        passing.values().removeIf(it -> it.place == this);
         free++;
       }
     }
@@ -101,5 +115,20 @@ public final class Bulkhead {
     free--;
     body.add(bodyBytes);
     return new Place(turns, body);
+  }
+
+  /** For an event that cannot be refused, and found no place: returns one if it may pass now. */
+  public synchronized @Nullable Place pass(String name, boolean objectIsInUse, long nowNanos) {
+    Handler handler = Objects.requireNonNull(handlers.get(name));
+    Passing last = passing.get(name);
+    if (handler.ofUsedObjects.get() + handler.ofNewObjects.get() >= PASSED_TURNS_MAX
+        || (last != null && nowNanos - last.sinceNanos < PASSING_NANOS_MAX)) {
+      return null;
+    }
+    Place place = enter(name, objectIsInUse, 0, false);
+    if (place != null) {
+      passing.put(name, new Passing(place, nowNanos));
+    }
+    return place;
   }
 }

@@ -146,7 +146,8 @@ public final class Feeds {
         joiner.refused(Problems.OVERLOADED);
         return;
       }
-      subscription = new Subscription(new Mirror(topic, encoding), build, clock.nanos());
+      subscription =
+          new Subscription(new Mirror(topic, encoding, viewBytesMax), build, clock.nanos());
       subscriptions.put(topic, subscription);
       viewBytes += subscription.weightBytes();
     }

@@ -6,7 +6,9 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.SchemaNumber;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * A feed's latest changes, stored with its object. A new owner has never pushed the last of its
@@ -57,6 +59,9 @@ public final class RecentChanges {
 
   private long addedThrough;
 
+  /** Chunks by their last versions. They wait for {@link #store}, to take none of a turn's room. */
+  private final NavigableMap<Long, Run> unstoredChunks = new TreeMap<>();
+
   RecentChanges(OrderedMap<Integer, Run> runs, SchemaNumber schema) {
     this.runs = runs;
     this.schema = schema;
@@ -81,24 +86,29 @@ public final class RecentChanges {
     if (version % SLOTS == 0) {
       var chunk = new Encoder();
       if (readSlots(version - SLOTS, version, chunk)) {
-        put(chunkOf(version), chunk);
+        unstoredChunks.put(version, runOf(chunk));
+        if (unstoredChunks.size() > CHUNKS) {
+          unstoredChunks.pollFirstEntry();
+        }
       }
       forgetLatest();
     }
   }
 
   boolean hasUnstored() {
-    return stored < latest.size();
+    return stored < latest.size() || !unstoredChunks.isEmpty();
   }
 
-  /** Stores all that has been added, as one run. */
+  /** Stores all that has been added: the complete rounds, and the rest as one run. */
   void store() {
-    if (hasUnstored()) {
+    unstoredChunks.forEach((version, chunk) -> put(chunkOf(version), chunk));
+    unstoredChunks.clear();
+    if (stored < latest.size()) {
       var changes = new Encoder();
       for (; stored < latest.size(); stored++) {
         changes.bytes(latest.get(stored));
       }
-      put(slotOf(addedThrough), changes);
+      put(slotOf(addedThrough), runOf(changes));
     }
   }
 
@@ -108,7 +118,10 @@ public final class RecentChanges {
     long from = have >= packed ? have : have - have % SLOTS;
     var changes = new Encoder();
     for (long end = from + SLOTS; end <= packed; end += SLOTS) {
-      Optional<Run> chunk = read(chunkOf(end), end);
+      Optional<Run> chunk =
+          unstoredChunks.containsKey(end)
+              ? Optional.of(unstoredChunks.get(end))
+              : read(chunkOf(end), end);
       if (chunk.isEmpty() || changes.raw(chunk.get().changes).size() > ANSWER_BYTES_MAX) {
         return Optional.empty();
       }
@@ -132,11 +145,15 @@ public final class RecentChanges {
     stored = 0;
   }
 
-  private void put(int key, Encoder changes) {
-    runs.put(key, new Run(addedThrough, keepUntil, schema.get(), changes.toBytes()));
+  private Run runOf(Encoder changes) {
+    return new Run(addedThrough, keepUntil, schema.get(), changes.toBytes());
+  }
+
+  private void put(int key, Run run) {
+    runs.put(key, run);
     if (storedKeepUntil != keepUntil) {
       storedKeepUntil = keepUntil;
-      put(LEASE, new Encoder(0));
+      put(LEASE, runOf(new Encoder(0)));
     }
   }
 

@@ -13,13 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class Watch implements AutoCloseable {
   /** An encoded message. Watchers in the same place get the same instance: do not change it. */
   public record Message(Place place, byte[] bytes) {
-    private static final int BYTES_MAX = 32 << 20;
-
-    public Message {
-      if (bytes.length > BYTES_MAX) {
-        throw new IllegalArgumentException("a feed's message may have " + BYTES_MAX + " bytes");
-      }
-    }
 
     /** Returns the version to which it brings a watcher. */
     public long version() {

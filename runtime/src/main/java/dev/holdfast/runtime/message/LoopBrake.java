@@ -9,8 +9,8 @@ import dev.holdfast.runtime.turn.Turn;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds an object that makes several messages of each that it handles, which refusing requests
- * would never slow. For the object's worker only.
+ * Bounds an object that makes several messages of each event that it handles, which refusing
+ * requests would never slow. For the object's worker only.
  *
  * <p>While its backlog is full it rests for each message that it adds. It is only slowed, since
  * objects that are stopped could wait for each other for ever. But one whose loop of messages to

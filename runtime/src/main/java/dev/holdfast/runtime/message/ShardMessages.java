@@ -9,6 +9,7 @@ import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.queue.Runner;
 import dev.holdfast.runtime.queue.ShardQueues;
 import dev.holdfast.runtime.turn.ObjectHost;
+import dev.holdfast.runtime.turn.Turn;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,11 @@ public final class ShardMessages implements Runner.Factory {
     carrier = new Carrier(host, forwarder, node);
     backlog =
         new MessageBacklog(host.limits().messageBacklog(), queues.tallyOf(outlet.destination()));
+  }
+
+  /** Returns whether the object whose turn it is has sent so much that its timers must wait. */
+  public static boolean isResting(Turn turn) {
+    return MessageLane.isResting(turn);
   }
 
   @Override

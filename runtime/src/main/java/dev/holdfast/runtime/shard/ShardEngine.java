@@ -96,7 +96,7 @@ public final class ShardEngine {
             new Companions(),
             this::retryParked);
     parked = new ParkedEvents(objects, head, new AllKeepers());
-    keys = new RequestKeys(objects, head);
+    keys = new RequestKeys(objects, head, node.keyAges());
     replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
     sockets =
         new ShardSockets(

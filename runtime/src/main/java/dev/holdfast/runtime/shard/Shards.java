@@ -27,6 +27,7 @@ import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.runtime.reply.ReplyWaiters;
+import dev.holdfast.runtime.request.KeyAges;
 import dev.holdfast.runtime.socket.SocketSessions;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Activations;
@@ -60,6 +61,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final Subscribers subscribers;
   private final RuntimePorts ports;
   private final Activations activations;
+  private final KeyAges keyAges = new KeyAges();
   private final Forwarder forwarder;
   private final Dispatchers dispatchers;
   private final ReplyWaiters replyWaiters;
@@ -338,6 +340,10 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   /** Returns the objects that are in memory. */
   public Activations activations() {
     return activations;
+  }
+
+  KeyAges keyAges() {
+    return keyAges;
   }
 
   /** Returns null unless the cluster was made for a backup. */

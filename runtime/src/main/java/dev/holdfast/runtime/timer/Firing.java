@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.timer;
 
 import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.message.ShardMessages;
 import dev.holdfast.runtime.parking.Notice;
 import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.turn.Event;
@@ -14,6 +15,10 @@ record Firing(Schedule.Entry timer, ShardTimers shard) implements Event {
 
   @Override
   public void run(Turn turn) {
+    if (ShardMessages.isResting(turn)) {
+      postpone(turn);
+      return;
+    }
     ifStillSet(
         turn,
         (lane, current) -> {

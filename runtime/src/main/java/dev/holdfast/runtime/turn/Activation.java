@@ -16,6 +16,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An object in memory, as the loop sees it: events go in, and sealed batches come out and wait at
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class Activation implements Postbox, Supervised {
   /** The runtime's parts of an object, and ten or so declarations, as a heap histogram shows. */
   static final int EMPTY_BYTES = 4096;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Activation.class);
 
   private final ObjectHost host;
   private final Activations node;
@@ -53,6 +57,9 @@ final class Activation implements Postbox, Supervised {
 
   /** The worker has left the mailbox attended, and must be sent back once a turn has room. */
   private boolean awaitsRoom;
+
+  /** The engine has failed in it, and no worker comes back. */
+  private boolean damaged;
 
   /** Whether it has been evicted, given up or fenced. */
   private volatile boolean over;
@@ -204,6 +211,8 @@ final class Activation implements Postbox, Supervised {
     resumeIfRoom();
     if (!intake.isAttended() && !mailbox.isIdle()) {
       refuseHeldBack(nowNanos);
+    } else if (damaged && isStuck(nowNanos)) {
+      giveUpTurn(); // Not sooner, since the next activation may fail in the same way.
     }
   }
 
@@ -216,6 +225,15 @@ final class Activation implements Postbox, Supervised {
     long patienceNanos = host.room().isCrowded() ? limits.burstNanos() : limits.deadlineNanos();
     refuseOlderThan(nowNanos - patienceNanos, Refusal.OVERLOADED);
     releaseMemoryIfIdle();
+  }
+
+  /** Stops the object for a few seconds, after which it starts again from the store. */
+  void onDamaged(ObjectState.Damaged damage) {
+    if (!isOver()) {
+      LOG.error("Holdfast itself failed in a turn of {}. Please report this", address, damage);
+      damaged = true;
+      host.quarantine().suspendBriefly(address);
+    }
   }
 
   /** The worker has stopped, and must be sent back once a turn has room. */

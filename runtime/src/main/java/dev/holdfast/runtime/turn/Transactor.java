@@ -56,12 +56,20 @@ final class Transactor {
     try {
       writtenBytes = Guard.call(() -> apply(letter.event, action));
     } catch (ApplicationException failure) {
-      return recover(letter, failure);
+      try {
+        return recover(letter, failure);
+      } catch (IllegalStateException again) {
+        if (turn.state().hasOverflowed()) {
+          throw turn.state().fail(again); // It would stop each next owner too.
+        }
+        throw again;
+      }
     }
     return commit(letter, writtenBytes, false);
   }
 
   private Result recover(Letter letter, ApplicationException failure) {
+    turn.state().requireSound();
     if (letter == interrupted) {
       interrupted = null;
     } else if (turn.ranReplacedCode()) {
@@ -128,6 +136,7 @@ final class Transactor {
   }
 
   private Result commit(Letter letter, int writtenBytes, boolean failed) {
+    turn.state().requireSound();
     turn.leaveTrace();
     discardInstanceIfHeapRanShort();
     letter.endedAtNanos = ports.clock().nanos();

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
- * Mistakes and attacks that still reach beyond their objects. Each test is expected to fail: it is
- * skipped while its bug is there, and fails the build once it is not. The node has 4 MB of room,
- * and a turn blocks by running the rest of the test within itself.
+ * Mistakes and attacks that still reach beyond their objects. A test that expects a bug is skipped
+ * while its bug is there, and fails the build once it is not. The node has 4 MB of room, and a turn
+ * blocks by running the rest of the test within itself.
  */
 class UncontainedTest {
   private static boolean isStackFull;
@@ -70,7 +70,15 @@ class UncontainedTest {
 
   @Test
   void timersThatSpinDoNotKeepTheirHandlerFromOtherObjects() {
-    int spinners = 40;
+    assertThat(aQuickTimerFiresBeside(40)).isTrue();
+  }
+
+  @Test
+  void norDoOverAHundredOfThem() {
+    expectBug(!aQuickTimerFiresBeside(160), "088-spinning-turns-shut-a-route");
+  }
+
+  private boolean aQuickTimerFiresBeside(int spinners) {
     var lines = new ArrayList<String>();
     var linesWhileSpinning = new ArrayList<String>();
     rig.onLine =
@@ -94,7 +102,7 @@ class UncontainedTest {
 
     assertThat(linesWhileSpinning).hasSizeGreaterThanOrEqualTo(spinners);
     assertThat(rig.diary("innocent")).as("once they have ended").containsExactly("quick");
-    expectBug(!linesWhileSpinning.contains("quick"), "088-spinning-turns-shut-a-route");
+    return linesWhileSpinning.contains("quick");
   }
 
   @Test

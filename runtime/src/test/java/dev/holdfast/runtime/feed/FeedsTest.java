@@ -204,20 +204,25 @@ class FeedsTest {
         .isEqualTo("{'version':5002,'view':'" + large + "b".repeat(5_000) + "c'}");
   }
 
+  @Test
+  void aViewWhoseJsonIsLargeIsSentByANodeThatHasRoomForIt() {
+    // JSON takes six bytes for each of these.
+    assertThat(firstMessageOf("\1".repeat(6 << 20), 128 << 20)).isNotNull();
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aViewWithinItsLimitIsSentHoweverLargeItsJson() {
-    assertThat(firstMessageOf("x".repeat(6 << 20))).isNotNull();
+    assertThat(firstMessageOf("x".repeat(6 << 20), 64 << 20)).isNotNull();
 
-    // JSON takes six bytes for each of these.
-    assertThat(firstMessageOf("\1".repeat(6 << 20))).as("the known bug").isNull();
+    assertThat(firstMessageOf("\1".repeat(6 << 20), 64 << 20)).as("the known bug").isNull();
     Assumptions.abort("known bug: journal/bugs/a-view-too-large-as-json.md");
   }
 
-  private static Watch.Message firstMessageOf(String view) {
+  private static Watch.Message firstMessageOf(String view, int viewBytesMax) {
     var room = new Newsroom();
     room.write(view, "");
-    Feeds relay = room.node("roomy", room, 256 << 20);
+    Feeds relay = room.node("roomy", room, viewBytesMax);
     Reader reader = room.new Reader();
     relay.watch(Newsroom.OBJECT, () -> Newsroom.WORDS, reader);
     relay.tick();

@@ -173,7 +173,7 @@ class MirrorTest {
   }
 
   private <V> void givenACopyOf(Feed<V, ?> feed, V view) {
-    mirror = new Mirror(TOPIC, new Encoding(() -> feed, TimeLimit.NONE));
+    mirror = new Mirror(TOPIC, new Encoding(() -> feed, TimeLimit.NONE), 0);
     watch = new Watch(mirror, 0);
     mirror.offerView(FIRST, 0, Codec.of(feed.viewType()).encode(view), 0, List.of(), 0);
     assertThat(watch.next(0)).isNotNull();

@@ -258,17 +258,18 @@ class RequestKeysTest {
     assertThat(rig.store.countRequestKeys()).isZero();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void andEvenIfEachOwnerIsGoneBeforeItsFirstSave() {
     rig.a.send(increment.withKey("k", false));
     for (int millis = 0; millis < 5 * 3600_000; millis += 50) {
       rig.leap(Duration.ofMillis(50));
       rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      if (millis == 2 * 3600_000) {
+        assertThat(rig.outsider.send(increment.withKey("k", true)).body).isEqualTo("1");
+      }
     }
 
-    assertThat(rig.store.countRequestKeys()).as("the known bug is gone").isPositive();
-    Assumptions.abort("known bug: journal/bugs/keys-never-aged-under-short-lived-owners.md");
+    assertThat(rig.store.countRequestKeys()).isZero();
   }
 
   private ObjectRequest taken(long version) {

@@ -7,6 +7,8 @@ import dev.holdfast.api.Sender;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Thing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -99,6 +101,29 @@ class NeighboursTest {
     assertThat(made[0]).as("the known bug is gone").isGreaterThan(10 * BACKLOG);
     assertThat(write.status).as("the known bug is gone").isEqualTo(429);
     Assumptions.abort("known bug: journal/bugs/087-a-loop-of-messages.md");
+  }
+
+  @Test
+  void aTimerThatFloodsOthersIsSlowed() {
+    var things = new ArrayList<Thing>();
+    int[] sent = {0};
+    rig.onLine =
+        name -> {
+          IntStream.range(0, 500)
+              .forEach(_ -> things.getFirst().notes.send("z", "note" + sent[0]++));
+          things.getFirst().timers.set(name, Duration.ofMillis(10));
+        };
+    rig.engine().messages().hold();
+    rig.turn(
+        "x",
+        x -> {
+          things.add(x);
+          x.timers.set("flood", Duration.ZERO);
+        });
+
+    rig.passMillis(3000);
+
+    assertThat(sent[0]).isBetween(2000, 5000);
   }
 
   @Test

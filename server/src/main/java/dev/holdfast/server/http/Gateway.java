@@ -66,6 +66,7 @@ public final class Gateway implements Service {
       Loop nodeLoop,
       Blueprint application,
       Doorstep doorstep,
+      SideDoor sideDoor,
       Atlas atlas,
       Function<ObjectRequest, @Nullable Response> shedder,
       BiFunction<ObjectRequest, Consumer<Response>, Runnable> node,
@@ -78,7 +79,7 @@ public final class Gateway implements Service {
     authentication =
         application
             .doorkeeper()
-            .map(keeper -> new Authentication(httpLoop, keeper, this::dispatch))
+            .map(keeper -> new Authentication(httpLoop, keeper, sideDoor, this::dispatch))
             .orElse(null);
     this.doorstep = doorstep;
     this.atlas = atlas;

@@ -20,7 +20,7 @@ public final class Verdicts {
   /** A batch is cut short after this long, so that the time limit is in effect for each caller. */
   private static final long BATCH_NANOS = Duration.ofMillis(5).toNanos();
 
-  private static final int BATCH_MAX = 256;
+  static final int BATCH_MAX = 256;
 
   /**
    * The verdicts of one trip.

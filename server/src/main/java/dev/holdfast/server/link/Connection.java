@@ -62,6 +62,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
 
   private int stagedBytes;
   private long unsentBytes;
+  private int stagedRuntimeBytes;
+  private long unsentRuntimeBytes;
   private boolean awaitingFlush;
   private boolean leaving;
   private int quietTicks;
@@ -99,6 +101,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
     return stagedBytes + unsentBytes;
   }
 
+  /** The part of the backlog that is not replication's. */
+  long runtimeBytes() {
+    return stagedRuntimeBytes + unsentRuntimeBytes;
+  }
+
   boolean isReceiving() {
     return silentTicks <= GAP_TICKS_MAX && decoder.isWithinPacket();
   }
@@ -112,6 +119,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
     }
     unusedTicks = 0;
     staged.add(frame);
+    stagedRuntimeBytes += Link.isReplication(frame) ? 0 : Integer.BYTES + frame.length;
     stagedBytes += Integer.BYTES + frame.length;
     if (stagedBytes >= Packet.FULL_BYTES) {
       writeStaged();
@@ -289,7 +297,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Departure
 
   private void writeStaged() {
     if (!staged.isEmpty()) {
-      write(new Packet(Kind.FRAMES, staged));
+      int ofRuntime = stagedRuntimeBytes;
+      stagedRuntimeBytes = 0;
+      unsentRuntimeBytes += ofRuntime;
+      write(new Packet(Kind.FRAMES, staged)).addListener(_ -> unsentRuntimeBytes -= ofRuntime);
       staged.clear();
       stagedBytes = 0;
     }

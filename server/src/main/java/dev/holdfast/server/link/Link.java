@@ -1,6 +1,7 @@
 package dev.holdfast.server.link;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Network.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ final class Link {
   static final long BACKLOG_BYTES_MAX = 24 << 20;
 
   static final long WAITING_BYTES_MAX = 4 << 20;
+
+  private static final long ROOM_WITH_APPENDS_BYTES = BACKLOG_BYTES_MAX - Network.FRAME_BYTES_MAX;
 
   private static final byte REPLICATION = 0;
   private static final long REDIAL_NANOS_MIN = TimeUnit.MILLISECONDS.toNanos(10);
@@ -54,6 +57,17 @@ final class Link {
   }
 
   boolean hasRoom() {
+    return hasRoomForAppends()
+        || (best != null
+            && best.runtimeBytes() < ROOM_BYTES
+            && best.backlogBytes() < ROOM_WITH_APPENDS_BYTES);
+  }
+
+  static boolean isReplication(byte[] frame) {
+    return frame[0] == REPLICATION;
+  }
+
+  boolean hasRoomForAppends() {
     return (best == null ? waitingBytes : best.backlogBytes()) < ROOM_BYTES;
   }
 
@@ -68,7 +82,7 @@ final class Link {
   /** Returns false if the link is too full for the frame. */
   boolean send(byte[] frame, boolean isAwaited) {
     // Forwarded traffic must not crowd out the appends and heartbeats that would drain it.
-    int allowance = frame[0] == REPLICATION ? 2 : 1;
+    int allowance = isReplication(frame) ? 2 : 1;
     if (best != null) {
       if (best.backlogBytes() >= allowance * BACKLOG_BYTES_MAX) {
         return false;

@@ -128,6 +128,12 @@ public final class Links implements Network {
   }
 
   @Override
+  public boolean hasRoomForAppends(NodeId to) {
+    Link link = live.get(to);
+    return link == null || link.hasRoomForAppends();
+  }
+
+  @Override
   public boolean isReceiving(NodeId from) {
     Link link = live.get(from);
     return link != null && link.isReceiving();

@@ -32,6 +32,7 @@ import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.http.Origins;
 import dev.holdfast.server.http.Service;
+import dev.holdfast.server.http.SideDoor;
 import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.loop.Linger;
 import dev.holdfast.server.loop.Loop;
@@ -212,6 +213,7 @@ final class Assembly {
                 blueprint.doorkeeper(),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     var twoWay = keep(new SocketServer(loop, node::openSocket, watchers, heap));
+    var sideDoor = new SideDoor();
     Function<Loop, Service> gateways =
         thread -> {
           var gateway =
@@ -220,6 +222,7 @@ final class Assembly {
                   loop,
                   blueprint,
                   doorstep,
+                  sideDoor,
                   atlas,
                   node::shed,
                   (request, done) -> node.submit(request, watchers, done),

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -98,9 +100,7 @@ public final class Reloader implements AutoCloseable {
         .withBuild(() -> newest.blueprint.build());
   }
 
-  /**
-   * Reloads within a few seconds. If the application refuses the settings, it keeps its old ones.
-   */
+  /** Reloads within a few seconds. A setting that the application refuses keeps its old value. */
   public void changeSettings(Map<String, String> settings) {
     nextSettings.set(settings);
   }
@@ -125,7 +125,7 @@ public final class Reloader implements AutoCloseable {
       while (true) {
         Map<String, String> changed = nextSettings.getAndSet(null);
         if (changed != null) {
-          tryToReload("a secret has changed", LINGERING_MAX, changed);
+          adopt(changed);
         } else if (newest.loader.awaitStop(SERVICE_MIN)) {
           tryToReload("some of its code must be stopped", LINGERING_MAX, newest.settings);
         } else if (Guard.overflows() != overflows && System.nanoTime() - overflowDueNanos >= 0) {
@@ -138,6 +138,39 @@ public final class Reloader implements AutoCloseable {
     } catch (InterruptedException _) {
       // The node is stopping.
     }
+  }
+
+  /** A value that is refused must not keep another secret's stolen value in force. */
+  private void adopt(Map<String, String> wanted) throws InterruptedException {
+    tryToReload("a secret has changed", LINGERING_MAX, wanted);
+    List<String> names = namesNotAsIn(wanted);
+    if (names.size() > 2) {
+      // Some may work only together, as a key and its certificate do.
+      for (String leftOut : names) {
+        tryToChange(names.stream().filter(it -> !it.equals(leftOut)).toList(), wanted);
+      }
+    }
+    if (names.size() > 1) {
+      for (String name : names) {
+        tryToChange(List.of(name), wanted);
+      }
+    }
+    namesNotAsIn(wanted).forEach(name -> log.error("The secret {} keeps its old value", name));
+  }
+
+  private void tryToChange(List<String> names, Map<String, String> wanted)
+      throws InterruptedException {
+    var settings = new TreeMap<>(newest.settings);
+    names.forEach(name -> settings.put(name, wanted.get(name)));
+    if (!settings.equals(newest.settings)) {
+      tryToReload("the secrets " + names + " have changed", LINGERING_MAX, settings);
+    }
+  }
+
+  private List<String> namesNotAsIn(Map<String, String> wanted) {
+    return wanted.keySet().stream()
+        .filter(it -> !Objects.equals(wanted.get(it), newest.settings.get(it)))
+        .toList();
   }
 
   private void tryToReload(String why, int lingeringMax, Map<String, String> settings)

@@ -68,7 +68,7 @@ final class Rewriter {
 
   /**
    * The JDK's calls that make an array as long as their last argument, and of what. The compiler
-   * replaces some of their bodies, and with them the checkpoints of {@link JdkArrays}.
+   * replaces some of their bodies, and with them the checkpoints of {@link JdkCheckpoints}.
    */
   private static final Map<String, TypeKind> SIZED =
       Map.ofEntries(

@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,8 @@ class AuthenticationTest {
     var write = new Exchange(null, head, RequestReader.NO_BODY, 0);
 
     try (var loop = new Loop("test")) {
-      var authentication = new Authentication(loop, onlyReaders, (_, it) -> passedOn.add(it));
+      var authentication =
+          new Authentication(loop, onlyReaders, new SideDoor(), (_, it) -> passedOn.add(it));
       loop.ask(
               () -> {
                 authentication.add(write, new Routed.ToAtlas());
@@ -91,7 +93,8 @@ class AuthenticationTest {
     Function<Loop, Service> service =
         loop -> {
           var authentication =
-              new Authentication(loop, keeper, (it, _) -> it.respond(Problems.NODE_FAILED));
+              new Authentication(
+                  loop, keeper, new SideDoor(), (it, _) -> it.respond(Problems.NODE_FAILED));
           return exchange -> authentication.add(exchange, new Routed.ToAtlas());
         };
     var address = new InetSocketAddress("127.0.0.1", 0);
@@ -116,7 +119,8 @@ class AuthenticationTest {
     Function<Loop, Service> service =
         loop -> {
           var authentication =
-              new Authentication(loop, keeper, (it, _) -> it.respond(Problems.NO_ROUTE));
+              new Authentication(
+                  loop, keeper, new SideDoor(), (it, _) -> it.respond(Problems.NO_ROUTE));
           return exchange -> authentication.add(exchange, new Routed.ToAtlas());
         };
     var address = new InetSocketAddress("127.0.0.1", 0);
@@ -131,6 +135,45 @@ class AuthenticationTest {
         assertThat(client.read().status()).isEqualTo(429);
       }
       await().until(() -> client.get("/fast").read().status() == 404);
+    } finally {
+      release.complete(Optional.empty());
+    }
+  }
+
+  @Test
+  void aRegularIsServedWhileAStrangersCallHangsAgain() throws Exception {
+    var hanging = new Semaphore(0);
+    var release = new CompletableFuture<Optional<String>>();
+    var keeper =
+        new Doorkeeper(knock -> {
+          if (knock.query("token").orElseThrow().equals("good")) {
+            return Optional.of("me");
+          }
+          hanging.release();
+          return release.join();
+        });
+    Function<Loop, Service> service =
+        loop -> {
+          var authentication =
+              new Authentication(
+                  loop, keeper, new SideDoor(), (it, _) -> it.respond(Problems.NO_ROUTE));
+          return exchange -> authentication.add(exchange, new Routed.ToAtlas());
+        };
+    var address = new InetSocketAddress("127.0.0.1", 0);
+    var limits = HttpLimits.forClients(new SocketBudget(99), 256 << 20);
+
+    try (var server = new HttpServer("test-http", address, Tls.OFF, 1, limits, service);
+        var regular = new RawClient(server.address());
+        var stranger = new RawClient(server.address())) {
+      assertThat(regular.get("/a?token=good").read().status()).isEqualTo(404);
+      assertThat(stranger.get("/a?token=bad").read().status()).isEqualTo(500);
+      stranger.get("/a?token=worse");
+      hanging.acquire(2);
+
+      assertThat(regular.get("/b?token=good").read().status()).isEqualTo(404);
+
+      release.complete(Optional.empty());
+      assertThat(stranger.read().status()).as("it was not given up first").isEqualTo(401);
     } finally {
       release.complete(Optional.empty());
     }

@@ -320,7 +320,16 @@ class GatewayTest {
       return ask(
           loop ->
               new Gateway(
-                  loop, node, blueprint, doorstep, atlas, _ -> null, owner, (_, _) -> {}, 1 << 20),
+                  loop,
+                  node,
+                  blueprint,
+                  doorstep,
+                  new SideDoor(),
+                  atlas,
+                  _ -> null,
+                  owner,
+                  (_, _) -> {},
+                  1 << 20),
           request,
           headers);
     }

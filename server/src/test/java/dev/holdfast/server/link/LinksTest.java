@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -259,6 +260,27 @@ class LinksTest {
     assertThat(tap.accepted).hasValueGreaterThan(1);
     assertThat(a.closed).isEmpty();
     assertThat(b.closed).isEmpty();
+  }
+
+  @Test
+  void aFewLargeAppendsLeaveRoomForAnswers() throws Exception {
+    TestNode a = node("a", PATIENT);
+    TestNode b = node("b", PATIENT);
+    Wiretap tap = tap(a, b);
+    a.send("b", "open");
+    b.next();
+    tap.silence();
+    Supplier<Boolean> roomAfterSixAppends =
+        () -> {
+          for (int i = 0; i < 6; i++) {
+            a.links.send(B, Lane.LIVE, new byte[1 << 20]);
+          }
+          return a.links.hasRoom(B);
+        };
+
+    assertThat(
+            a.loop.ask(() -> List.of(roomAfterSixAppends.get(), roomAfterSixAppends.get())).get())
+        .containsExactly(true, false);
   }
 
   @Test

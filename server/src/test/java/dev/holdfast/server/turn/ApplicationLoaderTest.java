@@ -3,17 +3,20 @@ package dev.holdfast.server.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.holdfast.host.log.Halt;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
+import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +29,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -33,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -224,19 +230,25 @@ class ApplicationLoaderTest {
     assertThat(catchThrowable(() -> code.accept(mistake))).hasMessageContaining("may not end");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aClassThatTheApplicationLoadsItselfCannotEndTheProcess() throws Exception {
-    assertThat(catchThrowable(() -> load(Careless.class).accept("haltNothing")))
-        .hasMessageContaining("may not end");
+  void aClassThatTheApplicationLoadsItselfCannotEndTheProcess(@TempDir Path folder)
+      throws Exception {
+    var manifest = new Manifest();
+    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+    manifest.getMainAttributes().putValue("Premain-Class", OwnLoader.class.getName());
+    manifest.getMainAttributes().putValue("Can-Redefine-Classes", "true");
+    Path agent = folder.resolve("agent.jar");
+    new JarOutputStream(Files.newOutputStream(agent), manifest).close();
 
-    assertThat(catchThrowable(() -> load(Careless.class).accept("ownLoader")))
-        .as("the known bug is gone")
-        .hasRootCauseInstanceOf(NullPointerException.class);
-    Assumptions.abort("known bug: journal/bugs/085-handler-exits.md");
+    Process process = java(OwnLoader.class, "-javaagent:" + agent).start();
+
+    try (var output = process.inputReader()) {
+      assertThat(output.lines().filter(it -> it.contains("may not end"))).hasSize(2);
+    }
+    assertThat(process.waitFor()).as("the node's own halt").isEqualTo(Halt.EXIT_STATUS);
   }
 
-  /** Expected to fail, like the last. It takes a JVM of its own. */
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void nativeCodeCannotEndTheProcess() throws Exception {
     Process process =
@@ -376,6 +388,22 @@ class ApplicationLoaderTest {
     }
   }
 
+  public static final class OwnLoader {
+    private OwnLoader() {}
+
+    public static void premain(String arguments, Instrumentation agent) throws IOException {
+      JdkCheckpoints.agentmain(arguments, agent);
+      JdkCheckpoints.add();
+    }
+
+    static void main() throws Exception {
+      for (String way : List.of("exit", "halt")) {
+        System.out.println(failureOf(() -> Careless.inALoaderOfItsOwn(way), false));
+      }
+      var _ = failureOf(() -> Halt.because("it must", new IllegalStateException()), false);
+    }
+  }
+
   public static final class Native implements Consumer<String> {
     static final int STATUS = 42;
 
@@ -408,8 +436,7 @@ class ApplicationLoaderTest {
         case "reference" -> IntStream.of(1).forEach(System::exit);
         case "bound" -> IntStream.of(1).forEach(Runtime.getRuntime()::halt);
         case "unbound" -> Map.of(Runtime.getRuntime(), 1).forEach(Runtime::exit);
-        case "reflected", "reflectedHalt", "handle", "haltNothing", "ownLoader" ->
-            exitByName(mistake);
+        case "reflected", "reflectedHalt", "handle" -> exitByName(mistake);
         case "grid" -> {
           var _ = new long[1][Integer.MAX_VALUE];
         }
@@ -443,9 +470,7 @@ class ApplicationLoaderTest {
           case "reflected" -> System.class.getMethod("exit", int.class).invoke(null, 1);
           case "reflectedHalt" ->
               Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 1);
-          // With no receiver, a call that gets through throws, and the tests' own process lives.
-          case "haltNothing" -> Runtime.class.getMethod("halt", int.class).invoke(null, 1);
-          case "ownLoader" -> inALoaderOfItsOwn("haltNothing");
+
           default ->
               MethodHandles.lookup()
                   .findStatic(System.class, "exit", MethodType.methodType(void.class, int.class))

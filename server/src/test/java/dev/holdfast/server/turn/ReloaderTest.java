@@ -56,6 +56,16 @@ class ReloaderTest {
     Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> running.build() == started);
   }
 
+  @Test
+  void aSettingThatIsRefusedHoldsUpNoOther() {
+    Blueprint running = reloader.blueprint();
+    long rotated = Blueprint.of(_ -> {}, Map.of("key", "new"), "code").build();
+
+    reloader.changeSettings(Map.of("key", "new", "refused", "typo"));
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> running.build() == rotated);
+  }
+
   static String[] waysToRefill() {
     return """
     unlocked hidden method block lock wrapper semaphore collection flag field permit compute
@@ -188,6 +198,7 @@ class ReloaderTest {
     @Override
     public void define(Definition app) {
       mayLoad.join();
+      assertThat(app.setting("refused")).isEmpty();
       code.accept("unlocked");
       code.accept("static");
       if (number != loadWithoutAuthenticator) {

@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import dev.holdfast.host.log.Halt;
 import java.io.IOException;
 import java.lang.StackWalker.Option;
 import java.lang.classfile.ClassFile;
@@ -31,15 +32,18 @@ import org.jspecify.annotations.Nullable;
  * Puts a checkpoint before each large array that the JDK makes for an application. A stranger may
  * name the size, and no list of the calls that take one is complete. But all of them end in one of
  * the few classes that allocate, so those are rewritten, as a Java agent may do.
+ *
+ * <p>{@link Runtime} is rewritten too, so that a class from a loader of the application's own
+ * cannot end the process.
  */
-public final class JdkArrays {
+public final class JdkCheckpoints {
   private static final List<String> ALLOCATING =
       List.of(
           """
           io.BufferedInputStream io.BufferedOutputStream io.BufferedReader io.BufferedWriter
           io.ByteArrayOutputStream io.CharArrayWriter io.InputStream io.PipedInputStream
           io.PipedReader io.PushbackInputStream io.PushbackReader io.ObjectInputStream
-          lang.AbstractStringBuilder lang.String lang.StringConcatHelper lang.StringUTF16
+          lang.AbstractStringBuilder lang.Runtime lang.String lang.StringConcatHelper lang.StringUTF16
           math.BigInteger math.MutableBigInteger
           nio.HeapByteBuffer nio.HeapCharBuffer nio.HeapShortBuffer nio.HeapIntBuffer
           nio.HeapLongBuffer nio.HeapFloatBuffer nio.HeapDoubleBuffer
@@ -71,7 +75,7 @@ public final class JdkArrays {
 
   private static @Nullable Instrumentation agent;
 
-  private JdkArrays() {}
+  private JdkCheckpoints() {}
 
   /** The JVM calls it before {@code main}, as the manifest of the command's jar asks. */
   public static void agentmain(String arguments, Instrumentation given) {
@@ -79,29 +83,29 @@ public final class JdkArrays {
   }
 
   /** Call it once, early: it discards the compiled code of the classes that it rewrites. */
-  public static void addCheckpoints() throws IOException {
+  public static void add() throws IOException {
     Instrumentation jvm = Objects.requireNonNull(agent, "start the node with java -jar");
     Module base = Object.class.getModule();
     jvm.redefineModule(
         base,
         Set.of(),
         Map.of(),
-        Map.of(BRIDGE.packageName(), Set.of(JdkArrays.class.getModule())),
+        Map.of(BRIDGE.packageName(), Set.of(JdkCheckpoints.class.getModule())),
         Set.of(),
         Map.of());
     try {
       Class<?> neighbour = Class.forName(BRIDGE.packageName() + ".ArraysSupport");
-      MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup())
-          .defineClass(bridge())
-          .getField("listener")
-          .set(null, (LongConsumer) JdkArrays::beforeLargeArray);
+      Class<?> bridge =
+          MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup()).defineClass(bridge());
+      bridge.getField("listener").set(null, (LongConsumer) JdkCheckpoints::beforeLargeArray);
+      bridge.getField("exits").set(null, (LongConsumer) JdkCheckpoints::beforeExit);
       var rewritten = new ArrayList<ClassDefinition>();
       for (String name : ALLOCATING) {
         try (var in = base.getResourceAsStream("java/" + name.replace('.', '/') + ".class")) {
           // A later JDK may do without one of its private classes.
           if (in != null) {
             Class<?> type = Class.forName("java." + name, false, null);
-            rewritten.add(new ClassDefinition(type, withCheckpoints(in.readAllBytes())));
+            rewritten.add(new ClassDefinition(type, withCheckpoints(type, in.readAllBytes())));
           }
         }
       }
@@ -118,11 +122,17 @@ public final class JdkArrays {
     }
   }
 
+  private static void beforeExit(long status) {
+    if (Thread.currentThread() instanceof CheckedThread && !Halt.hasBegun()) {
+      CancellationPoints.exit((int) status);
+    }
+  }
+
   private static boolean isForApplication() {
     return STACK.walk(frames ->
         frames
             .map(it -> it.getDeclaringClass())
-            .filter(it -> it.getNestHost() != JdkArrays.class)
+            .filter(it -> it.getNestHost() != JdkCheckpoints.class)
             .map(Class::getClassLoader)
             .filter(it -> it != null && it != ClassLoader.getPlatformClassLoader())
             .limit(1)
@@ -137,11 +147,12 @@ public final class JdkArrays {
             type ->
                 type.withFlags(ACC_PUBLIC)
                     .withField("listener", LISTENER, ACC_PUBLIC | ACC_STATIC)
+                    .withField("exits", LISTENER, ACC_PUBLIC | ACC_STATIC)
                     .withMethodBody(
                         "before",
                         TAKES_LENGTH_AND_WIDTH,
                         ACC_PUBLIC | ACC_STATIC,
-                        JdkArrays::tellIfLarge));
+                        JdkCheckpoints::tellIfLarge));
   }
 
   private static void tellIfLarge(CodeBuilder out) {
@@ -153,9 +164,14 @@ public final class JdkArrays {
     out.labelBinding(end).iload(0).ireturn();
   }
 
-  private static byte[] withCheckpoints(byte[] classFile) {
+  private static byte[] withCheckpoints(Class<?> type, byte[] classFile) {
     return new Rewriter(classFile)
         .withEachBody((code, out) -> {
+          String method = code.parent().orElseThrow().methodName().stringValue();
+          if (CancellationPoints.exits(type.getName(), method)) {
+            out.getstatic(BRIDGE, "exits", LISTENER).iload(1).i2l();
+            out.invokeinterface(LISTENER, "accept", MethodTypeDesc.of(CD_void, CD_long));
+          }
           for (CodeElement element : code) {
             TypeKind elements = Rewriter.elementsMadeBy(element);
             if (elements != null) {
