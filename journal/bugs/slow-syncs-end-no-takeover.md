@@ -1,11 +1,18 @@
 # No takeover ends while a majority's syncs are slow
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 **How it showed.** Both followers took 2.6 s a sync, and writes were still confirmed. Once the owner was killed, every write got 503 for the 70 s watched, while the epoch went from 3 to 26.
 
 **Found by** an independent test of the core, at 965d927b.
 
-**Cause, by reading.** `Candidate.tick` abandons a claim after a fixed 2.4 s, and each new epoch needs new syncs. The limit should grow with each abandoned claim.
+**The cause.** A candidate gave its claim up after a fixed 2.4 s, and each new epoch needs new syncs.
 
-**Test.** [Its script](../../faults/outside/open/slow/slow-syncs-end-no-takeover.py) is expected to fail.
+**The fix.** An overdue claim is only no longer announced. It is given up once another voter doubts it, which one that is still syncing does not, or after 38 s.
+A quick voter may doubt it while slow ones sync, so each epoch without an owner also doubles the time until a claim is overdue (`Candidate`).
+
+**Tried first.** The doubling alone. The syncs of the claims that were given up piled up, and at 5 s a sync the takeover took 55 s.
+
+**The cost.** A candidate that only some voters can reach is replaced later, if claims before it have failed too.
+
+**The test** is `SlowSyncStoriesTest`.

@@ -3,6 +3,7 @@ package dev.holdfast.replication.shard;
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.cluster.Fork;
+import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMetadata;
@@ -21,8 +22,14 @@ import org.jspecify.annotations.Nullable;
  * if the two have parted does it give up, and have that voter named as the next candidate.
  */
 final class Candidate implements Role {
-  /** A claim that gets nowhere for this many silences is given up, so that another may be made. */
+  /**
+   * A claim that gets nowhere for this many silences is overdue. It is then no longer announced,
+   * and is given up once a voter is ready for another. One that is still syncing its promise is
+   * not.
+   */
   private static final int TIMEOUT = 4;
+
+  private static final int DOUBLINGS_MAX = 4;
 
   private final Replica replica;
   private final Host host;
@@ -65,6 +72,8 @@ final class Candidate implements Role {
     if (message instanceof Message.Promise promise) {
       answers.put(from.node(), new Answer(from, promise));
       choose();
+    } else if (message instanceof Message.PreVote && isOverdue()) {
+      abandon();
     } else if (fetcher != null && from.node().equals(fetcher.logSource())) {
       fetcher.onMessage(message);
     }
@@ -87,11 +96,11 @@ final class Candidate implements Role {
       progressAt = host.now();
     }
     tickedAt = host.now();
-    if (host.hasPassed(TIMEOUT * host.settings.silenceNanos(), progressAt)) {
-      if (copyingNanos == 0) {
-        abandon();
-        return;
-      }
+    if (copyingNanos == 0 && host.hasPassed(timeoutNanos(DOUBLINGS_MAX), progressAt)) {
+      abandon();
+      return;
+    }
+    if (copyingNanos > 0 && host.hasPassed(timeoutNanos(0), progressAt)) {
       // A copy decides only while the coordinator is away, when no other claim could follow this
       // one. So it is kept, and any voter that can make another after all is asked to.
       progressAt = host.now();
@@ -124,7 +133,7 @@ final class Candidate implements Role {
 
   @Override
   public boolean isInCharge() {
-    return true;
+    return !isOverdue();
   }
 
   @Override
@@ -183,6 +192,18 @@ final class Candidate implements Role {
           record.claimedBy(answer.from()),
           () -> host.send(better, new Message.MetadataUpdate(replica.record())));
     }
+  }
+
+  /** Each epoch that has had no owner doubles the time, since some voters' syncs may be slow. */
+  private boolean isOverdue() {
+    long lastOwned =
+        Math.max(replica.copy.log().endPoint().epoch(), Generation.floorOf(replica.epoch()));
+    return copyingNanos == 0
+        && host.hasPassed(timeoutNanos(replica.epoch() - lastOwned - 1), progressAt);
+  }
+
+  private long timeoutNanos(long doublings) {
+    return (TIMEOUT * host.settings.silenceNanos()) << Math.clamp(doublings, 0, DOUBLINGS_MAX);
   }
 
   /** Gives up this epoch for good. */
