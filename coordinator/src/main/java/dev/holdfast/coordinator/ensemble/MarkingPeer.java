@@ -78,6 +78,12 @@ final class MarkingPeer extends QuorumPeer {
   }
 
   @Override
+  public synchronized void start() {
+    super.start();
+    Thread.ofPlatform().name("redialler").daemon().start(new Redialler(this));
+  }
+
+  @Override
   public QuorumCnxManager createCnxnManager() {
     return isSslQuorum() ? new ElectionPort(this) : super.createCnxnManager();
   }
