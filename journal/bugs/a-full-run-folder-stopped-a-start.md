@@ -16,6 +16,6 @@ The tester's case now passes, with a mark after each start. [The model of the ma
 
 **Cost.** After a run without a mark, a restart costs what a reboot does, and an old copy of the disk is known only by D9. No format changes.
 
-**What is left.** A member of the coordinator keeps its file from run to run. It still needs a free page if it has no such file, and stops with "No space left on device" without one.
+**A member of the coordinator** keeps its file from run to run, but stopped with "No space left on device" if it had none yet. It now runs without a mark too (`FullRunFolderTest.aNewMemberOfTheCoordinatorServesWithoutAMark`).
 
 **A tester's attack, at 8d07ee8.** With the run folder full and six clients running, the tester killed all nodes twice, made two nodes run without a mark, and brought one of those back on an old disk beside a stale peer. Every node started, the two stale disks answered nothing in 14 s, and none of 6,857 confirmed writes was lost.

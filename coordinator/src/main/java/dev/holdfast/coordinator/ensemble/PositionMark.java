@@ -10,16 +10,20 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The proof that a member's disk is current: its position, kept where a copy of the data folder
  * does not reach and a reboot wipes it. It moves after each sync and before the acknowledgment.
  */
 final class PositionMark {
+  private static final Logger LOG = LoggerFactory.getLogger(PositionMark.class);
+
   private final RunFolder folder;
   private final String name;
   private final Path path;
-  private final MappedMark found;
+  private final @Nullable MappedMark found;
   private final boolean vouches;
   private Position position = Position.NONE;
   private @Nullable MappedMark kept;
@@ -29,8 +33,9 @@ final class PositionMark {
     this.name = name;
     folder = RunFolder.open(runFolder);
     path = folder.file(name);
-    found = map();
-    vouches = folder.canVouch() && found.isUntouched();
+    // To map an empty file would take room, which there may not be.
+    found = Files.size(path) == 0 ? null : map();
+    vouches = folder.canVouch() && found != null && found.isUntouched();
   }
 
   /** Whether a disk that reaches the mark is thereby current. */
@@ -44,7 +49,9 @@ final class PositionMark {
 
   /** What the last trusted run left, if the machine has not rebooted since. */
   Optional<Position> read() {
-    return found.read().map(numbers -> new Position(numbers[0], numbers[1], numbers[2]));
+    return Optional.ofNullable(found)
+        .flatMap(MappedMark::read)
+        .map(numbers -> new Position(numbers[0], numbers[1], numbers[2]));
   }
 
   /** Withdraws the proof, so that a member which stops while it is refilled is still in doubt. */
@@ -56,7 +63,15 @@ final class PositionMark {
   synchronized void vouch(MemberData copy) throws IOException {
     // What is found may so far be only in the page cache (D5).
     copy.sync();
-    kept = map(); // The file that was found may have been erased.
+    try {
+      kept = map(); // The file that was found may have been erased.
+    } catch (IOException e) {
+      erase();
+      LOG.warn(
+          "No mark can be made in {}, so the next restart costs what a reboot does: {}",
+          path,
+          e.toString());
+    }
     synced = copy.synced();
     move(UnaryOperator.identity());
     copy.syncNames();

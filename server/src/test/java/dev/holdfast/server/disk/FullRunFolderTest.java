@@ -2,12 +2,19 @@ package dev.holdfast.server.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.holdfast.coordinator.ensemble.Ensemble;
+import dev.holdfast.coordinator.ensemble.EnsembleMember;
+import dev.holdfast.coordinator.ensemble.MemberConfig;
+import dev.holdfast.faults.cluster.FreePorts;
+import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.port.MarkFile.Mark;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +33,7 @@ class FullRunFolderTest {
       """;
 
   @TempDir Path folder;
+  @TempDir Path data;
 
   @Test
   void aRunThatEndsBeforeItsFirstMarkLeavesTheOldOne() throws Exception {
@@ -44,6 +52,34 @@ class FullRunFolderTest {
 
     assertThat(marksFoundIn(story + "; rm \"$folder/filler\"; run 4; run"))
         .containsExactly(0, 1, 0, 0, 4);
+  }
+
+  @Test
+  void aNewMemberOfTheCoordinatorServesWithoutAMark() throws Exception {
+    String run = "run '%s' %d".formatted(data, FreePorts.run(Ensemble.PORTS_PER_MEMBER));
+    String story = "main='%s'; fill; %s; %s".formatted(Member.class.getName(), run, run);
+
+    assertThat(marksFoundIn(story)).isEmpty();
+  }
+
+  /** One run of a lone member, which fails unless it comes to serve. */
+  static final class Member {
+    private Member() {}
+
+    public static void main(String[] args) throws Exception {
+      var ensemble = Ensemble.onLoopback(1, Integer.parseInt(args[2]));
+      var member =
+          new EnsembleMember(
+              new MemberConfig(
+                  ensemble, 1, Path.of(args[1]), Path.of(args[0]), Set.of(), Security.OFF));
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> {
+            await().forever().until(member::isServing);
+            Runtime.getRuntime().halt(0);
+          });
+      member.run();
+    }
   }
 
   /** One run. */
