@@ -10,7 +10,7 @@
 
 **The fix.** Before a run on another disk is counted, both are set aside under the name of the disk that they speak of. A starting node asks about its disk, not its name (`DiskEvidence`).
 
-**Not chosen.** Always writing the notes under the disk's name. Their count is a node's receipt (D7), and 0.1.0 must find it where it is. The new znodes are ones that 0.1.0 never reads. It does not write them either, so a change of disk under 0.1.0 still leaves no evidence.
+**Not chosen.** Always writing the notes under the disk's name. Their count is a node's receipt (D7), and 0.1.0 must find it where it is. The new znodes belong to format 7, so a change of disk before `finish-upgrade` still leaves no evidence.
 
 **The cost.** Two small znodes for each disk that was ever replaced, until a rebuild, and a few more writes when a node starts on another disk.
 

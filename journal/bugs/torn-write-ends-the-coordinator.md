@@ -13,6 +13,8 @@ A copy that does not load is cut back to that transaction, and loaded again (`To
 
 **Not chosen.** Cutting at the first bad record, or wherever a sector is all zeros: damage early in the last file would then roll the coordinator back. Leaving the new file unsynced: that saves the cost below, but guesses about the last half minute.
 
+The file is written whatever format the cluster stores. A member needs it before it can read that number, and ZooKeeper's own files are unchanged.
+
 **The cost.** Each of the coordinator's commits takes two syncs in place of one. No client's write waits for those. A tear that 0.1.0 left behind is still taken for damage.
 
 **The tests,** in `EnsembleMemberTest`: `aWriteThatAPowerCutToreOnEveryMemberIsCutOff`, with one member and with three, and `soIsANewFileOfTheLogWhoseFirstPageMissedTheDisk`. `damageToAWriteThatWasSyncedIsNotTakenForATearAfterAReboot` guards the other side.

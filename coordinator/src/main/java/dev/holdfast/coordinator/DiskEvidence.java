@@ -11,6 +11,8 @@ import org.apache.zookeeper.KeeperException;
  * progress, so both are first set aside if that run is on another disk. All reads are fresh.
  */
 record DiskEvidence(Layout layout) {
+  private static final int FIRST_FORMAT = 7;
+
   Optional<Peer> lastRunOn(Znodes znodes, ReplicaId disk)
       throws KeeperException, InterruptedException {
     znodes.barrier(layout);
@@ -34,6 +36,9 @@ record DiskEvidence(Layout layout) {
 
   /** It writes only what is true of that run's disk, so it is safe whatever follows. */
   void setAside(Znodes znodes, Peer lastRun) throws KeeperException, InterruptedException {
+    if (Releases.readFormat(znodes, layout) < FIRST_FORMAT) {
+      return;
+    }
     ReplicaId disk = lastRun.replica();
     znodes.put(layout.lastRun(disk), lastRun::write);
     Optional<Progress> progress = progressOn(znodes, disk);

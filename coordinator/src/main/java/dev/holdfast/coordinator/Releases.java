@@ -95,7 +95,7 @@ public final class Releases {
       while (true) {
         znodes.exists(layout.format(), watch);
         try {
-          adopt(Math.max(format, readFormat(znodes)), folder);
+          adopt(Math.max(format, readFormat(znodes, layout)), folder);
         } catch (IOException e) {
           stop.accept(e);
         }
@@ -156,14 +156,14 @@ public final class Releases {
     do {
       znodes.barrier(layout);
     } while (!raise(znodes, least, List.of()));
-    return readFormat(znodes);
+    return readFormat(znodes, layout);
   }
 
   /** It never lowers the format. Returns false if that, or one of the checks, changed meanwhile. */
   private boolean raise(Znodes znodes, int next, List<Op> checks)
       throws KeeperException, InterruptedException {
     Stat found = znodes.zooKeeper().exists(layout.format(), false);
-    if (found != null && readFormat(znodes) >= next) {
+    if (found != null && readFormat(znodes, layout) >= next) {
       return true;
     }
     var writes = new ArrayList<>(checks);
@@ -174,7 +174,7 @@ public final class Releases {
     return znodes.commit(writes);
   }
 
-  private int readFormat(Znodes znodes) throws KeeperException, InterruptedException {
+  static int readFormat(Znodes znodes, Layout layout) throws KeeperException, InterruptedException {
     return znodes.find(layout.format(), Decoder::count).orElse(Build.CURRENT.formats().oldest());
   }
 
@@ -199,7 +199,7 @@ public final class Releases {
         running.add(new Rollout.Node(member.node().name(), session.build(), session.jar()));
       }
     }
-    return new Rollout(readFormat(znodes), running, absent);
+    return new Rollout(readFormat(znodes, layout), running, absent);
   }
 
   private List<Registrant> members(Znodes znodes) throws KeeperException, InterruptedException {

@@ -2,6 +2,7 @@ package dev.holdfast.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.recovery.Progress;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,23 @@ class DiskEvidenceTest extends CoordinatorFixture {
     ReplicaId disk = onFirst.run().replica();
     assertThat(second.coordinator.lastRunOn(disk)).contains(onFirst.run());
     assertThat(second.coordinator.progressOn(disk)).contains(onFirst);
+  }
+
+  @Test
+  void butNothingNewIsStoredWhileANodeMayGoBackToTheLastRelease() throws Exception {
+    TestNode first = form(1, 3).getFirst();
+    var layout = new Layout(first.coordinator.settings());
+    first.close();
+    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+      connection.retry(znodes -> {
+        znodes.put(layout.format(), out -> out.number(6));
+        return layout;
+      });
+    }
+
+    TestNode second = join(ensemble.connectString(), TestNode.onAnotherDisk("n0"));
+
+    assertThat(second.coordinator.lastRunOn(first.registration.self().replica())).isEmpty();
   }
 
   private static Progress note(TestNode node, long syncedEnd) {
