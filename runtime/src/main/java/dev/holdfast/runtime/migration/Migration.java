@@ -36,6 +36,8 @@ public final class Migration {
   private long lastPosition;
   private long loggedBytes;
   private boolean isStopped;
+  private long stuckPosition;
+  private long awaitedRound;
 
   /** Makes a migration that runs {@code converters} in their order, and then {@code onDone}. */
   public Migration(
@@ -59,12 +61,32 @@ public final class Migration {
   }
 
   /** The store must have an entry before the next is made, since a converter may read from it. */
-  boolean isBusy() {
+  private boolean isBusy() {
     return isReading || ownership.applied() < lastPosition;
   }
 
+  boolean holdsPlace() {
+    return isReading || (isBusy() && stuckPosition != lastPosition);
+  }
+
+  /** Returns whether it has just given up its place, since its entry gets no majority. */
+  boolean makeWayIfStuck() {
+    boolean isStuck = !isReading && holdsPlace() && ownership.isAtStandstill();
+    if (isStuck) {
+      stuckPosition = lastPosition;
+    }
+    return isStuck;
+  }
+
+  /** Makes no more entries until a majority has answered. */
+  void awaitMajority() {
+    awaitedRound = ownership.nextRound();
+  }
+
   boolean canStep() {
-    return !isBusy() && ownership.hasRoomForNewWrites();
+    return !isBusy()
+        && ownership.confirmedRound() >= awaitedRound
+        && ownership.hasRoomForNewWrites();
   }
 
   /** Makes the next entry and logs it, or finds that all is done. */

@@ -50,7 +50,13 @@ public final class Migrations {
     if (byShard.isEmpty()) {
       return;
     }
-    long places = AT_ONCE_MAX - byShard.values().stream().filter(Migration::isBusy).count();
+    for (Migration migration : byShard.values()) {
+      if (migration.makeWayIfStuck()) {
+        // Others may lack a majority too, and each would keep an entry in memory.
+        byShard.values().forEach(Migration::awaitMajority);
+      }
+    }
+    long places = AT_ONCE_MAX - byShard.values().stream().filter(Migration::holdsPlace).count();
     for (var next : byShard.entrySet()) {
       if (places == 0) {
         return;

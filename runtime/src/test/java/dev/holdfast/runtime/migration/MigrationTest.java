@@ -108,14 +108,7 @@ class MigrationTest {
 
   @Test
   void onlyAFewOfANodesShardsHoldAnEntryAtOnce() {
-    var logs = new ArrayList<HandLog>();
-    var store = rig.storeOfOtherShards();
-    Changes.read(FormerRows.timer("x", "expiry", Long.MAX_VALUE / 2, 0), store);
-    for (int shard = 1; shard <= 100; shard++) {
-      var record =
-          ShardMetadata.initial(shard, List.of(rig.b.self.replica())).claimedBy(rig.b.self);
-      logs.add(new HandLog(record, store, rig.fates, rig.b.shards));
-    }
+    List<HandLog> logs = ownManyFormerShards();
 
     rig.passMillis(100);
     assertThat(logs).filteredOn(log -> log.length() > 0).hasSize(Migrations.AT_ONCE_MAX);
@@ -123,6 +116,20 @@ class MigrationTest {
     logs.removeFirst().fence();
     rig.passMillis(100);
     assertThat(logs).filteredOn(log -> log.length() > 0).hasSize(Migrations.AT_ONCE_MAX);
+  }
+
+  @Test
+  void shardsThatHaveLostTheirMajorityMakeWayAndNoMoreSuchTakeMemory() {
+    List<HandLog> logs = ownManyFormerShards();
+    rig.passMillis(100);
+
+    logs.stream().filter(log -> log.length() > 0).forEach(log -> log.standsStill = true);
+    rig.passMillis(100);
+    logs.getLast().confirmRoundsSoFar();
+    rig.passMillis(100);
+
+    assertThat(logs.getLast().length()).isOne();
+    assertThat(logs).filteredOn(log -> log.length() > 0).hasSize(Migrations.AT_ONCE_MAX + 1);
   }
 
   @Test
@@ -143,6 +150,18 @@ class MigrationTest {
     Key converted = Layout.qualify(object, Layout.MAPS.name("m").text(name));
     assertThat(rig.store.get(0, converted.bytes())).hasSameSizeAs(value);
     assertThat(rig.store.count(FORMER_OBJECTS)).isZero();
+  }
+
+  private List<HandLog> ownManyFormerShards() {
+    var logs = new ArrayList<HandLog>();
+    var store = rig.storeOfOtherShards();
+    Changes.read(FormerRows.timer("x", "expiry", Long.MAX_VALUE / 2, 0), store);
+    for (int shard = 1; shard <= 100; shard++) {
+      var record =
+          ShardMetadata.initial(shard, List.of(rig.b.self.replica())).claimedBy(rig.b.self);
+      logs.add(new HandLog(record, store, rig.fates, rig.b.shards));
+    }
+    return logs;
   }
 
   private void assertAllIsThere() {
