@@ -18,10 +18,10 @@ import java.util.function.LongSupplier;
 
 /**
  * Sends each shard's file to whichever node owns the shard, in rounds, until all are open. A shard
- * whose owner fails is sent again from its start: the puts are the same, and nothing else writes.
- * Each request says how many chunks came before it, and an owner that lacks any of them refuses.
- * Requests and surveys are bound to the cluster that answered first, whoever has its addresses
- * later.
+ * goes on from its failed chunk. One whose owner fails is sent again from its start: the puts are
+ * the same, and nothing else writes. Each request says how many chunks came before it, and an owner
+ * that lacks any of them refuses. Requests and surveys are bound to the cluster that answered
+ * first, whoever has its addresses later.
  */
 final class Restore {
   private static final int AT_ONCE_MAX = 16;
@@ -42,6 +42,7 @@ final class Restore {
   private final LongSupplier nanos;
   private final Map<Integer, Integer> falseStarts = new ConcurrentHashMap<>();
   private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> chunksSaved = new ConcurrentHashMap<>();
   private final AtomicInteger timeOuts = new AtomicInteger();
   private final Map<String, Long> conversionSteps = new HashMap<>();
   private int atOnce = AT_ONCE_MAX;
@@ -108,6 +109,13 @@ final class Restore {
       if (left == 0) {
         return survey;
       }
+      chunksSaved.replaceAll((shard, saved) ->
+          Math.min(
+              saved,
+              survey.chunks.getOrDefault(shard, survey.sealed.containsKey(shard) ? 0 : saved)));
+      if (survey.isShortOfDisk && survey.sealed.isEmpty()) {
+        note(new IOException(Imports.SHORT_OF_DISK));
+      }
       if (nanos.getAsLong() - movedAtNanos > TIMEOUT.toNanos()) {
         throw new IOException(
             "%d shards are not open yet. %s See holdfast status, and then run this again."
@@ -154,15 +162,20 @@ final class Restore {
       throws DamagedBackupException, InterruptedException {
     BackupFolder.Verified file = Objects.requireNonNull(verified.get(shard));
     String after = "/restore/" + cluster + "/shards/" + shard + "/after/";
+    int first = chunksSaved.getOrDefault(shard, 0);
     var sent = new AtomicInteger();
     var askedAtNanos = new AtomicLong(nanos.getAsLong());
     try {
       folder.read(
           file,
           chunk -> {
+            if (sent.get() < first) {
+              sent.incrementAndGet();
+              return;
+            }
             admin.askAt(owner, "POST", after + sent.get(), chunk);
             askedAtNanos.set(nanos.getAsLong());
-            sent.incrementAndGet();
+            chunksSaved.put(shard, sent.incrementAndGet());
             progress.moved(chunk.length);
             if (falseStarts.getOrDefault(shard, 0) < FALSE_STARTS_MAX) {
               movedAtNanos = nanos.getAsLong();
@@ -175,7 +188,7 @@ final class Restore {
     } catch (DamagedBackupException damage) {
       throw damage;
     } catch (IOException failure) {
-      falseStarts.merge(shard, sent.get() > 0 ? 1 : 0, Integer::sum);
+      falseStarts.merge(shard, first == 0 && sent.get() > 0 ? 1 : 0, Integer::sum);
       if (nanos.getAsLong() - askedAtNanos.get() > TIMED_OUT.toNanos()) {
         timeOuts.incrementAndGet();
       }

@@ -4,6 +4,7 @@ import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.Imports;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +22,9 @@ final class RestoreSurvey {
   /** The owner of each sealed shard, in the order of shards. */
   final Map<Integer, Roll.Entry> sealed = new ConcurrentSkipListMap<>();
 
+  /** How many chunks each sealed shard's owner has, if it says. */
+  final Map<Integer, Integer> chunks = new ConcurrentSkipListMap<>();
+
   final Set<Integer> open = new ConcurrentSkipListSet<>();
   final Set<Integer> emptied = new ConcurrentSkipListSet<>();
   final Set<Integer> emptiedByLastLoss = new ConcurrentSkipListSet<>();
@@ -30,6 +34,8 @@ final class RestoreSurvey {
 
   /** By name, a count that rises while the node converts rows of an earlier format. */
   final Map<String, Long> conversionSteps = new ConcurrentSkipListMap<>();
+
+  volatile boolean isShortOfDisk;
 
   private final String cluster;
 
@@ -78,6 +84,13 @@ final class RestoreSurvey {
     formats.put(node.name(), Objects.requireNonNullElse(standing.format(), 0));
     conversionSteps.put(node.name(), Objects.requireNonNullElse(standing.conversionSteps(), 0L));
     standing.sealed().forEach(shard -> sealed.put(shard, node));
+    List<Integer> counts = Objects.requireNonNullElse(standing.chunks(), List.of());
+    for (int i = 0; i < counts.size(); i++) {
+      chunks.put(standing.sealed().get(i), counts.get(i));
+    }
+    if (Objects.requireNonNullElse(standing.shortOfDisk(), false)) {
+      isShortOfDisk = true;
+    }
     open.addAll(standing.open());
     emptied.addAll(standing.emptied());
     emptiedByLastLoss.addAll(standing.emptiedByLastLoss());

@@ -34,6 +34,11 @@ class RestoreTest {
   private final AtomicLong nanos = new AtomicLong();
   private final AtomicInteger failuresLeft = new AtomicInteger();
   private FakeAdminPort port;
+  private final AtomicInteger requests = new AtomicInteger();
+  private final AtomicInteger loaded = new AtomicInteger();
+  private volatile boolean losesEveryOther;
+  private volatile int forgetsAt = -1;
+  private volatile boolean isShortOfDisk;
   private volatile boolean open;
   private volatile Integer nodesFormat = Manifest.FORMAT;
 
@@ -53,6 +58,27 @@ class RestoreTest {
 
     assertThat(restore()).isTrue();
     assertThat(open).isTrue();
+  }
+
+  @Test
+  void aShardGoesOnFromItsFailedChunkThoughNoTwoInARowArrive() throws Exception {
+    losesEveryOther = true;
+
+    assertThat(restore()).isTrue();
+  }
+
+  @Test
+  void butFromItsStartIfItsOwnerLacksTheEarlierOnes() throws Exception {
+    forgetsAt = 3;
+
+    assertThat(restore()).isTrue();
+  }
+
+  @Test
+  void aConversionThatLacksRoomIsSaidTo() {
+    isShortOfDisk = true;
+
+    assertThatIOException().isThrownBy(this::restore).withMessageContaining("short of room");
   }
 
   @Test
@@ -92,6 +118,9 @@ class RestoreTest {
     var node = new Roll.Entry("n1", port.address().getHostString(), port.address().getPort());
     List<Integer> none = List.of();
     List<Integer> shard = List.of(0);
+    if (open && isShortOfDisk) {
+      nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+    }
     return switch (path) {
       case "/nodes" -> Optional.of(new Roll("new", 1, List.of(node)));
       case "/cluster" -> Optional.of(FakeAdminPort.health(true, "active", 1, 0));
@@ -102,10 +131,12 @@ class RestoreTest {
                   "backup",
                   nodesFormat,
                   open ? none : shard,
-                  open ? shard : none,
+                  open && !isShortOfDisk ? shard : none,
                   none,
                   none,
-                  0L));
+                  0L,
+                  open ? none : List.of(loaded.get()),
+                  isShortOfDisk));
       default -> load(path);
     };
   }
@@ -114,8 +145,17 @@ class RestoreTest {
   private Optional<?> load(String path) {
     nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
     if (path.endsWith("/after/" + (CHUNKS - 1)) && failuresLeft.getAndDecrement() > 0) {
+      loaded.set(0);
       return Optional.empty();
     }
+    if (loaded.compareAndSet(forgetsAt, 0)) {
+      forgetsAt = -1;
+    }
+    int before = Integer.parseInt(path.replaceAll(".*/after/(\\d+).*", "$1"));
+    if (before > loaded.get() || (losesEveryOther && requests.incrementAndGet() % 2 == 0)) {
+      return Optional.empty();
+    }
+    loaded.accumulateAndGet(before + 1, Math::max);
     open = path.contains("/open/");
     return Optional.of("done");
   }

@@ -125,7 +125,9 @@ class SlowRestoreTest {
                   converted(),
                   none,
                   none,
-                  conversionSteps.get()));
+                  conversionSteps.get(),
+                  null,
+                  null));
       default -> load(path.substring("/restore/new/shards/".length()));
     };
   }

@@ -37,6 +37,11 @@ public final class SealedShard {
     return ownership.hasRoomForNewWrites();
   }
 
+  /** Returns how many chunks this ownership has logged. */
+  public int chunksLogged() {
+    return chunksLogged;
+  }
+
   /** Returns whether this ownership has logged the first {@code count} chunks of the backup. */
   public boolean hasChunks(int count) {
     return chunksLogged >= count;

@@ -165,6 +165,11 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     migrations.advance();
   }
 
+  /** Returns the shards that refuse new writes for want of disk. */
+  public Set<Integer> shortOfDisk() {
+    return shortOfDisk;
+  }
+
   /** Does whatever has come due. */
   public void tick() {
     long now = ports.clock().nanos();

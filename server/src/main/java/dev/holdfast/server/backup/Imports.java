@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each step names the cluster that it is meant for, since another may have taken the address.
  */
 public final class Imports {
+  public static final String SHORT_OF_DISK =
+      "Disks are short of room, so shards neither load nor convert. The nodes' logs say how much"
+          + " they need.";
+
   private final Loop loop;
   private final Shards shards;
   private final String backup;
@@ -36,6 +40,9 @@ public final class Imports {
    * @param emptiedByLastLoss those of them that lost it in their latest accepted loss
    * @param conversionSteps rises while rows of an earlier format are being converted. Earlier
    *     builds leave it out.
+   * @param chunks how many each sealed shard has, in their order. Earlier builds leave it out.
+   * @param shortOfDisk whether any shard takes no rows for that reason. Earlier builds leave it
+   *     out.
    */
   public record Standing(
       String cluster,
@@ -45,7 +52,9 @@ public final class Imports {
       List<Integer> open,
       List<Integer> emptied,
       List<Integer> emptiedByLastLoss,
-      @Nullable Long conversionSteps) {}
+      @Nullable Long conversionSteps,
+      @Nullable List<Integer> chunks,
+      @Nullable Boolean shortOfDisk) {}
 
   public Imports(Loop loop, Shards shards, ClusterSettings settings, IntSupplier format) {
     this.format = format;
@@ -65,7 +74,9 @@ public final class Imports {
             shards.served(),
             shards.emptied(),
             shards.emptiedByLastLoss(),
-            shards.migrations().steps()));
+            shards.migrations().steps(),
+            shards.sealed().values().stream().map(SealedShard::chunksLogged).toList(),
+            !shards.shortOfDisk().isEmpty()));
   }
 
   /** Adds one chunk of keys to a sealed shard. Chunks are numbered from 0. */
@@ -95,6 +106,9 @@ public final class Imports {
           if (!sealed.hasChunks(chunksBefore)) {
             throw new NotNowException(
                 "A shard has changed hands, and must be sent from its start.");
+          }
+          if (shards.shortOfDisk().contains(shard)) {
+            throw new NotNowException(SHORT_OF_DISK);
           }
           return Polling.until(loop, () -> !sealed.isLoading(), sealed::hasRoom)
               .thenCompose(_ -> {
