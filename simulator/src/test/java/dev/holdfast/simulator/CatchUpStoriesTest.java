@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.FakeArchive;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -125,6 +127,70 @@ class CatchUpStoriesTest extends Stories {
     cHasEveryHold();
   }
 
+  @ParameterizedTest(name = "it is slowed by a factor of {0}")
+  @ValueSource(ints = {1, 4})
+  void aNewDiskIsFilledThoughTheArchiveNeverHasRoom(int slowdown) {
+    cMissesMoreThanCanBeKept();
+    c.wipeDisk();
+    restart(c);
+    c.drive().slowDown(slowdown);
+
+    for (int seat = holds.size(); seat < 900 && !status(a).inSync().contains(c.id()); seat++) {
+      ask(a, seat);
+      pass(millis(5));
+    }
+
+    assertThat(status(a).inSync()).contains(c.id());
+    cHasEveryHold();
+  }
+
+  @Test
+  @KnownBug("054-snapshot-starts-over")
+  void andSoIsAVoterThatHasKeptItsDisk() {
+    cMissesMoreThanCanBeKept();
+
+    c.start();
+    c.drive().slowDown(4);
+    sellUntilInSync(c);
+
+    cHasEveryHold();
+  }
+
+  @Test
+  void writesFromLongAgoPayForNoSnapshot() {
+    settings = Tuning.with(settings, "windowBytes", 1L << 20).withRepair(seconds(30), 1_000);
+    givenReplicas(3);
+    sell(100);
+    pass(seconds(10));
+    List<Frame> parts = overhear(any(Message.SnapshotPart.class));
+
+    c.wipeDisk();
+    restart(c);
+    pass(seconds(2));
+
+    assertThat(bytesOf(parts)).isBetween(1_000, 3_500);
+    itEndsWell();
+  }
+
+  @Test
+  void noPartIsSentTwiceOverASlowLinkThatLosesNothing() {
+    givenReplicas(3);
+    sell(100);
+    pass(seconds(10));
+    world.cluster.network().throttle(a.id(), c.id(), 400);
+    List<Frame> parts = overhear(any(Message.SnapshotPart.class).and(it -> it.bytes().length > 50));
+
+    c.wipeDisk();
+    restart(c);
+    pass(seconds(20));
+
+    assertThat(parts)
+        .map(it -> ByteBuffer.wrap(it.bytes()))
+        .hasSizeGreaterThan(5)
+        .doesNotHaveDuplicates();
+    itEndsWell();
+  }
+
   @Test
   void aCandidateFetchesArchivedEntriesFromAVoter() {
     cMissesManyHolds();
@@ -213,6 +279,18 @@ class CatchUpStoriesTest extends Stories {
     pass(millis(100));
   }
 
+  private void cMissesMoreThanCanBeKept() {
+    settings = settings.withRepair(settings.repairGraceNanos(), 2_000);
+    settings = Tuning.with(settings, "unappliedBytesMax", 8L << 10);
+    givenReplicas(3);
+    c.kill();
+    List.of(a, b).forEach(it -> archive(it).setFull(true));
+    for (int i = 0; i < 400; i++) {
+      sell(1);
+      pass(millis(5));
+    }
+  }
+
   private void cIsInTheMiddleOfASnapshot() {
     cMissesManyHolds();
     archive(a).damage();
@@ -250,6 +328,10 @@ class CatchUpStoriesTest extends Stories {
 
   private List<String> holders(Machine node) {
     return IntStream.range(0, holds.size()).mapToObj(seat -> holder(node, seat)).toList();
+  }
+
+  private static int bytesOf(List<Frame> frames) {
+    return frames.stream().mapToInt(frame -> frame.bytes().length).sum();
   }
 
   private long count(Moment moment) {

@@ -5,10 +5,13 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.message.MessageCodec;
+import dev.holdfast.replication.port.Network;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,34 @@ class SlowLinkStoriesTest extends Stories {
     assertThat(owner()).isNotIn(a, heir);
     assertThat(record().epoch()).isLessThanOrEqualTo(3);
     assertThat(status(owner()).serving()).isTrue();
+    itEndsWell();
+  }
+
+  /** The frames stand for other shards' long appends, behind which heartbeats wait. */
+  @Test
+  void anOwnerBehindACrowdedDownlinkIsReplaced() {
+    givenReplicas(3);
+    var filler = new Message.Load(Collections.nCopies(25_000, new Message.ShardLoad(0, 0)));
+    List.of(b, c).forEach(it -> world.cluster.network().throttle(it.id(), a.id(), 25_000));
+
+    for (int step = 0; step < 10; step++) {
+      for (Machine follower : List.of(b, c)) {
+        var run = follower.node().orElseThrow().replicator().self();
+        world
+            .cluster
+            .network()
+            .transmit(
+                new Frame(
+                    run,
+                    a.id(),
+                    Network.Lane.LIVE,
+                    MessageCodec.encode(filler),
+                    world.scheduler.now()));
+      }
+      sellFor(2);
+    }
+
+    assertThat(owner()).isNotSameAs(a);
     itEndsWell();
   }
 

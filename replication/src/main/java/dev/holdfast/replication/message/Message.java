@@ -207,6 +207,7 @@ public sealed interface Message {
    * @param isOnCredit whether it costs repair credit, as it does unless live writes have paid for
    *     it
    * @param last on the final part, the point that the staged state has reached
+   * @param isQuery it has no rows, and only asks after the part that went before it on its link
    */
   record SnapshotPart(
       int shard,
@@ -216,15 +217,28 @@ public sealed interface Message {
       long sequence,
       byte[] rows,
       boolean isOnCredit,
-      @Nullable LogPoint last)
+      @Nullable LogPoint last,
+      boolean isQuery)
       implements AboutShard {
+    public static final int QUERY_LINK_VERSION = 11;
+
+    public SnapshotPart asQuery() {
+      return new SnapshotPart(
+          shard, epoch, to, transfer, sequence, new byte[0], isOnCredit, last, true);
+    }
+
     /** A donor repeats a part under whichever epoch has come since. */
     public SnapshotPart inEpoch(long present) {
-      return new SnapshotPart(shard, present, to, transfer, sequence, rows, isOnCredit, last);
+      return new SnapshotPart(
+          shard, present, to, transfer, sequence, rows, isOnCredit, last, isQuery);
     }
   }
 
-  /** The part is staged (and if it was the final one, installed), and the next may come. */
-  record SnapshotReceipt(int shard, long epoch, long transfer, long sequence)
+  /**
+   * The part is staged (and if it was the final one, installed), and the next may come.
+   *
+   * @param isMissing in answer to a query, it says instead that the part must be sent again
+   */
+  record SnapshotReceipt(int shard, long epoch, long transfer, long sequence, boolean isMissing)
       implements AboutShard {}
 }

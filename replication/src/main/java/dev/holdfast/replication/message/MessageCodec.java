@@ -70,6 +70,8 @@ public final class MessageCodec {
   private static final int COPY_STATUS = 22;
   private static final int READ_NOTE = 23;
   private static final int NOTE = 24;
+  private static final int PART_QUERY = 25;
+  private static final int PART_MISSING = 26;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -157,7 +159,9 @@ public final class MessageCodec {
       case Lagging m -> writeSubject(m, out.tag(LAGGING));
       case AppendRejected m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
-        writeSubject(m, out.tag(SNAPSHOT_PART)).number(m.to().run()).number(m.to().incarnation());
+        writeSubject(m, out.tag(m.isQuery() ? PART_QUERY : SNAPSHOT_PART))
+            .number(m.to().run())
+            .number(m.to().incarnation());
         out.number(m.transfer()).number(m.sequence()).bytes(m.rows());
         LogPoint last = m.last();
         out.flag(m.isOnCredit()).flag(last != null);
@@ -166,7 +170,9 @@ public final class MessageCodec {
         }
       }
       case SnapshotReceipt m ->
-          writeSubject(m, out.tag(SNAPSHOT_RECEIPT)).number(m.transfer()).number(m.sequence());
+          writeSubject(m, out.tag(m.isMissing() ? PART_MISSING : SNAPSHOT_RECEIPT))
+              .number(m.transfer())
+              .number(m.sequence());
     }
     return out.toBytes();
   }
@@ -183,7 +189,8 @@ public final class MessageCodec {
   }
 
   private static Message read(Decoder in) {
-    return switch (in.tag()) {
+    int tag = in.tag();
+    return switch (tag) {
       case HEARTBEAT ->
           new Heartbeat(in.list(_ -> new Serving(in.count(), in.number())), in.number());
       case ON_PROBATION -> new OnProbation(in.number());
@@ -243,7 +250,7 @@ public final class MessageCodec {
       case NOTE -> new Note(in.count(), in.number(), in.flag() ? Progress.read(in) : null);
       case LAGGING -> new Lagging(in.count(), in.number());
       case GAP -> new AppendRejected(in.count(), in.number());
-      case SNAPSHOT_PART ->
+      case SNAPSHOT_PART, PART_QUERY ->
           new SnapshotPart(
               in.count(),
               in.number(),
@@ -252,9 +259,11 @@ public final class MessageCodec {
               in.number(),
               in.bytes(),
               in.flag(),
-              in.flag() ? LogPoint.read(in) : null);
-      case SNAPSHOT_RECEIPT ->
-          new SnapshotReceipt(in.count(), in.number(), in.number(), in.number());
+              in.flag() ? LogPoint.read(in) : null,
+              tag == PART_QUERY);
+      case SNAPSHOT_RECEIPT, PART_MISSING ->
+          new SnapshotReceipt(
+              in.count(), in.number(), in.number(), in.number(), tag == PART_MISSING);
       default -> throw new MalformedException("unknown kind of replication message");
     };
   }

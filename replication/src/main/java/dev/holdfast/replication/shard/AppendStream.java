@@ -7,6 +7,7 @@ import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.ShardLog;
 import dev.holdfast.replication.message.Message;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ final class AppendStream {
   private final ShardLog log;
   private final NodeId node;
   private final Contact contact;
-  private final RepairPace repairPace;
+  private final BooleanSupplier isUrgent;
 
   private @Nullable ArchiveReader archive;
   private long sent;
@@ -36,13 +37,13 @@ final class AppendStream {
   private boolean isUnhurried;
 
   /** Begins after what the member has acknowledged. */
-  AppendStream(Replica replica, NodeId node, Contact contact, RepairPace repairPace) {
+  AppendStream(Replica replica, NodeId node, Contact contact, BooleanSupplier isUrgent) {
     this.replica = replica;
     this.host = replica.host;
     this.log = replica.copy.log();
     this.node = node;
     this.contact = contact;
-    this.repairPace = repairPace;
+    this.isUrgent = isUrgent;
     sent = contact.acknowledged;
     activeAt = host.now();
   }
@@ -125,7 +126,7 @@ final class AppendStream {
       return log.slice(sent, log.end(), host.settings.batchBytes());
     }
     if (archive == null && host.liveness.isUp(node)) {
-      archive = new ArchiveReader(replica, node, repairPace);
+      archive = new ArchiveReader(replica, node, isUrgent);
     }
     return archive == null ? List.of() : archive.poll(sent);
   }

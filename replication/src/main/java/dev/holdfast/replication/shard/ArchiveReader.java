@@ -3,6 +3,7 @@ package dev.holdfast.replication.shard;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.Entry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reads archived entries for one {@link FollowerProgress}, and gives them out at the pace of
@@ -23,10 +24,10 @@ final class ArchiveReader {
   private boolean isReading;
   private boolean isClosed;
 
-  ArchiveReader(Replica replica, NodeId node, RepairPace pace) {
+  ArchiveReader(Replica replica, NodeId node, BooleanSupplier isUrgent) {
     this.replica = replica;
     this.node = node;
-    this.pace = pace;
+    pace = new RepairPace(replica, isUrgent);
     room = replica.host.repairRoom;
     transfer = replica.host.nextSerial();
   }

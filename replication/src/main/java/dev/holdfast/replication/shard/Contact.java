@@ -31,6 +31,9 @@ final class Contact {
   /** Whether it has proved slower than the shard's writes, and has not caught up since. */
   boolean isLeftBehind;
 
+  /** See {@link Seeding}. */
+  int setbacks;
+
   Contact(Peer peer, long incarnation, long trustAt, long now) {
     this.disk = peer.replica();
     this.addressee = new Message.Addressee(peer.run(), incarnation);

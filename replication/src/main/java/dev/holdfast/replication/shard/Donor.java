@@ -23,8 +23,8 @@ final class Donor {
 
     Transfer(NodeId node, Message.Donate first) {
       request = first;
-      var pace = new RepairPace(replica, () -> request.isUrgent());
-      sender = new SnapshotSender(replica, node, first.to(), pace, () -> stop(node));
+      sender =
+          new SnapshotSender(replica, node, first.to(), () -> request.isUrgent(), () -> stop(node));
     }
   }
 

@@ -36,7 +36,6 @@ final class FollowerProgress {
   private final Host host;
   private final ShardLog log;
   private final RetainedLog retained;
-  private final RepairPace repairPace;
   private final NodeId node;
   private final Supplier<Optional<NodeId>> donors;
 
@@ -76,7 +75,6 @@ final class FollowerProgress {
     this.node = node;
     memberSince = replica.record().version();
     retained = replica.copy.retained();
-    repairPace = new RepairPace(replica, this::isShardWaiting);
     needsAfter = retained.retainAfter();
     state = new Probe(host.now());
     probe();
@@ -141,11 +139,15 @@ final class FollowerProgress {
 
   /** Whether the member lacks little, and nothing old or from before it was first heard from. */
   boolean isCloseBehind() {
+    return host.liveness.isUp(node) && lacksLittle();
+  }
+
+  /** The same, whether or not its heartbeats come. */
+  boolean lacksLittle() {
     long lateNanos = LATE_SILENCES * host.settings.silenceNanos();
     return state instanceof Replicate
         && contact != null
         && contact.recency.holdsAllFromBefore(host.now() - lateNanos)
-        && host.liveness.isUp(node)
         && retained.weight(acknowledged(), replica.copy.committed()) <= host.settings.windowBytes();
   }
 
@@ -172,8 +174,9 @@ final class FollowerProgress {
     if (seeding != null) {
       review(seeding);
     }
-    if (contact != null && contact.isLeftBehind && isCloseBehind()) {
+    if (contact != null && (contact.isLeftBehind || contact.setbacks > 0) && isCloseBehind()) {
       contact.isLeftBehind = false;
+      contact.setbacks = 0;
     }
     switch (state) {
       case Probe(long askedAt) -> {
@@ -299,7 +302,7 @@ final class FollowerProgress {
       contact.acknowledged = agreed;
       needsAfter = agreed;
       observeRecency();
-      become(new Replicate(new AppendStream(replica, node, contact, repairPace)));
+      become(new Replicate(new AppendStream(replica, node, contact, this::isShardWaiting)));
       replica.flushSoon();
     } else if (!contact.hasTriedDonor && host.speaks(node, Message.CopyFrom.LINK_VERSION)) {
       delegate(contact);
@@ -310,7 +313,7 @@ final class FollowerProgress {
 
   private void delegate(Contact to) {
     to.hasTriedDonor = true;
-    seeding = new Seeding(replica, node);
+    beginSeeding(to);
     var snapshot = new DelegatedSnapshot(replica, node, to.addressee, donors.get().orElse(null));
     become(new Delegated(snapshot));
     retained.keepAlsoAfter(snapshot.position());
@@ -334,11 +337,26 @@ final class FollowerProgress {
   }
 
   private void beginSnapshot(Contact to) {
-    seeding = new Seeding(replica, node);
-    var sender = new SnapshotSender(replica, node, to.addressee, repairPace, this::onInstalled);
+    beginSeeding(to);
+    var sender =
+        new SnapshotSender(replica, node, to.addressee, this::isShardWaiting, this::onInstalled);
     become(new Snapshot(sender));
     retained.keepAlsoAfter(sender.position());
     sender.start();
+  }
+
+  private void beginSeeding(Contact to) {
+    endSeeding();
+    seeding = new Seeding(replica, node, to.setbacks);
+  }
+
+  private void endSeeding() {
+    if (seeding != null && contact != null && seeding.hasLostEntriesAfter(needsAfter())) {
+      contact.setbacks++;
+      // No write yields to a voter, so one that fails even in a hurry is best replaced.
+      contact.isLeftBehind |= contact.setbacks > 1 && !isNewcomer();
+    }
+    seeding = null;
   }
 
   private void onInstalled() {
@@ -372,7 +390,7 @@ final class FollowerProgress {
     }
     boolean isHopeless = underWay.isStuck() || needsAfter() < log.base().position() || isLeftBehind;
     if (hasSucceeded || isHopeless) {
-      seeding = null;
+      endSeeding();
       if (isCopying()) {
         probe();
       }

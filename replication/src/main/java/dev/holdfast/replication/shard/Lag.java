@@ -16,6 +16,7 @@ final class Lag {
   private final Replica replica;
   private final Host host;
   private final Owner owner;
+  private final ProgressTracker tracker;
 
   private long timedPosition;
   private long timedRound;
@@ -26,10 +27,11 @@ final class Lag {
 
   private long toldAt;
 
-  Lag(Replica replica, Owner owner) {
+  Lag(Replica replica, Owner owner, ProgressTracker tracker) {
     this.replica = replica;
     this.host = replica.host;
     this.owner = owner;
+    this.tracker = tracker;
     timedAt = host.now();
     quickAt = timedAt;
   }
@@ -56,7 +58,7 @@ final class Lag {
 
   /** A wait for voters that are away, or are being seeded, is not the owner's fault. */
   private boolean lacksMajority() {
-    return owner.inSync().size() <= replica.record().voters().size() / 2;
+    return !owner.isServing() || !tracker.hasSoundMajority();
   }
 
   private void tellTheVoters() {

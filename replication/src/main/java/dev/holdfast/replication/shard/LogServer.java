@@ -54,9 +54,7 @@ final class LogServer {
     if (snapshot != null) {
       snapshot.repeatOverdue();
     } else if (!copy.isInstalling()) {
-      snapshot =
-          new SnapshotSender(
-              replica, candidate, fetch.to(), new RepairPace(replica, () -> true), this::stop);
+      snapshot = new SnapshotSender(replica, candidate, fetch.to(), () -> true, this::stop);
       copy.retained().retainAfter(snapshot.position());
       snapshot.start();
     }

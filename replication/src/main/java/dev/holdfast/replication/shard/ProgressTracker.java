@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -203,13 +204,27 @@ final class ProgressTracker {
   }
 
   boolean hearsFromMajority(List<List<ReplicaId>> electorates) {
-    return electorates.stream()
-        .allMatch(voters ->
-            voters.stream()
-                    .map(ReplicaId::node)
-                    .filter(node -> host.liveness.isUp(node) || host.isReceiving(node))
-                    .count()
-                > voters.size() / 2);
+    return electorates.stream().allMatch(voters -> holdsForMost(voters, this::isHeard));
+  }
+
+  /** Whether most voters are heard, by the same test, and have nothing to catch up with. */
+  boolean hasSoundMajority() {
+    return holdsForMost(
+        replica.record().voters(),
+        voter -> {
+          FollowerProgress follower = byNode.get(voter.node());
+          return isHeard(voter)
+              && voter.equals(trustedDisk(voter.node()))
+              && (follower == null || follower.lacksLittle());
+        });
+  }
+
+  private boolean isHeard(ReplicaId voter) {
+    return host.liveness.isUp(voter.node()) || host.isReceiving(voter.node());
+  }
+
+  private static boolean holdsForMost(List<ReplicaId> voters, Predicate<ReplicaId> test) {
+    return voters.stream().filter(test).count() > voters.size() / 2;
   }
 
   /** The disk that a member now has, if it is known to be trusted. No other counts (D3). */

@@ -6,7 +6,8 @@ import java.util.function.BooleanSupplier;
 /**
  * How fast one replica is sent what it has missed: twice as fast as the shard writes, and on top of
  * that as fast as the node's {@link RepairCredit} allows. So it gains on the shard, however hot
- * that is and however low the rate of repair is set.
+ * that is and however low the rate of repair is set. Each transfer has its own, so that no earlier
+ * write pays for it.
  */
 final class RepairPace {
   /** With one, a replica that gets the log would only keep its distance. */

@@ -73,11 +73,15 @@ final class RepairRoom {
 
   /** Whether a part that has arrived may wait for the store. If not, its sender will repeat it. */
   boolean tryStage(long bytes) {
-    if (stagingBytes >= bytesMax / 2) {
+    if (!canStage()) {
       return false;
     }
     stagingBytes += bytes;
     return true;
+  }
+
+  boolean canStage() {
+    return stagingBytes < bytesMax / 2;
   }
 
   void onStaged(long bytes) {

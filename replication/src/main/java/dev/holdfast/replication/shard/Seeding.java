@@ -26,10 +26,15 @@ final class Seeding {
 
   private static final int TAKEN_PER_WRITTEN = 3;
 
+  /** After so many, the entries that memory alone can keep would outlast any snapshot. */
+  private static final int SETBACKS_MAX = 12;
+
   private final Host host;
   private final Settings settings;
   private final ShardLog log;
   private final NodeId node;
+  private final long firstBase;
+  private final int setbacks;
   private long progressAt;
 
   // Weights of entries, as of the last tick.
@@ -58,11 +63,18 @@ final class Seeding {
     INSTALLING
   }
 
-  Seeding(Replica replica, NodeId node) {
+  /**
+   * {@code setbacks} says how often the member's entries were lost before it got to them, as on a
+   * disk with little room. The same pace would have the same end, so after one the member waits for
+   * no credit, and each further one leaves a newcomer's shard a third as many writes.
+   */
+  Seeding(Replica replica, NodeId node, int setbacks) {
     this.host = replica.host;
     this.settings = host.settings;
     this.log = replica.copy.log();
     this.node = node;
+    this.setbacks = setbacks;
+    firstBase = log.base().position();
     progressAt = host.now();
     written = log.totalWeight();
     backlog = log.weight(replica.copy.applying(), log.end());
@@ -97,18 +109,28 @@ final class Seeding {
       }
       case INSTALLING -> newlyTaken = Math.ceilDiv(takenBytes, takingTicks);
     }
-    long earned = Math.ceilDiv(newlyTaken, TAKEN_PER_WRITTEN) - newlyWritten;
+    long earned =
+        Math.ceilDiv(
+                newlyTaken,
+                Math.powExact(TAKEN_PER_WRITTEN, Math.clamp(setbacks - 1, 1, SETBACKS_MAX)))
+            - newlyWritten;
     allowanceBytes = setsPace() ? Math.min(allowanceBytes + earned, settings.windowBytes()) : 0;
     // A member that has hung loses ground too, but nothing would be gained by waiting for it.
     isThrottling =
         mayThrottle
-            && (isThrottling || (newlyTaken > 0 && isLosingGround() && phase == Phase.TAKING));
+            && (isThrottling
+                || (newlyTaken > 0 && (setbacks > 1 || isLosingGround()) && phase == Phase.TAKING));
   }
 
   /** Whether the member has been stuck for so long that nothing should be kept for it. */
   boolean isStuck() {
     int graces = host.liveness.isLinked(node) ? LINKED_GRACES : 1;
     return host.hasPassed(graces * settings.repairGraceNanos(), progressAt);
+  }
+
+  /** Whether the entries after a position were there when this began, and are not now. */
+  boolean hasLostEntriesAfter(long position) {
+    return firstBase <= position && position < log.base().position();
   }
 
   /** Whether most of the member's backlog is ground that it has lost. */
@@ -127,7 +149,7 @@ final class Seeding {
 
   /** Whether the member is too slow to spare any time for the pace of repair. */
   boolean isUrgent() {
-    return isThrottling;
+    return isThrottling || setbacks > 0;
   }
 
   /** How much more the shard may write for now. */

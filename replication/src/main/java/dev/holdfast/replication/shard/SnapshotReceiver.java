@@ -34,7 +34,7 @@ final class SnapshotReceiver {
     if (replica.copy.isInstalling() || !replica.isAddressee(part.to())) {
       return;
     }
-    if (part.transfer() > transfer && part.sequence() == 0) {
+    if (part.transfer() > transfer && part.sequence() == 0 && !part.isQuery()) {
       transfer = part.transfer();
       expected = 0;
       inHand.clear();
@@ -45,10 +45,18 @@ final class SnapshotReceiver {
     if (part.transfer() != transfer && last != null && !replica.copy.lacks(last)) {
       confirm(sender, receiptOf(part)); // Another receiver installed it, and its receipt was lost.
     }
+    RepairRoom room = replica.host.repairRoom;
+    boolean isMissing =
+        part.transfer() > transfer || (part.transfer() == transfer && part.sequence() >= expected);
+    if (part.isQuery() && isMissing) {
+      if (room.canStage()) {
+        replica.host.send(sender, answerTo(part, true));
+      }
+      return;
+    }
     if (part.transfer() != transfer || inHand.contains(part.sequence())) {
       return;
     }
-    RepairRoom room = replica.host.repairRoom;
     long bytes = part.rows().length;
     if (part.sequence() < expected) {
       confirm(sender, receiptOf(part));
@@ -112,7 +120,11 @@ final class SnapshotReceiver {
   }
 
   private static Message.SnapshotReceipt receiptOf(Message.SnapshotPart part) {
+    return answerTo(part, false);
+  }
+
+  private static Message.SnapshotReceipt answerTo(Message.SnapshotPart part, boolean isMissing) {
     return new Message.SnapshotReceipt(
-        part.shard(), part.epoch(), part.transfer(), part.sequence());
+        part.shard(), part.epoch(), part.transfer(), part.sequence(), isMissing);
   }
 }

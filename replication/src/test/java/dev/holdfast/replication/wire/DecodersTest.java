@@ -61,8 +61,10 @@ class DecodersTest {
           new Message.CopyStatus(5, 2, 1, 9, 4096, Message.CopyStatus.Stage.TAKING),
           new Message.AppendRejected(5, 2),
           new Message.Lagging(5, 2),
-          new Message.SnapshotPart(5, 2, TO, 11, 4, CHANGES, true, POINT),
-          new Message.SnapshotReceipt(5, 2, 11, 4));
+          new Message.SnapshotPart(5, 2, TO, 11, 4, CHANGES, true, POINT, false),
+          new Message.SnapshotPart(5, 2, TO, 11, 4, new byte[0], true, POINT, true),
+          new Message.SnapshotReceipt(5, 2, 11, 4, true),
+          new Message.SnapshotReceipt(5, 2, 11, 4, false));
 
   private static final List<LogRecord> RECORDS =
       List.of(

@@ -255,6 +255,16 @@ final class Database implements AutoCloseable {
     });
   }
 
+  /** Deletes most tables that hold only rows of a space. Nobody may read it, even at a pin. */
+  void deleteTablesWithin(Space space) {
+    use(() -> {
+      rocks.deleteFilesInRanges(
+          rocks.getDefaultColumnFamily(), List.of(space.start(), space.end()), false);
+      iterators.expire();
+      return rocks;
+    });
+  }
+
   void discard(Table table) {
     use(() -> {
       table.delete();

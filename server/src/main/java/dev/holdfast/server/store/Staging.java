@@ -16,6 +16,7 @@ final class Staging {
   private final Space space;
   private @Nullable Table table;
   private long stagedBytes;
+  private boolean hasIngested;
 
   Staging(Database database, Space space) {
     this.database = database;
@@ -45,12 +46,20 @@ final class Staging {
     if (isLast || filling.fileBytes() >= TABLE_BYTES_MAX) {
       filling.finish();
       database.ingest(filling);
-      closeTable();
+      hasIngested = true;
+      discardTable();
     }
   }
 
-  /** Deletes the table that is being written, if any. What the database has taken stays. */
+  /** Gives the copy up, and frees its tables, for which no compaction might ever come. */
   void closeTable() {
+    discardTable();
+    if (hasIngested) {
+      database.deleteTablesWithin(space);
+    }
+  }
+
+  private void discardTable() {
     if (table != null) {
       database.discard(table);
       table = null;

@@ -499,6 +499,23 @@ class RocksStoreTest {
   }
 
   @Test
+  void aCopyThatIsGivenUpLeavesNoTable() {
+    for (int part = 0; part < 2; part++) {
+      byte[] value = new byte[TABLE_BYTES];
+      new Random(part).nextBytes(value);
+      byte[] rows = pack(new Changes().put(value(part), value).toBytes());
+      boolean isLast = part == 1;
+      await(done -> store.stage(0, rows, isLast, done));
+    }
+    assertThat(store.counters().diskBytes()).isGreaterThan(TABLE_BYTES);
+
+    store.clearStaging(0);
+    stage(1, put(1));
+
+    assertThat(store.counters().diskBytes()).isLessThan(TABLE_BYTES);
+  }
+
+  @Test
   void anObjectThatCameInASnapshotIsFound() {
     byte[] key = Changes.qualify(label(7), KEY);
     Awaitility.await().until(() -> !catalog.database().prefixes().mayHave(key, key));

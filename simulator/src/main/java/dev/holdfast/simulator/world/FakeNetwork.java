@@ -174,7 +174,8 @@ public final class FakeNetwork {
     host(node).powered = powered;
   }
 
-  private void transmit(Frame frame) {
+  /** Puts a frame on its link, as its sender would. */
+  public void transmit(Frame frame) {
     story.absorb(frame.bytes());
     tap.accept(frame);
     NodeId from = frame.from().node();

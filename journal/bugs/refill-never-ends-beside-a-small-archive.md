@@ -1,0 +1,18 @@
+# With fairly full disks, a new disk's snapshot started over for ever
+
+**Fixed** for a new disk or replica. A voter that has kept its disk can still [stay behind](054-snapshot-starts-over.md), since no write yields to it.
+
+**How it showed.** A shard of 1 GB took 10 MB a second, and its sound disks had 1.4 GB free. A new disk's snapshot began twelve times in two minutes, and left 5.4 GB of dead tables there.
+
+**Found by** an independent test of replication and storage, on real processes at 965d927b.
+
+**The cause.** The entries after a snapshot wait in the archive, and are dropped when that has no room. The next snapshot ran at the same pace. A copy that was given up got only a tombstone, which nothing compacted.
+
+**The fix.** An owner counts how often a member's entries were lost under it. After once, its copy waits for no credit. After twice, the shard writes a third of what a newcomer takes, then a ninth, and so on (`Seeding`). A voter is replaced instead, if there is a spare.
+The tables of a copy that is given up are deleted at once (`Staging`).
+
+**Not chosen.** Telling the owner how much room the archive has. That would save a try, but room changes, and a block can be lost in other ways.
+
+**The cost.** Such a copy passes `--repair-rate`, and its shard may answer 429 meanwhile.
+
+**The tests** are `CatchUpStoriesTest.aNewDiskIsFilledThoughTheArchiveNeverHasRoom` and `RocksStoreTest.aCopyThatIsGivenUpLeavesNoTable`. `andSoIsAVoterThatHasKeptItsDisk` is expected to fail.
