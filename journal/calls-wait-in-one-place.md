@@ -21,7 +21,7 @@ All rules of fairness among calls are in `Slots`, as shares of a destination's c
 | Refuse by the age of the oldest waiting call | It reacts too late. At twenty times the capacity, half a second's holds take ten seconds to charge. The queue's length, times the service's time for each, is known at once. |
 | Refuse in `CoDel` | That refuses reads too, and throttles the entry nodes. |
 | Close idle connections at once at a full service | A node with a backlog would take them all, and quiet nodes would have none. |
-| Refuse at the declared concurrency or rate too | An author who sets those has chosen to queue, and bounds that queue with `backlog`. Programs that use calls as a buffer would break. |
+| Refuse at the declared concurrency or rate too | An author who sets those has chosen to queue, and bounds that queue with `backlog`. Programs that use calls as a buffer would break. It was [later built](bugs/holds-were-granted-beyond-the-concurrency.md) for calls with short time-outs. |
 
 ## Costs and limits
 

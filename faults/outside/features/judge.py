@@ -38,7 +38,7 @@ SAFETY = {
 TIMELINESS = {
     "L1": "No node ends by itself, full strength returns within a minute, and all work ends",
     "L2": "Away from faults, no attempt arrives over a second after its call's deadline or cancellation",
-    "L3": "Away from faults, no repeat comes before its Retry-After, or from a new owner over four seconds before",
+    "L3": "Away from faults, no repeat comes before its Retry-After",
     "L4": "Away from faults, a token is not used three seconds after it was replaced",
     "L5": "A socket ends only as its guest or its object asks, and with that code, unless its node or the majority is hurt",
     "L6": "A socket's close is handled within 20 s in which no fault begins or ends",
@@ -190,7 +190,7 @@ class Judge:
         """A takeover may be logged half a second late. One that meets the refusal may lose it, which is a known issue."""
         moves = [it for it in self.history.takeovers[show] if refused.arrived - 0.5 < it < repeat.arrived + 0.5]
         if all(it > refused.answered + 1 for it in moves):
-            earliest = refused.answering + refused.retry_after - (4 if moves else 0)
+            earliest = refused.answering + refused.retry_after
             self.expect("L3", repeat.arrived >= earliest, refused, repeat, moves)
 
     def judge_end(self, order: Order, made: Line, end: Line) -> None:

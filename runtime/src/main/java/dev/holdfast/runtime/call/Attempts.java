@@ -48,6 +48,7 @@ final class Attempts {
   private final Courier courier;
   private final Slots slots;
   private final Permits permits;
+  private final WireRate wireRate;
   private final Set<UnderWay> underWay = new LinkedHashSet<>();
   private final List<Question> questions = new ArrayList<>();
   private final List<Caller> withNews = new ArrayList<>();
@@ -99,15 +100,26 @@ final class Attempts {
     final long startedAtNanos = ranAtNanos;
     private boolean isDoubted;
 
+    /** It was not written, only because that would have passed the rate. */
+    volatile boolean isEarly;
+
     UnderWay(Slots.Slot slot) {
       this.slot = slot;
       call = slot.call();
       room = answers.shareFor(call.caller().address());
     }
 
-    /** For any thread: returns whether its request may still leave. */
+    /** For any thread: decides whether its request leaves now. */
     @Override
     public boolean getAsBoolean() {
+      if (!isWanted()) {
+        return false;
+      }
+      isEarly = !wireRate.tryTake();
+      return !isEarly;
+    }
+
+    private boolean isWanted() {
       return call.isAwaited()
           && clock.wallMillis() < call.stored().deadlineMillis()
           && call.caller().isConfirmed();
@@ -140,6 +152,7 @@ final class Attempts {
     clock = ports.clock();
     slots = new Slots(destination.concurrency());
     permits = new Permits(destination.ratePerSecond(), clock.nanos());
+    wireRate = new WireRate(destination.ratePerSecond(), clock);
     quietUntilNanos = clock.nanos();
     quietOnDoubtsUntilNanos = clock.nanos();
     reviewedAtNanos = clock.nanos();
@@ -240,6 +253,11 @@ final class Attempts {
         break;
       }
       start(new UnderWay(slot));
+      Caller caller = slot.call().caller();
+      if (slot.from() == slot.kind().stale && slot.from().countOf(caller) == 0) {
+        // Any turn has the lane read more of its backlog, and the next answer may be seconds away.
+        tell(caller, (Chore) _ -> {});
+      }
     }
     if (underWay.size() > before) {
       started.addAndGet(underWay.size() - before);
@@ -301,14 +319,15 @@ final class Attempts {
           onAnswer(
               attempt, attempt.call.stored().head() == null ? it.body() : CallResults.encode(it));
       case CallTransport.Oversized _ -> onAnswer(attempt, Answer.OVERSIZED);
+      case CallTransport.Failed it
+          when it.kind() == CallTransport.Failure.RECALLED || attempt.isEarly -> {
+        attempt.room.release();
+        attempt.slot.from().putBack(attempt.call);
+      }
       case CallTransport.Failed it when it.kind() == CallTransport.Failure.WITHDRAWN -> {
         // It is no failure of the service's. A call that is still open expires in place of a retry.
         attempt.room.release();
         retryLater(attempt.call, it.reason(), 0);
-      }
-      case CallTransport.Failed it when it.kind() == CallTransport.Failure.RECALLED -> {
-        attempt.room.release();
-        attempt.slot.from().putBack(attempt.call);
       }
       case CallTransport.Failed _ when attempt.room.refusedBytes() > 0 -> onDropped(attempt);
       case CallTransport.Failed(CallTransport.Failure kind, String reason) -> {
@@ -381,7 +400,7 @@ final class Attempts {
 
     KindQueues kind = attempt.slot.kind();
     boolean wasDown = kind.isDown();
-    kind.onFailure(ranAtNanos);
+    kind.onFailure(attempt.startedAtNanos, ranAtNanos);
     if (kind.isDown() && !wasDown) {
       LOG.warn(
           "The destination {} is not answering ({}); calls wait: {}",

@@ -21,6 +21,9 @@ import dev.holdfast.runtime.turn.Turn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,9 @@ final class CallLane implements Runner, Guarded {
   /** A dropped answer is asked for with no longer a pause than so many failures cause. */
   private static final int FAILURES_WHILE_DROPPED_MAX = 4;
 
+  /** Calls in memory keep their order, so only this many wait there while that order may change. */
+  private static final int READ_AHEAD = 2 * Outbox.PAGE_ROWS;
+
   private final ObjectQueues queues;
   private final Turn turn;
   private final Lane lane;
@@ -47,8 +53,12 @@ final class CallLane implements Runner, Guarded {
   private final Watermark arrived;
   private final Watermark written;
   private final UrgentCalls urgent = new UrgentCalls();
+  private final LiveBacklog live = new LiveBacklog();
   private final SlowStart slowStart;
   private boolean retriesGoNext;
+
+  /** Whether its last call was one that no request and no time-out waits for. */
+  private boolean isForCleaningUp;
 
   /**
    * Since when the backlog could have been read. If it were always due, a new owner would read all
@@ -103,7 +113,11 @@ final class CallLane implements Runner, Guarded {
       return (Chore) _ -> urgent.sendDue(turn.wallMillis(), this::sendAhead);
     }
     boolean hasRetry = outbox.hasDueRetry(nowMillis);
-    if (!(hasRetry || outbox.hasReady()) || !outbox.hasRoomForBacklog(true)) {
+    if (!outbox.hasReady()) {
+      live.forgetAll();
+    }
+    boolean hasReady = outbox.hasReady() && mayReadAhead();
+    if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
       backlogDueMillis = Lane.NEVER;
       return null;
     }
@@ -111,7 +125,7 @@ final class CallLane implements Runner, Guarded {
     if (backlogDueMillis > dueByMillis) {
       return null;
     }
-    boolean retries = hasRetry && (retriesGoNext || !outbox.hasReady());
+    boolean retries = hasRetry && (retriesGoNext || !hasReady);
     retriesGoNext = !retries;
     return retries ? (Chore) _ -> sendRetries() : (Chore) _ -> sendReady();
   }
@@ -130,9 +144,13 @@ final class CallLane implements Runner, Guarded {
   public void beforeCommit() {
     observeClock(turn.wallMillis());
     if (outbox.hasAdded()) {
+      caller.setTimeOutMillis(queues.timeOutMillis());
+      isForCleaningUp = queues.isCleaningUp();
       // An outage's time-outs go on firing after it. As new calls, theirs would double the load.
-      boolean joinsBacklog = queues.isCleaningUp() && destinationHasBacklog();
-      outbox.sendAddedWhile(joinsBacklog ? _ -> false : _ -> true, outbox::handOver);
+      boolean joinsBacklog =
+          isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
+      outbox.sendAddedWhile(
+          joinsBacklog ? _ -> false : _ -> true, outbox::handOver, call -> live.add(call.number()));
     }
   }
 
@@ -156,6 +174,13 @@ final class CallLane implements Runner, Guarded {
   @Override
   public long firstDoubtMillis() {
     return isRetired() ? Lane.NEVER : doubts.firstOf(turn.life().number()).madeAtMillis();
+  }
+
+  @Override
+  public void onTimedOut(ItemNumber call) {
+    if (!isForCleaningUp) {
+      live.onTimedOut(call);
+    }
   }
 
   @Override
@@ -305,6 +330,7 @@ final class CallLane implements Runner, Guarded {
     for (PendingCall call : calls) {
       if (awaits(call)) {
         outbox.putBack(call, call.stored().encode());
+        live.add(call.number());
         urgent.onFailed(call.number(), outbox.backoff(), turn.wallMillis());
       }
     }
@@ -371,9 +397,9 @@ final class CallLane implements Runner, Guarded {
     written.observe(nowMillis);
   }
 
-  private boolean destinationHasBacklog() {
+  private boolean destinationHas(Predicate<CallLane> test) {
     for (CallLane other : queues.runners(CallLane.class)) {
-      if (other.dispatcher == dispatcher && other.outbox.hasOlderReady()) {
+      if (other.dispatcher == dispatcher && test.test(other)) {
         return true;
       }
     }
@@ -414,10 +440,23 @@ final class CallLane implements Runner, Guarded {
     }
   }
 
+  /** Beside a backlog that can still beat its time-outs, another only trickles. */
+  private boolean mayReadAhead() {
+    int inHand = outbox.readyBacklogInHand();
+    if (!live.isOvertaken() && destinationHas(other -> other.live.isOvertaken())) {
+      return inHand < Outbox.PAGE_ROWS;
+    }
+    return live.isEmpty() || inHand < caller.backlogUnderWay() + READ_AHEAD;
+  }
+
   private void sendReady() {
-    outbox.sendReadyWhile(
-        () -> outbox.hasRoomForBacklog(false),
-        (number, value) -> handOver(readyCall(number, value)));
+    BooleanSupplier hasRoom = () -> outbox.hasRoomForBacklog(false);
+    BiConsumer<ItemNumber, byte[]> sender = (number, value) -> handOver(readyCall(number, value));
+    if (live.isOvertaken()) {
+      live.sendNewest((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
+    } else {
+      outbox.sendReadyWhile(hasRoom, sender.andThen((number, _) -> live.forgetThrough(number)));
+    }
   }
 
   /** A new owner cuts back-offs short, but not the waits that the service has asked for. */

@@ -31,6 +31,7 @@ final class CallQueue {
   void addInFlight(PendingCall call, int change) {
     inFlight += change;
     if (isBacklog) {
+      call.caller().addBacklogUnderWay(change);
       call.setInWindow(change > 0);
     }
   }

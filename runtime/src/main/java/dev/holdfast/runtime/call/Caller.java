@@ -1,12 +1,14 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Outlet;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Tenure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** One activation's lane of calls, as its {@link Dispatcher} sees it. For the calls' thread. */
 final class Caller {
@@ -20,7 +22,9 @@ final class Caller {
   private final BacklogWindow window = new BacklogWindow();
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
+  private final AtomicInteger backlogUnderWay = new AtomicInteger();
   private volatile boolean isBehind;
+  private volatile long timeOutMillis = Lane.NEVER;
 
   Caller(ObjectQueues queues, CallLane runner, String lane, Outlet outlet, Tenure tenure) {
     this.tenure = tenure;
@@ -75,19 +79,40 @@ final class Caller {
     underWay += change;
   }
 
+  /** For any thread. */
+  int backlogUnderWay() {
+    return backlogUnderWay.get();
+  }
+
+  void addBacklogUnderWay(int change) {
+    backlogUnderWay.addAndGet(change);
+  }
+
   /** Keeps an event for the next {@link #post}, and returns whether it is the first. */
   boolean keep(Event event) {
     unposted.add(event);
     return unposted.size() == 1;
   }
 
-  /** For any thread: returns whether a further call would wait too long for a connection. */
+  /** For any thread: returns whether a further call would wait too long for its attempt. */
   boolean isBehind() {
     return isBehind;
   }
 
   void setBehind(boolean behind) {
     isBehind = behind;
+  }
+
+  /** Returns the time that a timer has given to its latest call. */
+  long timeOutMillis() {
+    return timeOutMillis;
+  }
+
+  /** For the object's worker. */
+  void setTimeOutMillis(long millis) {
+    if (millis != timeOutMillis) {
+      timeOutMillis = millis;
+    }
   }
 
   void onCongestion(long nowNanos) {

@@ -1,8 +1,6 @@
 package dev.holdfast.runtime.call;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -30,9 +28,6 @@ final class KindQueues {
 
   /** What waits as the service recovers would be a standing queue ahead of every newer call. */
   private static final long REVIEW_NANOS_WHILE_DOWN = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /** A7: a caller whose new calls would take longer than this to leave is behind. */
-  private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * Callers that are behind take on no more, so their calls keep their places. Only a batch that
@@ -64,13 +59,17 @@ final class KindQueues {
   private final List<CallQueue> turns = List.of(newCalls, repeats, newCalls, stale);
 
   private final Permits permitsWhileDown;
-  private final List<Caller> behind = new ArrayList<>();
+  private final Pacing pacing = new Pacing(newCalls);
   private int turn;
   private long answerNanos;
   private long failuresInARow;
   private long answeredAtNanos;
   private long reviewedAtNanos;
   private boolean unanswered;
+
+  /** If not, the service may be back, and the calls made since then are no part of its outage. */
+  private boolean hasFailedSinceReview;
+
   private boolean wasDown;
   private long recoveredAtNanos;
 
@@ -114,8 +113,9 @@ final class KindQueues {
     answeredAtNanos = nowNanos;
   }
 
-  void onFailure(long nowNanos) {
+  void onFailure(long startedAtNanos, long nowNanos) {
     failuresInARow++;
+    hasFailedSinceReview |= startedAtNanos - reviewedAtNanos >= 0;
     unanswered = nowNanos - answeredAtNanos >= SILENCE_UNTIL_DOWN_NANOS;
   }
 
@@ -129,7 +129,7 @@ final class KindQueues {
   }
 
   boolean hasCallersBehind() {
-    return !behind.isEmpty();
+    return pacing.hasCallersBehind();
   }
 
   int inFlight() {
@@ -142,7 +142,7 @@ final class KindQueues {
         && repeats.isEmpty()
         && urgent.isEmpty()
         && stale.isEmpty()
-        && behind.isEmpty();
+        && !hasCallersBehind();
   }
 
   /**
@@ -150,13 +150,22 @@ final class KindQueues {
    * waiting the last time too.
    */
   void review(
-      BiConsumer<Caller, List<PendingCall>> giveBack, OptionalInt connections, long nowNanos) {
-    boolean isPaced = connections.isPresent() && isAnswering(nowNanos);
-    pace(isPaced ? (double) answerNanos / connections.getAsInt() : 0);
+      BiConsumer<Caller, List<PendingCall>> giveBack,
+      int capacity,
+      boolean hasFewConnections,
+      long nowNanos) {
+    boolean isPaced =
+        isAnswering(nowNanos)
+            && (hasFewConnections
+                || newCalls.callers().stream().anyMatch(it -> Pacing.appliesTo(it, false)));
+    pacing.review(isPaced ? (double) answerNanos / capacity : 0, hasFewConnections);
     long intervalNanos =
-        isDown() ? REVIEW_NANOS_WHILE_DOWN : isPaced ? REVIEW_NANOS_WHILE_PACED : REVIEW_NANOS;
+        isDown() && hasFailedSinceReview
+            ? REVIEW_NANOS_WHILE_DOWN
+            : isPaced ? REVIEW_NANOS_WHILE_PACED : REVIEW_NANOS;
     if (nowNanos - reviewedAtNanos >= intervalNanos) {
       reviewedAtNanos = nowNanos;
+      hasFailedSinceReview = false;
       newCalls.takeStale(giveBack);
       newCalls.purge();
     }
@@ -169,18 +178,6 @@ final class KindQueues {
   /** To refuse requests would not bring back a service that is down. */
   private boolean isAnswering(long nowNanos) {
     return !unanswered && nowNanos - answeredAtNanos < SILENCE_UNTIL_DOWN_NANOS + answerNanos;
-  }
-
-  /** Callers take turns, so each of a caller's calls waits for one of every other's. */
-  private void pace(double nanosPerCall) {
-    double roundNanos = nanosPerCall * newCalls.callers().size();
-    Predicate<Caller> isBehind = caller -> newCalls.countOf(caller) * roundNanos > WAIT_NANOS_MAX;
-    behind.forEach(caller -> caller.setBehind(isBehind.test(caller)));
-    behind.clear();
-    if (roundNanos > 0) {
-      newCalls.callers().stream().filter(isBehind).forEach(behind::add);
-      behind.forEach(caller -> caller.setBehind(true));
-    }
   }
 
   private boolean isCrowded(long nowNanos) {

@@ -3,7 +3,6 @@ package dev.holdfast.runtime.call;
 import dev.holdfast.runtime.queue.Outlet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -116,10 +115,14 @@ final class Slots {
     return null;
   }
 
-  /** Returns whether a call that has been answered leaves many of its caller's new ones waiting. */
+  /**
+   * Returns whether a call that has been answered leaves many of its caller's new ones waiting. A
+   * caller that is paced keeps such a queue on purpose, and must not be slowed twice.
+   */
   boolean isCongested(Slot slot) {
-    return slot.kind.newCalls.countOf(slot.call.caller())
-        > Math.max(CONGESTED_MIN, concurrency / CONGESTED_PART);
+    return !Pacing.appliesTo(slot.call.caller(), hasFewConnections())
+        && slot.kind.newCalls.countOf(slot.call.caller())
+            > Math.max(CONGESTED_MIN, concurrency / CONGESTED_PART);
   }
 
   void giveBack(Slot slot) {
@@ -128,8 +131,7 @@ final class Slots {
   }
 
   void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
-    var connections = hasFewConnections() ? OptionalInt.of(capacity) : OptionalInt.empty();
-    kinds.values().forEach(kind -> kind.review(giveBack, connections, nowNanos));
+    kinds.values().forEach(kind -> kind.review(giveBack, capacity, hasFewConnections(), nowNanos));
   }
 
   void purge() {

@@ -112,7 +112,9 @@ final class MessageLane implements Runner {
   public void beforeCommit() {
     if (outbox.hasAdded()) {
       outbox.sendAddedWhile(
-          added -> mayJoinFlight(added.envelope()), added -> handOver(added.envelope(), false));
+          added -> mayJoinFlight(added.envelope()),
+          added -> handOver(added.envelope(), false),
+          _ -> {});
     }
     long heavyItems = backlog.countIfHeavy(lane.items());
     if (heavyItems != reportedItems && !queues.isClosed()) {

@@ -28,6 +28,11 @@ public interface Guarded {
   /** Returns when this life made the first of its calls in doubt, or {@link Lane#NEVER}. */
   long firstDoubtMillis();
 
+  /**
+   * Hears that a timer fires which guards this call. The call may have ended, or be another lane's.
+   */
+  void onTimedOut(ItemNumber call);
+
   /** Has a call that blocks a timer sent sooner. */
   void hasten(ItemNumber call);
 

@@ -35,6 +35,11 @@ public record ItemNumber(long ownership, long count) implements Comparable<ItemN
     return out.number(ownership).number(count);
   }
 
+  /** Returns the lowest number that is higher. */
+  public ItemNumber next() {
+    return new ItemNumber(ownership, count + 1);
+  }
+
   /** Returns whether this number is higher than {@code other}. */
   public boolean isAfter(ItemNumber other) {
     return compareTo(other) > 0;

@@ -34,6 +34,7 @@ public final class ObjectQueues implements Companion {
   private int eventsInARow;
 
   private boolean isCleaningUp;
+  private long timeOutMillis = Lane.NEVER;
 
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
@@ -171,6 +172,19 @@ public final class ObjectQueues implements Companion {
     isCleaningUp = now;
   }
 
+  /**
+   * Returns the shortest time that this turn has given to calls which a timer names, or {@link
+   * Lane#NEVER}.
+   */
+  public long timeOutMillis() {
+    return timeOutMillis;
+  }
+
+  /** Notes a timer for {@link #timeOutMillis}. */
+  public void onTimeOutSet(long inMillis) {
+    timeOutMillis = Math.min(timeOutMillis, inMillis);
+  }
+
   /** Returns the runner of one of the object's lanes. */
   public Runner runnerOf(Lane lane) {
     for (Open it : open) {
@@ -246,6 +260,7 @@ public final class ObjectQueues implements Companion {
   @Override
   public void committed() {
     isCleaningUp = false;
+    timeOutMillis = Lane.NEVER;
     if (books.committed() && !isClosed()) {
       for (Open it : open) {
         it.updateTally();
@@ -256,6 +271,7 @@ public final class ObjectQueues implements Companion {
   @Override
   public void undone() {
     isCleaningUp = false;
+    timeOutMillis = Lane.NEVER;
     books.undone();
   }
 

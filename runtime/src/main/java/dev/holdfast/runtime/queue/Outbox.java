@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -92,8 +93,7 @@ public final class Outbox<T extends Outbox.Item> {
   private final HandedOver<T> readyInHand = new HandedOver<>();
   private final Map<ItemNumber, T> asideInHand = new HashMap<>();
 
-  /** The weight of the {@linkplain Item#isBacklog backlog} that is handed over. */
-  private long backlogBytes;
+  private int readyBacklogInHand;
 
   /** What this turn has added, and may hand over itself. */
   private final List<T> added = new ArrayList<>();
@@ -180,12 +180,19 @@ public final class Outbox<T extends Outbox.Item> {
     return ready.size() - readyInHand.size > added.size();
   }
 
-  /** As a turn ends: gives {@code sender} the items that it added, while they may go and fit. */
-  public void sendAddedWhile(Predicate<T> mayGo, Consumer<T> sender) {
-    for (int i = 0;
-        i < added.size() && link.hasRoom(-backlogBytes) && mayGo.test(added.get(i));
-        i++) {
-      sender.accept(added.get(i));
+  /**
+   * As a turn ends: gives {@code sender} the items that it added, while they may go and fit, and
+   * tells {@code onKept} of the rest.
+   */
+  public void sendAddedWhile(Predicate<T> mayGo, Consumer<T> sender, Consumer<T> onKept) {
+    int next = 0;
+    while (next < added.size()
+        && link.hasRoom(-link.share.backlogBytes())
+        && mayGo.test(added.get(next))) {
+      sender.accept(added.get(next++));
+    }
+    while (next < added.size()) {
+      onKept.accept(added.get(next++));
     }
     listAdded();
     added.clear();
@@ -210,6 +217,32 @@ public final class Outbox<T extends Outbox.Item> {
           }
           return fits;
         });
+  }
+
+  /**
+   * As {@link #sendReadyWhile}, for the items from one number through another. Returns the number
+   * from which to go on, if any may be left.
+   */
+  public Optional<ItemNumber> sendReadyBetween(
+      ItemNumber first,
+      ItemNumber last,
+      BooleanSupplier hasRoom,
+      BiConsumer<ItemNumber, byte[]> sender) {
+    ItemNumber number = last;
+    for (Index.Row row : ready.scan(first.toKey(), last.next().toKey(), PAGE_ROWS)) {
+      number = ItemNumber.read(new Decoder(row.key().bytes()));
+      if (!hasRoom.getAsBoolean()) {
+        return Optional.of(number);
+      } else if (readyInHand.find(number) == null) {
+        sender.accept(number, row.value());
+      }
+    }
+    return number.equals(last) ? Optional.empty() : Optional.of(number.next());
+  }
+
+  /** Returns how many ready items have been read back, and are handed over. */
+  public int readyBacklogInHand() {
+    return readyBacklogInHand;
   }
 
   /** Returns whether any ready item has yet to be handed over. */
@@ -239,7 +272,7 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** Returns whether the outlet has any room, within the object's share or not. */
   public boolean hasRoomInReserve() {
-    return link.outlet.status() == Outlet.Status.OPEN && link.outlet.hasRoomAfter(0);
+    return link.outlet.hasAnyRoom();
   }
 
   /** Returns whether the outlet has so much room that it is worth reading rows. */
@@ -252,7 +285,9 @@ public final class Outbox<T extends Outbox.Item> {
    * its own, so that it and the new items cannot starve each other.
    */
   public boolean hasRoomForBacklog(boolean page) {
-    return link.hasRoom(backlogBytes - link.share.heldBytes() + (page ? slackOf(backlogBytes) : 0));
+    long backlogBytes = link.share.backlogBytes();
+    return link.outlet.hasRoomAfter(0)
+        && link.hasRoom(backlogBytes - link.share.heldBytes() + (page ? slackOf(backlogBytes) : 0));
   }
 
   /** Sends an item through the gate to the outlet, whether that has room or not. */
@@ -359,8 +394,9 @@ public final class Outbox<T extends Outbox.Item> {
   private void charge(Item item, boolean isHandedOver) {
     item.isHandedOver = isHandedOver;
     int change = isHandedOver ? item.weightBytes : -item.weightBytes;
-    backlogBytes += item.isBacklog ? change : 0;
-    link.share.add(change);
+
+    readyBacklogInHand += item.isBacklog && !item.isAside ? Integer.signum(change) : 0;
+    link.share.add(change, item.isBacklog);
   }
 
   private static long slackOf(long heldBytes) {

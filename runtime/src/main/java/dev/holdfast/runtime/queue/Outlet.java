@@ -7,13 +7,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * objects have handed over to it. All else waits on disk. Any thread may use it.
  *
  * <p>No outlet may hold more than it leaves free of the node's room, and no object more than it
- * leaves free of the outlet's. A reserve is kept for objects that have waited their turn.
+ * leaves free of the outlet's. A reserve is kept for objects that have waited their turn, and all
+ * backlogs together leave a part to new items.
  */
 public final class Outlet {
   /** Timers hand nothing over, so theirs always has room. */
   public static final Outlet TIMERS = of("#timers", Long.MAX_VALUE);
 
   private static final int RESERVED_PART = 16;
+  private static final int NEW_ITEMS_PART = 4;
   private static final int CROWDED_PART = 5;
 
   /** An activation cannot be evicted while it has items handed over. */
@@ -40,6 +42,7 @@ public final class Outlet {
   private final long activationBytes;
   private final AtomicLong nodeFreeBytes;
   private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong allBacklogsBytes = new AtomicLong();
 
   /**
    * Makes an outlet that holds nothing.
@@ -82,7 +85,17 @@ public final class Outlet {
 
   /** Returns whether to wake one more object that waits for room, when so many are on their way. */
   boolean hasRoomAfter(int objects) {
-    return status != Status.UNKNOWN && freeBytes() > objects * activationBytes;
+    return status != Status.UNKNOWN && freeBytesForBacklogs() > objects * activationBytes;
+  }
+
+  boolean hasAnyRoom() {
+    return status == Status.OPEN && freeBytes() > 0;
+  }
+
+  private long freeBytesForBacklogs() {
+    long free = freeBytes();
+    long all = free + bytes.get();
+    return Math.min(free, all - all / NEW_ITEMS_PART - allBacklogsBytes.get());
   }
 
   private long freeBytes() {
@@ -94,6 +107,9 @@ public final class Outlet {
    */
   final class Share {
     private long heldBytes;
+
+    /** The part of that which is a backlog. */
+    private long backlogBytes;
 
     /** What the outlet counts: what is held, or a little more. */
     private long roundedBytes;
@@ -113,7 +129,14 @@ public final class Outlet {
       return heldBytes;
     }
 
-    void add(long change) {
+    long backlogBytes() {
+      return backlogBytes;
+    }
+
+    void add(long change, boolean isBacklog) {
+      if (isBacklog) {
+        addBacklog(change);
+      }
       heldBytes += change;
       long slackBytes = heldBytes < EXACT_BYTES_MAX ? 0 : heldBytes / SLACK_PART;
       if (heldBytes > roundedBytes || heldBytes + 2 * slackBytes < roundedBytes) {
@@ -122,18 +145,24 @@ public final class Outlet {
     }
 
     synchronized void close() {
-      charge(-chargedBytes());
+      charge(-chargedBytes(roundedBytes));
+      allBacklogsBytes.addAndGet(-chargedBytes(backlogBytes));
       closed = true;
     }
 
     private synchronized void round(long newBytes) {
-      long before = chargedBytes();
+      long before = chargedBytes(roundedBytes);
       roundedBytes = newBytes;
-      charge(chargedBytes() - before);
+      charge(chargedBytes(roundedBytes) - before);
     }
 
-    private long chargedBytes() {
-      return closed || roundedBytes == 0 ? 0 : activationBytes + roundedBytes;
+    private synchronized void addBacklog(long change) {
+      allBacklogsBytes.addAndGet(chargedBytes(backlogBytes + change) - chargedBytes(backlogBytes));
+      backlogBytes += change;
+    }
+
+    private long chargedBytes(long itemBytes) {
+      return closed || itemBytes == 0 ? 0 : activationBytes + itemBytes;
     }
 
     private void charge(long change) {

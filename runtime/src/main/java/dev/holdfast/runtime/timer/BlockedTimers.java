@@ -49,8 +49,9 @@ final class BlockedTimers {
 
   /** Files a timer that has just left the schedule, or returns false if it may fire. */
   boolean addIfInDoubt(Schedule.Entry timer) {
+    Guards guards = Guards.of(timer);
     Optional<Schedule.Entry> filed =
-        switch (Guards.of(timer)) {
+        switch (guards) {
           case Guards.MadeBy(long millis, ItemNumber likeliest) when awaitsCallsMadeBy(millis) -> {
             var _ = awaits(likeliest);
             yield Optional.of(timer.in(Lane.Table.BLOCKED_BY_TIME, Index.START.number(millis)));
@@ -59,7 +60,9 @@ final class BlockedTimers {
           case Guards.Named(List<ItemNumber> calls) ->
               calls.stream().filter(this::awaits).findFirst().map(call -> under(call, timer));
         };
-    filed.ifPresent(schedule::add);
+    filed.ifPresentOrElse(
+        schedule::add,
+        () -> queues.runners(Guarded.class).forEach(it -> it.onTimedOut(guards.likeliest())));
     return filed.isPresent();
   }
 

@@ -37,6 +37,11 @@ sealed interface Guards {
       }
       return new Named(numbers);
     }
+
+    @Override
+    public ItemNumber likeliest() {
+      return calls.isEmpty() ? ItemNumber.NONE : calls.getLast();
+    }
   }
 
   /** The first number is 0 before a time, and otherwise one more than the calls that follow. */
@@ -60,6 +65,9 @@ sealed interface Guards {
       case Named(List<ItemNumber> calls) -> calls.stream().anyMatch(lane::mayBeUnderWay);
     };
   }
+
+  /** Returns the call that was most likely made along with the timer. */
+  ItemNumber likeliest();
 
   default byte[] encode() {
     var out = new Encoder(24);

@@ -143,6 +143,9 @@ final class TimerLane implements Runner, Guarded.Listener {
     Schedule.Entry old = schedule.find(name);
     Guards guards = named != null ? named : guardsAfter(old, dueMillis);
     queues.setCleaningUp(false);
+    if (named != null && !named.calls().isEmpty()) {
+      queues.onTimeOutSet(dueMillis - turn.wallMillis());
+    }
     turn.state().beginChange();
     if (old != null) {
       remove(old);
