@@ -29,6 +29,11 @@ record Flight(
     return !isClosed && messages < messagesMax && bytes < BYTES_MAX;
   }
 
+  /** Returns whether it should be filled up from its receiver's queue. */
+  boolean runsLow(int messagesMax) {
+    return isClosed && !hasFailure && messages <= messagesMax / 2 && bytes < BYTES_MAX / 2;
+  }
+
   Flight with(Outgoing message) {
     long more = bytes + message.weightBytes();
     return new Flight(messages + 1, more, message.number(), isClosed, hasSuccess, hasFailure);

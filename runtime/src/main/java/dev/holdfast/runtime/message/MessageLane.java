@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * has lost messages to an accepted loss (D4) is not asked to wait for them again.
  */
 final class MessageLane implements Runner {
-  private static final int FLIGHT_MESSAGES_MAX = 256;
 
   /** A few hundred slow receivers could otherwise take all of the outlet's room. */
   private static final int CROWDED_FLIGHT_MESSAGES_MAX = 16;
@@ -52,6 +51,7 @@ final class MessageLane implements Runner {
   private final ReceiverQueues aside;
   private final LoopBrake brake;
   private final Map<ObjectAddress, Flight> flights = new HashMap<>();
+  private final FlightSizes sizes = new FlightSizes();
 
   /** The weight of the messages that are set aside and handed over. */
   private long asideBytes;
@@ -137,7 +137,9 @@ final class MessageLane implements Runner {
   /** E8, for the oldest ready message: it may pass none that is set aside. */
   private boolean mayJoinFlight(Envelope message) {
     Flight flight = flightTo(message.receiver());
-    return flight.isEmpty() ? !aside.has(message.receiver()) : flight.takesMore(flightMax());
+    return flight.isEmpty()
+        ? !aside.has(message.receiver())
+        : flight.takesMore(flightMax(message.receiver()));
   }
 
   private void sendAside() {
@@ -147,12 +149,32 @@ final class MessageLane implements Runner {
 
   /** Begins a flight from a queue, or ends an empty queue. Returns false if it can do neither. */
   private boolean serve(Schedule.Entry queue) {
-    ReceiverQueues.Page page = aside.read(queue, queue.failures() == 0 ? flightMax() : 1);
-    List<Envelope> messages = page.messages();
-    if (messages.isEmpty()) {
+    ObjectAddress receiver = ReceiverQueues.receiverOf(queue);
+    ReceiverQueues.Page page = aside.read(queue, queue.failures() == 0 ? flightMax(receiver) : 1);
+    if (page.messages().isEmpty()) {
       outbox.schedule().remove(queue);
       return true;
     }
+    boolean hasBegun = send(receiver, page);
+    if (hasBegun) {
+      outbox.schedule().take(queue);
+    }
+    return hasBegun;
+  }
+
+  /** A receiver that is behind would otherwise idle for a round trip after each flight. */
+  private void topUp(ObjectAddress receiver) {
+    Flight flight = flightTo(receiver);
+    int size = flightMax(receiver);
+    // A flight that never landed would keep its room from other receivers.
+    if (!flight.isEmpty() && flight.runsLow(size) && !outlet.isCrowded()) {
+      send(receiver, aside.readAfter(receiver, flight.last(), size - flight.messages()));
+    }
+  }
+
+  /** Adds a queue's next messages to its flight, and returns whether any could go. */
+  private boolean send(ObjectAddress receiver, ReceiverQueues.Page page) {
+    List<Envelope> messages = page.messages();
     int sent = 0;
     // E8: what an earlier activation had in flight is ready again, and may be older than these.
     while (sent < messages.size()
@@ -160,16 +182,11 @@ final class MessageLane implements Runner {
         && !outbox.mayHaveReadyBefore(messages.get(sent).number())) {
       handOver(messages.get(sent++), true);
     }
-    if (sent == 0) {
-      return false;
-    }
-    outbox.schedule().take(queue);
     if (sent < messages.size() || page.hasMore()) {
-      ObjectAddress receiver = ReceiverQueues.receiverOf(queue);
       Flight flight = flightTo(receiver);
       setFlight(receiver, flight, flight.closed());
     }
-    return true;
+    return sent > 0;
   }
 
   private void handOver(Envelope message, boolean isAside) {
@@ -199,6 +216,12 @@ final class MessageLane implements Runner {
           "a message that is not in flight has an outcome");
     }
     outcomes.forEach(it -> finish(it.attempt(), it.isAccepted()));
+    if (!outbox.schedule().isEmpty()) {
+      outcomes.stream()
+          .map(it -> it.attempt().envelope().receiver())
+          .distinct()
+          .forEach(this::topUp);
+    }
   }
 
   private void finish(Outgoing attempt, boolean isAccepted) {
@@ -207,6 +230,7 @@ final class MessageLane implements Runner {
     if (isAccepted) {
       outbox.remove(attempt, attempt.isAside() ? Index.START.address(receiver) : Index.START);
       brake.onAccepted(message);
+      sizes.onAccepted(receiver);
     } else if (attempt.isAside()) {
       outbox.takeBack(attempt.number());
     } else {
@@ -219,12 +243,16 @@ final class MessageLane implements Runner {
     Flight flight = isAccepted ? before.afterAccepting(attempt) : before.afterFailing(attempt);
     setFlight(receiver, before, flight);
     if (flight.isEmpty()) {
+      if (flight.hasSuccess() && flight.hasFailure()) {
+        sizes.onPartlyTaken(receiver);
+      }
       aside.onLanded(receiver, flight);
     }
   }
 
-  private int flightMax() {
-    return outlet.isCrowded() ? CROWDED_FLIGHT_MESSAGES_MAX : FLIGHT_MESSAGES_MAX;
+  private int flightMax(ObjectAddress receiver) {
+    int size = sizes.of(receiver);
+    return outlet.isCrowded() ? Math.min(size, CROWDED_FLIGHT_MESSAGES_MAX) : size;
   }
 
   private boolean hasRoomAside() {

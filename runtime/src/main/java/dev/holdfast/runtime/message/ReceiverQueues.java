@@ -63,17 +63,26 @@ final class ReceiverQueues {
 
   /** Reads up to {@code limit} of a queue's oldest messages. */
   Page read(Schedule.Entry queue, int limit) {
-    List<Index.Row> found = scan(queue, limit);
+    return pageOf(queue.name(), scan(queue, limit), limit);
+  }
+
+  /** As {@link #read}, for the messages behind one of a given number. */
+  Page readAfter(ObjectAddress receiver, ItemNumber number, int limit) {
+    Key name = Index.START.address(receiver);
+    return pageOf(name, rows.scan(name.then(number.next().toKey()), name.end(), limit), limit);
+  }
+
+  private Page pageOf(Key name, List<Index.Row> found, int limit) {
     var messages = new ArrayList<Envelope>(found.size());
     for (Index.Row row : found) {
-      ItemNumber number = ItemNumber.read(row.key().after(queue.name()));
+      ItemNumber number = ItemNumber.read(row.key().after(name));
       messages.add(Outgoing.decode(turn.address(), number, row.value()));
     }
     // A scan also ends early if its rows are large.
     boolean hasMore =
         found.size() == limit
             || (!found.isEmpty()
-                && !rows.scan(found.getLast().key().successor(), queue.name().end(), 1).isEmpty());
+                && !rows.scan(found.getLast().key().successor(), name.end(), 1).isEmpty());
     return new Page(messages, hasMore);
   }
 
@@ -87,7 +96,8 @@ final class ReceiverQueues {
     if (first.isEmpty()) {
       schedule.remove(queue);
     } else {
-      int failures = (flight.hasSuccess() ? 0 : queue.failures()) + (flight.hasFailure() ? 1 : 0);
+      // A receiver that took some is only behind, and would idle through a back-off.
+      int failures = flight.hasSuccess() ? 0 : queue.failures() + 1;
       byte[] floor = first.getFirst().key().bytesAfter(queue.name());
       schedule.replace(queue, entryFor(queue.name(), failures, floor));
     }

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -74,6 +75,28 @@ class WorkersTest {
     }
 
     innocent.await();
+  }
+
+  @Test
+  void tasksThatBlockTooBrieflyToBeStuckLeaveTheirCoresToOthers() {
+    var blocked = new CopyOnWriteArrayList<Thread>();
+    for (int i = 0; i < 2; i++) {
+      start(() -> {
+        blocked.add(Thread.currentThread());
+        testIsOver.join();
+      });
+    }
+    await()
+        .until(() ->
+            testIsOver.getNumberOfDependents() == 2
+                && blocked.stream().allMatch(it -> it.getState() == Thread.State.WAITING));
+    start(ends::release);
+
+    workers.inspect();
+
+    assertThat(workers.stuck()).isZero();
+    assertThat(workers.threads()).isEqualTo(3);
+    ends.acquireUninterruptibly();
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class Mail implements Application {
       new Question<>(TYPE, "question", Letter.class, Letter.class);
 
   private long lastSerial;
+  private long lastReceived;
   private String failing = "";
 
   /**
@@ -48,6 +49,11 @@ public final class Mail implements Application {
   /** Every message that is made from now on has a higher serial number. */
   public long lastSerial() {
     return lastSerial;
+  }
+
+  /** The serial number of the message that was handled last. */
+  public long lastReceived() {
+    return lastReceived;
   }
 
   /** Makes one mailbox throw at every message, so that they are parked, or none if it is empty. */
@@ -102,6 +108,7 @@ public final class Mail implements Application {
         throw new IllegalStateException("this mailbox is failing");
       }
       received.put(lines.next(), letter);
+      lastReceived = letter.serial();
     }
   }
 

@@ -37,7 +37,13 @@ public final class Correspondents {
 
   /** Asks one node, once, to have a mailbox send a note. */
   public Errand sendNote(Machine node, String from, String to) {
-    var request = new Internet.Request("POST", "/mailboxes/" + from + "/notes/" + to, "", null);
+    return sendNotes(node, from, to, 1);
+  }
+
+  public Errand sendNotes(Machine node, String from, String to, int count) {
+    var request =
+        new Internet.Request(
+            "POST", "/mailboxes/%s/notes/%s?count=%d".formatted(from, to, count), "", null);
     return new Errand(internet, request, _ -> true, _ -> {}).sendTo(node);
   }
 
