@@ -69,6 +69,7 @@ public final class Provider implements Outside {
   private final long delayNanos;
   private final Map<String, Call> callsByKey = new HashMap<>();
   private final Map<Subject, String> keys = new HashMap<>();
+  private final Map<Subject, Long> cameAt = new HashMap<>();
   private final Map<Subject, Long> answeredAt = new HashMap<>();
   private final Map<Subject, Long> garbledAt = new HashMap<>();
   private final Map<String, Long> decidedVersions = new HashMap<>();
@@ -123,6 +124,11 @@ public final class Provider implements Outside {
         Objects.requireNonNull(keys.get(subject)),
         answeredAt.getOrDefault(subject, NEVER),
         garbledAt.getOrDefault(subject, NEVER));
+  }
+
+  /** When a hold's charge first came, or {@link #NEVER}. */
+  public long chargedAt(String show, String hold) {
+    return cameAt.getOrDefault(new Subject("/charges", show, hold), NEVER);
   }
 
   public boolean hasCharged(String show, String hold) {
@@ -252,6 +258,7 @@ public final class Provider implements Outside {
       CHARGED_ONCE.check(
           earlier.equals(call), () -> key + " is the key of " + earlier + " and " + call);
     }
+    cameAt.putIfAbsent(call.subject(), scheduler.now());
     String otherKey = keys.putIfAbsent(call.subject(), key);
     CHARGED_ONCE.check(
         otherKey == null || otherKey.equals(key),

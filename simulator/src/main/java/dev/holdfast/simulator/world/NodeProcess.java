@@ -221,7 +221,7 @@ public final class NodeProcess {
         workers,
         clock,
         dice.generator(),
-        calls,
+        new CappedCalls(calls, cluster.connectionCap(), loop),
         Reporter.metrics(cluster, machine),
         TimeLimit.NONE,
         () -> false,
