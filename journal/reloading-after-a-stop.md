@@ -64,7 +64,7 @@ The table counts their successful writes. Every counter that they were told was 
 - The limits on memory now hold under a lock or a `catch` too. A refresh that buffers a quarter of the heap within an authenticator [used to finish](bugs/a-refresh-that-fitted-got-an-error.md), and now fails its request. Until its last doubling it looks just like a buffer that never ends, which used to end the node.
   Its old list is not served in silence, as it was in that bug, because the load that holds the list is gone.
 - A call that blocks under a lock keeps other calls out for half a minute, where the interrupt freed them after two seconds.
-- `define` runs more than once, and static fields start anew. The first load's stay in memory.
+- `define` runs more than once, and static fields start anew.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # An object that leaked in its own fields killed every owner
 
-**Fixed for an object's own fields, and open for static ones.** When the heap has all but run out, the node drops every instance and goes on.
+**Fixed for an object's own fields, and narrowed for static ones.** When the heap has all but run out, the node drops every instance and goes on.
 
 **How it showed.** A timer added a megabyte to a list in each of its quick turns, and killed owner after owner. No turn was slow, so quarantine saw nothing.
 
@@ -25,3 +25,12 @@ With shortages never reported, both of `FullHeapIT`'s tests of a leak failed, ea
 **Why the rest stays open.** A handler may rely on whatever a static field holds, so clearing one could give wrong answers. Only the end of the process frees it safely, and the object then leaks at its next owner.
 To stop the object instead, a node must know whose turns added what is *kept*, and the JVM tells only what a thread has *allocated*. A leaking object and one that makes as much garbage look the same, so a guess would stop correct objects. This was reasoned, and not tried.
 [An attempt at the neighbouring bug](086-an-innocent-object-was-quarantined.md) did show that even what a turn's thread has allocated can leave out all that the turn keeps.
+
+## Reloading frees static fields
+
+Nobody need be blamed for those either. When about three quarters of a heap that was half empty survive collections, the node reloads the application (`LeakWatch`).
+That alone would not do, because the node kept its first load for its routes. It now keeps the routes without their code (`Router.withoutCode`), so the first load is freed like any other.
+
+- **Test.** `FullHeapIT.norDoesOneThatKeepsItInAStaticField` leaks twice the heap.
+- **Cost.** A full collection, at most every two seconds, while the old generation is that full. A correct application that fills the heap so far is reloaded once, and needs room for a second `define`.
+- **Left.** A leak that takes the last quarter of the heap before the reload has ended, one into the JDK's static fields, and a load that the application's own threads keep. `UncontainedTest` still imitates those.

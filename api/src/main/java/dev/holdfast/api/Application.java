@@ -7,9 +7,9 @@ package dev.holdfast.api;
  * {@code META-INF/services/dev.holdfast.api.Application}.
  *
  * <p>A node loads the jar afresh, with new static fields and a new instance of this class, before
- * it stops code that never returns or fills the heap, and after a stack overflow. So an application
- * that starts threads or opens connections should also be {@link AutoCloseable}. The old instance
- * is closed once the new one serves.
+ * it stops code that never returns or fills the heap, after a stack overflow, and when the heap
+ * stays nearly full. So an application that starts threads or opens connections should also be
+ * {@link AutoCloseable}. The old instance is closed once the new one serves.
  */
 @FunctionalInterface
 public interface Application {

@@ -6,11 +6,13 @@ import static dev.holdfast.faults.it.Site.insist;
 import static dev.holdfast.faults.it.Site.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.faults.Time;
 import dev.holdfast.faults.cluster.Node;
 import dev.holdfast.faults.http.Call;
 import dev.holdfast.faults.mistakes.Mistakes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -74,6 +76,19 @@ class FullHeapIT {
     }
 
     assertThat(site.cluster.nodes()).allMatch(Node::isRunning);
+  }
+
+  /** It leaks twice the heap, at up to 10 MB a second. */
+  @Test
+  @Order(2)
+  void norDoesOneThatKeepsItInAStaticField() {
+    for (int i = 0; i < 500; i++) {
+      expect(204, insist(door, order("shared", "static")));
+      Time.sleep(Duration.ofMillis(100));
+    }
+
+    assertThat(site.cluster.nodes()).allMatch(Node::isRunning);
+    assertThat(read(door, "/things/shared").body()).isEqualTo("500");
   }
 
   @Test

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +41,8 @@ public final class Mistakes implements Application {
   private static volatile byte[] garbage = {};
 
   private static volatile boolean halfChanged;
+
+  private static final Queue<byte[]> NEVER_EMPTIED = new ConcurrentLinkedQueue<>();
 
   @Override
   public void define(Definition app) {
@@ -80,6 +84,12 @@ public final class Mistakes implements Application {
       case "hoard" -> {
         var hoard = new ArrayList<byte[]>();
         while (hoard.add(new byte[1 << 20])) {}
+      }
+      case "static" -> {
+        for (int i = 0; i < 64; i++) {
+          NEVER_EMPTIED.add(new byte[16 << 10]);
+        }
+        return String.valueOf(NEVER_EMPTIED.size());
       }
       case "append" -> {
         var text = new StringBuilder();

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** All that an application has declared. Immutable, so any thread may use it. */
 public final class Blueprint {
   private final Map<String, Function<Context, ?>> constructors;
+  private final Set<String> types;
   private final Map<String, Destination> destinations;
   private final Set<String> retired;
   private final List<StateMove> moves;
@@ -39,6 +41,7 @@ public final class Blueprint {
 
   private Blueprint(Declarations declared, ClassLoader classLoader, long build) {
     constructors = new TreeMap<>(declared.constructors);
+    types = new TreeSet<>(constructors.keySet());
     destinations = new TreeMap<>(declared.destinations);
     retired = Set.copyOf(declared.retired);
     moves = List.copyOf(declared.moves);
@@ -59,15 +62,18 @@ public final class Blueprint {
       @Nullable Supplier<Blueprint> newest,
       LongSupplier build) {
     this.newest = newest;
-    constructors = original.constructors;
+    // One that follows reloads must not keep the first load, and all that its static fields hold.
+    boolean follows = newest != null;
+    types = original.types;
+    constructors = follows ? Map.of() : original.constructors;
     this.destinations = destinations;
     retired = original.retired;
     moves = original.moves;
-    router = original.router;
-    rehearsal = original.rehearsal;
+    router = follows ? original.router.withoutCode() : original.router;
+    rehearsal = follows ? null : original.rehearsal;
     this.doorkeeper = doorkeeper;
     this.checkedState = checkedState;
-    classLoader = original.classLoader;
+    classLoader = follows ? Application.class.getClassLoader() : original.classLoader;
     this.build = build;
   }
 
@@ -150,7 +156,7 @@ public final class Blueprint {
 
   /** Returns the application's sample traffic, if it has any. */
   public Optional<Rehearsal> rehearsal() {
-    return Optional.ofNullable(rehearsal);
+    return Optional.ofNullable(newest().rehearsal);
   }
 
   /** Returns who checks the callers, unless the application is open to anybody. */
@@ -165,22 +171,24 @@ public final class Blueprint {
 
   /** Returns the loader of the application's classes. */
   public ClassLoader classLoader() {
-    return classLoader;
+    return newest().classLoader;
   }
 
-  /** Returns the application's routes and assets. */
+  /**
+   * Returns the application's routes and assets. Only {@link #newest} is sure to have their code.
+   */
   public Router router() {
     return router;
   }
 
   /** Returns whether the application has a type of object called {@code name}. */
   public boolean hasType(String name) {
-    return constructors.containsKey(name);
+    return types.contains(name);
   }
 
   /** Returns the names of the application's types of object, in order. */
   public List<String> types() {
-    return List.copyOf(constructors.keySet());
+    return List.copyOf(types);
   }
 
   /** Returns the names that the application says it has given up. */
@@ -205,7 +213,7 @@ public final class Blueprint {
 
   /** Runs the constructor of a type. */
   public Object construct(String type, Context context) {
-    Function<Context, ?> constructor = constructors.get(type);
+    Function<Context, ?> constructor = newest().constructors.get(type);
     if (constructor == null) {
       throw new IllegalArgumentException("the application has no type called " + type);
     }

@@ -4,19 +4,29 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What answers at a method and a path. */
 sealed interface Endpoint {
+  /** Returns what routing needs of it, which keeps none of the application's classes in memory. */
+  default Endpoint withoutCode() {
+    return switch (this) {
+      case Route it -> new Route(it.type, null, it.wanted, it.opensSocket);
+      case Watch it -> new Watch(it.type, it.name, null);
+      default -> this;
+    };
+  }
+
   /** A route to an object of a type. The handler is given an instance of that type's class. */
   record Route(
       String type,
-      BiFunction<Object, Request, Reply> handler,
+      @Nullable BiFunction<Object, Request, Reply> handler,
       WantedDetails wanted,
       boolean opensSocket)
       implements Endpoint {}
 
   /** A feed of an object of a type. */
-  record Watch(String type, Feed<?, ?> feed) implements Endpoint {}
+  record Watch(String type, String name, @Nullable Feed<?, ?> feed) implements Endpoint {}
 
   /** The ids of a type's objects. */
   record Listing(String type) implements Endpoint {}

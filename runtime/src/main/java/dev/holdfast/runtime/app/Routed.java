@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.app;
 
-import dev.holdfast.api.Feed;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
@@ -18,7 +17,7 @@ public sealed interface Routed {
   }
 
   /** The client watches a feed. */
-  record ToFeed(ObjectAddress object, Feed<?, ?> feed) implements Upgrade {}
+  record ToFeed(ObjectAddress object, String feed) implements Upgrade {}
 
   /** The client talks with the object, if that accepts it. */
   record ToSocket(ObjectRequest handshake) implements Upgrade {

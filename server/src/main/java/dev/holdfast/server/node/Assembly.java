@@ -1,6 +1,7 @@
 package dev.holdfast.server.node;
 
 import com.sun.management.ThreadMXBean;
+import dev.holdfast.api.Application;
 import dev.holdfast.coordinator.Applicant;
 import dev.holdfast.coordinator.Membership;
 import dev.holdfast.host.log.Halt;
@@ -119,7 +120,11 @@ final class Assembly {
     instruments = new Instruments(metrics);
     workers =
         new Workers(
-            TURN_THREADS, TURNS_MAX, blueprint.classLoader(), loop::isCurrent, loop::lingerNanos);
+            TURN_THREADS,
+            TURNS_MAX,
+            Application.class.getClassLoader(),
+            loop::isCurrent,
+            loop::lingerNanos);
   }
 
   Loop loop() {

@@ -1,7 +1,6 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.api.Application;
-import dev.holdfast.api.Authenticator;
 import dev.holdfast.api.Destination;
 import dev.holdfast.host.thread.Errands;
 import dev.holdfast.runtime.app.Blueprint;
@@ -41,6 +40,8 @@ public final class Reloader implements AutoCloseable {
   /** Each load serves at least this long, and at least as long as it took to make. */
   private static final Duration SERVICE_MIN = Duration.ofSeconds(1);
 
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
   /** Nothing waits for the reload after a handler's or a feed's overflow, so it can be rare. */
   private static final Duration BETWEEN_OVERFLOW_RELOADS = Duration.ofMinutes(1);
 
@@ -68,8 +69,11 @@ public final class Reloader implements AutoCloseable {
   private final AtomicReference<@Nullable Map<String, String>> nextSettings =
       new AtomicReference<>();
   private final String digest;
+
+  /** What the first load declared, without its code. */
   private final Blueprint first;
-  private final Authenticator authenticator = new SoundAuthenticator(this::enterNewest);
+
+  private final LeakWatch leaks = new LeakWatch();
   private final Thread thread;
   private final Set<ApplicationLoader> lingering = Collections.newSetFromMap(new WeakHashMap<>());
   private volatile Load newest;
@@ -87,17 +91,19 @@ public final class Reloader implements AutoCloseable {
       String digest) {
     this.finder = finder;
     this.digest = digest;
-    first = Blueprint.of(application, settings, digest);
-    newest = new Load(loader, application, first, settings);
+    newest = new Load(loader, application, Blueprint.of(application, settings, digest), settings);
+    first =
+        newest
+            .blueprint
+            .withReloads(() -> enterNewest().blueprint, new SoundAuthenticator(this::enterNewest))
+            .withBuild(() -> newest.blueprint.build());
     int overflows = Guard.overflows();
     thread = Thread.ofPlatform().daemon().name("reload").start(() -> run(overflows));
   }
 
   /** Returns the application, whose authenticator and {@link Blueprint#newest} follow reloads. */
   public Blueprint blueprint() {
-    return first
-        .withReloads(() -> enterNewest().blueprint, authenticator)
-        .withBuild(() -> newest.blueprint.build());
+    return first;
   }
 
   /** Reloads within a few seconds. A setting that the application refuses keeps its old value. */
@@ -126,8 +132,13 @@ public final class Reloader implements AutoCloseable {
         Map<String, String> changed = nextSettings.getAndSet(null);
         if (changed != null) {
           adopt(changed);
-        } else if (newest.loader.awaitStop(SERVICE_MIN)) {
+        } else if (newest.loader.awaitStop(BETWEEN_LOOKS)) {
           tryToReload("some of its code must be stopped", LINGERING_MAX, newest.settings);
+        } else if (leaks.hasHeapFilled()) {
+          tryToReload(
+              "the heap has filled. Does a static field keep growing?",
+              LINGERING_MAX,
+              newest.settings);
         } else if (Guard.overflows() != overflows && System.nanoTime() - overflowDueNanos >= 0) {
           overflows = Guard.overflows();
           overflowDueNanos = System.nanoTime() + BETWEEN_OVERFLOW_RELOADS.toNanos();

@@ -20,7 +20,7 @@ final class StoppableThread extends CheckedThread {
    * Just above the sum of the shares in {@link dev.holdfast.server.process.HeapBudget}, and the
    * reserve.
    */
-  private static final long KEPT_BYTES_MAX = HEAP_BYTES / 32 * 22 + HeapReserve.BYTES;
+  static final long KEPT_BYTES_MAX = HEAP_BYTES / 32 * 22 + HeapReserve.BYTES;
 
   /** Most of a heap's use may be garbage, so above this a collection has to tell. */
   private static final long USED_BYTES_MAX = HEAP_BYTES / 32 * 25;
@@ -201,7 +201,7 @@ final class StoppableThread extends CheckedThread {
   }
 
   /** The heap as a whole also holds the garbage that was made while the collector ran. */
-  private static long keptBytes() {
+  static long keptBytes() {
     return ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(pool -> pool.getName().contains("Old"))
         .mapToLong(pool -> pool.getUsage().getUsed())

@@ -3,7 +3,6 @@ package dev.holdfast.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Authenticator;
-import dev.holdfast.api.Feed;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -20,9 +19,7 @@ import org.junit.jupiter.api.Test;
 class ReauthenticationTest {
   private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final Routed.ToFeed SIGN =
-      new Routed.ToFeed(
-          new ObjectAddress("sign", "s"),
-          Feed.json("sign", String.class, String.class, (_, text) -> text));
+      new Routed.ToFeed(new ObjectAddress("sign", "s"), "sign");
 
   private final List<String> ended = new ArrayList<>();
   private final List<String> asked = new ArrayList<>();

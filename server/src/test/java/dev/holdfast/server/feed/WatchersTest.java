@@ -456,7 +456,7 @@ class WatchersTest {
             Tls.OFF,
             1,
             HttpLimits.forClients(sockets, 256 << 20),
-            _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN)));
+            _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN.name())));
     opened.push(server);
   }
 

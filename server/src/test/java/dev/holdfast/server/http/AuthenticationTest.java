@@ -3,7 +3,6 @@ package dev.holdfast.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.holdfast.api.Feed;
 import dev.holdfast.host.security.Tls;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Problems;
@@ -46,11 +45,10 @@ class AuthenticationTest {
   void laterChecksKeepTheTargetAndHeadersOfTheFirst() {
     var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "http://x/a?b=c");
     head.headers().add("Tag", "1").add("tag", "2");
-    var feed = Feed.json("sign", String.class, String.class, (_, text) -> text);
 
     var kept =
         WatchRequest.of(
-            new Routed.ToFeed(new ObjectAddress("sign", "s"), feed),
+            new Routed.ToFeed(new ObjectAddress("sign", "s"), "sign"),
             new Exchange(null, head, RequestReader.NO_BODY, 0));
 
     assertThat(kept.target()).isEqualTo("/a?b=c");
