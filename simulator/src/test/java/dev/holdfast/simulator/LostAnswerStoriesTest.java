@@ -85,6 +85,29 @@ class LostAnswerStoriesTest extends Stories {
   }
 
   @Test
+  void aJumpOfTheClockBetweenTwoTicksIsACauseOfDoubt() {
+    givenAHold(STAY_SILENT, REFUSE_BY_STATUS);
+    pass(millis(50));
+    String key = world.provider.chargeOf("brief", hold).key();
+
+    a.setClockError(3600);
+    a.setClockError(0);
+
+    assertThat(world.cluster.mishaps().hadStruck(key, world.scheduler.now())).isTrue();
+  }
+
+  @Test
+  void aJumpOfJustUnder300MillisCausesNoDoubt() {
+    givenAHold(STAY_SILENT, REFUSE_BY_STATUS);
+    pass(millis(50));
+
+    a.setClockError(299);
+    pass(seconds(4));
+
+    assertThat(state()).isEqualTo("expired");
+  }
+
+  @Test
   void attemptsThatTimedOutCauseNoDoubt() {
     givenReplicas(3);
     brief = world.addShow("brief", 10, 0, 45_000);

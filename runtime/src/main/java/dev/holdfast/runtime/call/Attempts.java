@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +32,11 @@ final class Attempts {
   /** An answer may have been refused long before its end. */
   private static final int EXPECTED_PER_REFUSED_BYTE = 16;
 
-  /** A response that has begun may take this long to end before its call is in doubt. */
-  private static final long RESPONSE_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(100);
+  /** A question that is only repeated is answered no sooner. */
+  private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A smaller step of the clock may be only its rounding, and counts with the next. */
+  private static final long STEP_NANOS_MIN = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final String NO_ROOM = "no room for the answer";
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -58,6 +60,8 @@ final class Attempts {
   private long ranAtNanos;
   private long ranAtMillis;
   private long stallsSeen;
+  private long leadNanos;
+  private long judgedLeadNanos;
   private long lagAtTickNanos;
   private long quietUntilNanos;
   private long quietOnDoubtsUntilNanos;
@@ -70,11 +74,6 @@ final class Attempts {
     final Caller caller;
     final Watermark.Wish wish;
     final long askedAtNanos;
-
-    /** Null until the sockets have been read. Then, the responses that had begun and not ended. */
-    @Nullable List<UnderWay> unfinished;
-
-    long readAtNanos;
     long unheardMillis;
 
     Question(Caller caller, Watermark.Wish wish, long askedAtNanos) {
@@ -98,6 +97,7 @@ final class Attempts {
     final PendingCall call;
     final AnswerBudget.Share room;
     final long startedAtNanos = ranAtNanos;
+    final long leadAtStartNanos = leadNanos;
     private boolean isDoubted;
 
     /** It was not written, only because that would have passed the rate. */
@@ -412,42 +412,28 @@ final class Attempts {
     retryLater(attempt.call, trouble.afterAttempt(mayHaveActed, notBeforeMillis));
   }
 
-  /**
-   * A response that has begun may be an approval that never ends, so a timer must not pass it. Most
-   * end within a moment. To doubt those would let requests pass a late timer for no good cause.
-   */
   private void answerQuestions() {
     long readThroughNanos = ranAtNanos - transport.unreadNanos(destination);
     long transitNanos = transport.transitNanos(destination);
-    var heard = new HashMap<Caller, List<UnderWay>>();
-    for (Question it : questions) {
-      if (it.unfinished == null && it.hear(readThroughNanos, transitNanos)) {
-        it.unfinished = heard.computeIfAbsent(it.caller, _ -> new ArrayList<>());
-        it.readAtNanos = ranAtNanos;
+    var heard = new ArrayList<Question>();
+    questions.removeIf(it ->
+        (!it.wish.isRepeat() || ranAtNanos - it.askedAtNanos >= REPEAT_NANOS)
+            && it.hear(readThroughNanos, transitNanos)
+            && heard.add(it));
+    if (heard.isEmpty()) {
+      return;
+    }
+    var unfinished = new HashMap<Caller, List<PendingCall>>();
+    for (UnderWay attempt : underWay) {
+      if (attempt.room.isAnswering()) {
+        unfinished.computeIfAbsent(attempt.call.caller(), _ -> new ArrayList<>()).add(attempt.call);
       }
     }
-    if (!heard.isEmpty()) {
-      for (UnderWay attempt : underWay) {
-        if (attempt.room.isAnswering() && !attempt.isDoubted) {
-          heard.getOrDefault(attempt.call.caller(), new ArrayList<>()).add(attempt);
-        }
-      }
+    for (Question it : heard) {
+      tell(
+          it.caller,
+          it.wish.reply().of(it.unheardMillis, unfinished.getOrDefault(it.caller, List.of())));
     }
-    questions.removeIf(this::tryAnswer);
-  }
-
-  private boolean tryAnswer(Question question) {
-    List<UnderWay> unfinished = question.unfinished;
-    if (unfinished == null) {
-      return false;
-    }
-    unfinished.removeIf(it -> !underWay.contains(it) || !it.room.isAnswering());
-    if (!unfinished.isEmpty() && ranAtNanos - question.readAtNanos < RESPONSE_NANOS_MAX) {
-      return false;
-    }
-    unfinished.forEach(attempt -> attempt.doubt(Doubt.UNFINISHED));
-    tell(question.caller, question.wish.reply().apply(question.unheardMillis));
-    return true;
   }
 
   private void noticeStall() {
@@ -457,6 +443,14 @@ final class Attempts {
     if (stalls != stallsSeen) {
       stallsSeen = stalls;
       underWay.forEach(attempt -> attempt.doubt(Doubt.STALLED));
+    }
+    leadNanos = pulse.leadNanos();
+    if (Math.abs(leadNanos - judgedLeadNanos) >= STEP_NANOS_MIN) {
+      judgedLeadNanos = leadNanos;
+      // Small steps add up to a jump.
+      underWay.stream()
+          .filter(attempt -> leadNanos - attempt.leadAtStartNanos >= Pulse.STALL_NANOS)
+          .forEach(attempt -> attempt.doubt(Doubt.STALLED));
     }
   }
 

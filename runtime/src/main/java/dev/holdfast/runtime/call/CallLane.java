@@ -52,6 +52,7 @@ final class CallLane implements Runner, Guarded {
   private final Doubts doubts;
   private final Watermark arrived;
   private final Watermark written;
+  private final UnfinishedAnswers unfinished = new UnfinishedAnswers();
   private final UrgentCalls urgent = new UrgentCalls();
   private final LiveBacklog live = new LiveBacklog();
   private final SlowStart slowStart;
@@ -91,8 +92,9 @@ final class CallLane implements Runner, Guarded {
     schedule = outbox.schedule();
     slowStart = new SlowStart(lane, turn.wallMillis());
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());
-    arrived = new Watermark(false, wish -> dispatcher().askForWatermark(caller, wish));
-    written = new Watermark(true, wish -> dispatcher().askForWatermark(caller, wish));
+    arrived =
+        new Watermark(false, wish -> dispatcher().askForWatermark(caller, wish), (_, _) -> {});
+    written = new Watermark(true, wish -> dispatcher().askForWatermark(caller, wish), this::onLook);
   }
 
   /** Returns the lane of this name, of the object whose turn it is. */
@@ -109,8 +111,9 @@ final class CallLane implements Runner, Guarded {
       return (Chore) _ -> noteRetirement();
     } else if (!lane.isEmpty() && doubts.needsRecount()) {
       return (Chore) _ -> doubts.recount();
-    } else if (urgent.dueMillis() <= nowMillis) {
-      return (Chore) _ -> urgent.sendDue(turn.wallMillis(), this::sendAhead);
+    } else if (urgent.dueMillis() <= nowMillis && outbox.hasRoomInReserve()) {
+      return (Chore)
+          _ -> urgent.sendDue(turn.wallMillis(), outbox::hasRoomInReserve, this::sendAhead);
     }
     boolean hasRetry = outbox.hasDueRetry(nowMillis);
     if (!outbox.hasReady()) {
@@ -158,6 +161,29 @@ final class CallLane implements Runner, Guarded {
   public boolean hasHeardThrough(long millis, boolean awaitsTransit) {
     Watermark watermark = awaitsTransit ? written : arrived;
     return !outbox.hasHandedOver() || watermark.covers(millis, turn.wallMillis());
+  }
+
+  @Override
+  public List<ItemNumber> unfinishedMadeBy(long millis) {
+    return unfinished.numbersOf(
+        it -> it.madeAtMillis() <= millis && it.life() == turn.life().number());
+  }
+
+  @Override
+  public boolean awaitsUnfinished(List<ItemNumber> calls, long dueMillis) {
+    boolean awaits = unfinished.delay(calls, dueMillis);
+    if (awaits) {
+      written.askFor(dueMillis, turn.wallMillis());
+    }
+    return awaits;
+  }
+
+  @Override
+  public void doubtIfUnfinished(ItemNumber number) {
+    PendingCall call = unfinished.find(number);
+    if (call != null) {
+      doubt(call, Doubt.UNFINISHED);
+    }
   }
 
   @Override
@@ -392,6 +418,13 @@ final class CallLane implements Runner, Guarded {
     return outlet.status() == Outlet.Status.RETIRED;
   }
 
+  private void onLook(List<PendingCall> answering, long askedAtMillis) {
+    unfinished.onLook(
+        answering.stream().filter(it -> !doubts.contain(it)).toList(),
+        askedAtMillis,
+        turn.wallMillis());
+  }
+
   private void observeClock(long nowMillis) {
     arrived.observe(nowMillis);
     written.observe(nowMillis);
@@ -424,9 +457,7 @@ final class CallLane implements Runner, Guarded {
 
   private boolean sendAhead(ItemNumber number) {
     PendingCall call = findUnanswered(number);
-    if (call == null
-        || turn.wallMillis() < Trouble.of(call.entry()).notBeforeMillis()
-        || !(awaits(call) || outbox.hasRoomInReserve())) {
+    if (call == null || turn.wallMillis() < Trouble.of(call.entry()).notBeforeMillis()) {
       return false;
     }
     handOverOnce(call);

@@ -9,7 +9,7 @@ enum Doubt {
   STALLED("the node stood still, or its clock jumped, during an attempt"),
   BROKEN("an attempt broke off"),
   UNHANDLED("an answer came and could not be handled"),
-  UNFINISHED("an answer had begun, and not ended, when a timer came due");
+  UNFINISHED("an answer had begun, and not ended, when its timer could wait no longer");
 
   private final String words;
 

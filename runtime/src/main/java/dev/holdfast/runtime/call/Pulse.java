@@ -9,11 +9,11 @@ import java.util.concurrent.TimeUnit;
  * doubt would hold timers back for nothing.
  */
 final class Pulse {
-  private static final long STALL_MILLIS = 300;
+  static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final Clock clock;
   private long beatAtNanos;
-  private long beatAtMillis;
+  private long leadNanos;
   private long stalls;
 
   Pulse(Clock clock) {
@@ -23,11 +23,15 @@ final class Pulse {
   /** For any thread: returns how many stalls there have been, with any that has just ended. */
   synchronized long beat() {
     long nowNanos = clock.nanos();
-    long nowMillis = clock.wallMillis();
-    long gapMillis =
-        Math.max(TimeUnit.NANOSECONDS.toMillis(nowNanos - beatAtNanos), nowMillis - beatAtMillis);
+    long newLeadNanos = TimeUnit.MILLISECONDS.toNanos(clock.wallMillis()) - nowNanos;
+    long gapNanos = Math.max(nowNanos - beatAtNanos, newLeadNanos - leadNanos);
     beatAtNanos = nowNanos;
-    beatAtMillis = nowMillis;
-    return gapMillis >= STALL_MILLIS ? ++stalls : stalls;
+    leadNanos = newLeadNanos;
+    return gapNanos >= STALL_NANOS ? ++stalls : stalls;
+  }
+
+  /** Returns how far the wall clock led the monotonic one at the last beat. Only steps move it. */
+  synchronized long leadNanos() {
+    return leadNanos;
   }
 }

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Lane;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -43,13 +44,15 @@ final class UrgentCalls {
     }
   }
 
-  /** Offers each call that is due, and forgets any that {@code send} declines. */
-  void sendDue(long nowMillis, Predicate<ItemNumber> send) {
+  /**
+   * Offers each call that is due while there is room, and forgets any that {@code send} declines.
+   */
+  void sendDue(long nowMillis, BooleanSupplier hasRoom, Predicate<ItemNumber> send) {
     var all = new LinkedHashMap<>(calls);
     calls.clear();
     firstDueMillis = Lane.NEVER;
     all.forEach((call, next) -> {
-      if (next.dueMillis > nowMillis) {
+      if (next.dueMillis > nowMillis || !hasRoom.getAsBoolean()) {
         put(call, next);
       } else if (send.test(call)) {
         put(call, new Next(Lane.NEVER, next.failures));

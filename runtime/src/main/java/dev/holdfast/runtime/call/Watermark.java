@@ -2,8 +2,9 @@ package dev.holdfast.runtime.call;
 
 import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.turn.Event;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A1: up to what time a lane of calls has had the outcomes of its attempts. It learns that by
@@ -13,6 +14,7 @@ import java.util.function.LongFunction;
 final class Watermark {
   private final boolean awaitsTransit;
   private final Consumer<Wish> ask;
+  private final ObjLongConsumer<List<PendingCall>> onLook;
   private long heardThroughMillis = Long.MIN_VALUE;
   private long askedAtMillis;
   private boolean isAsking;
@@ -21,12 +23,18 @@ final class Watermark {
    * A wish to have heard all up to a time.
    *
    * @param agoMillis how long before the wish that time was
-   * @param reply makes the event to post, given how long before the wish all has been heard
+   * @param isRepeat whether that has been heard already, and only another look is wanted
    */
-  record Wish(boolean awaitsTransit, long agoMillis, LongFunction<Event> reply) {}
+  record Wish(boolean awaitsTransit, long agoMillis, boolean isRepeat, Reply reply) {}
+
+  interface Reply {
+    /** Makes the event to post, given how long before the wish all else has been heard. */
+    Event of(long unheardMillis, List<PendingCall> unfinished);
+  }
 
   /** If it {@code awaitsTransit}, an answer counts from when it was written, not when it came. */
-  Watermark(boolean awaitsTransit, Consumer<Wish> ask) {
+  Watermark(boolean awaitsTransit, Consumer<Wish> ask, ObjLongConsumer<List<PendingCall>> onLook) {
+    this.onLook = onLook;
     this.awaitsTransit = awaitsTransit;
     this.ask = ask;
   }
@@ -39,18 +47,27 @@ final class Watermark {
 
   /** Returns whether it has reached a time that has passed, and sets out to if it has not. */
   boolean covers(long millis, long nowMillis) {
-    if (millis > heardThroughMillis && !isAsking) {
-      isAsking = true;
-      askedAtMillis = nowMillis;
-      ask.accept(new Wish(awaitsTransit, Math.max(0, nowMillis - millis), this::reply));
+    if (millis > heardThroughMillis) {
+      askFor(millis, nowMillis);
     }
     return millis <= heardThroughMillis;
   }
 
-  private Chore reply(long unheardMillis) {
+  /** Has a reply posted, unless one is on its way. */
+  void askFor(long millis, long nowMillis) {
+    if (!isAsking) {
+      isAsking = true;
+      askedAtMillis = nowMillis;
+      long agoMillis = Math.max(0, nowMillis - millis);
+      ask.accept(new Wish(awaitsTransit, agoMillis, millis <= heardThroughMillis, this::reply));
+    }
+  }
+
+  private Chore reply(long unheardMillis, List<PendingCall> unfinished) {
     return _ -> {
       isAsking = false;
       heardThroughMillis = askedAtMillis - unheardMillis;
+      onLook.accept(unfinished, askedAtMillis);
     };
   }
 }

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.queue;
 
+import java.util.List;
+
 /** What the timers of an object must know of one of its lanes of calls (A1 and A2). */
 public interface Guarded {
   /** A lane that has entries blocked by calls in doubt. */
@@ -18,6 +20,18 @@ public interface Guarded {
    * @param awaitsTransit whether answers that were still on their way then count too
    */
   boolean hasHeardThrough(long millis, boolean awaitsTransit);
+
+  /** Returns the calls made by then whose responses had begun, and not ended, at the last look. */
+  List<ItemNumber> unfinishedMadeBy(long millis);
+
+  /**
+   * Returns whether a timer can still wait for such a response to one of these calls. If so, an
+   * event will be posted.
+   */
+  boolean awaitsUnfinished(List<ItemNumber> calls, long dueMillis);
+
+  /** Puts a call in doubt if it has such a response, since its timer can wait no longer. */
+  void doubtIfUnfinished(ItemNumber call);
 
   /** Returns whether the lane has this call, and awaits the outcome of an attempt at it. */
   boolean mayBeUnderWay(ItemNumber call);

@@ -116,11 +116,14 @@ public final class Outlet {
 
     private boolean closed;
 
+    /** Its last item left no room, not even the reserve, so it must wait its turn for the next. */
+    private boolean tookTheRest;
+
     /** Returns whether it may take another item, and would still if it held {@code slack} more. */
     boolean hasRoom(boolean hasWaited, long slackBytes) {
       long free = status == Status.OPEN ? freeBytes() : 0;
-      if (heldBytes == 0 && hasWaited) {
-        return free > 0;
+      if (heldBytes == 0 && (hasWaited || tookTheRest)) {
+        return hasWaited && free > 0;
       }
       return free - (free + bytes.get()) / RESERVED_PART > heldBytes + slackBytes;
     }
@@ -168,6 +171,9 @@ public final class Outlet {
     private void charge(long change) {
       bytes.addAndGet(change);
       nodeFreeBytes.addAndGet(-change);
+      if (change > 0) {
+        tookTheRest = freeBytes() <= 0;
+      }
     }
   }
 }

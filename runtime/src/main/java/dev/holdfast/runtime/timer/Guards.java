@@ -69,6 +69,14 @@ sealed interface Guards {
   /** Returns the call that was most likely made along with the timer. */
   ItemNumber likeliest();
 
+  /** Returns those of these calls that may have an unfinished response in a lane. */
+  default List<ItemNumber> perhapsUnfinished(Guarded lane) {
+    return switch (this) {
+      case MadeBy it -> lane.unfinishedMadeBy(it.millis);
+      case Named it -> it.calls;
+    };
+  }
+
   default byte[] encode() {
     var out = new Encoder(24);
     switch (this) {

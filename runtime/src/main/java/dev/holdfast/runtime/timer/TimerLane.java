@@ -81,7 +81,8 @@ final class TimerLane implements Runner, Guarded.Listener {
     Guards guards = Guards.of(first);
     for (Guarded calls : queues.runners(Guarded.class)) {
       awaitsWatermark |=
-          !calls.hasHeardThrough(schedule.firstTakenMillis(), guards.mayAwait(calls));
+          !calls.hasHeardThrough(schedule.firstTakenMillis(), guards.mayAwait(calls))
+              || calls.awaitsUnfinished(guards.perhapsUnfinished(calls), first.dueMillis());
     }
     if (awaitsWatermark) {
       return null;
@@ -166,6 +167,10 @@ final class TimerLane implements Runner, Guarded.Listener {
   /** A2: the only way to a timer's handler. */
   void fireOrBlock(Schedule.Entry timer) {
     schedule.remove(timer);
+    Guards guards = Guards.of(timer);
+    for (Guarded calls : queues.runners(Guarded.class)) {
+      guards.perhapsUnfinished(calls).forEach(calls::doubtIfUnfinished);
+    }
     if (!blocked.addIfInDoubt(retries.asPromised(timer))) {
       var id = TimerId.of(timer.name());
       queues.setCleaningUp(true);

@@ -99,6 +99,69 @@ class CallsInDoubtTest {
   }
 
   @Test
+  void anUnfinishedResponseIsNotDoubtedForATimerThatDoesNotGuardIt() {
+    hold("silent", "first");
+    rig.passMillis(900);
+    hold("slow", "second");
+    Rig.Call slow = rig.calls.getLast();
+    slow.attempt().room().setAnswering(true);
+    rig.passMillis(150);
+    assertThat(rig.diary("x")).containsExactly("first");
+
+    rig.passMillis(500);
+    slow.answer(503, "it was a refusal");
+    rig.passMillis(400);
+
+    assertThat(rig.diary("x")).containsExactly("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 750})
+  void aConnectionThatDrainsWithinTheSecondCausesNoDoubt(int transitMillis) {
+    rig.transit = Duration.ofMillis(transitMillis);
+    hold("charge", "expiry");
+    rig.calls.getFirst().attempt().room().setAnswering(true);
+    rig.passMillis(1780);
+    assertThat(rig.diary("x")).isEmpty();
+
+    rig.calls.getFirst().attempt().room().setAnswering(false);
+    rig.passMillis(30);
+
+    assertThat(rig.diary("x")).containsExactly("expiry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 750})
+  void everyTimeOutOfASilentCallIsUnderASecondLateAmongUnfinishedResponses(int transitMillis) {
+    rig.transit = Duration.ofMillis(transitMillis);
+    rig.service = call -> call.attempt().room().setAnswering(call.request().equals("slow"));
+    var lateMillis = new ArrayList<Long>();
+    rig.onLine = setAt -> lateMillis.add(rig.wallMillis() - Long.parseLong(setAt) - 1000);
+
+    for (int i = 0; i < 400; i++) {
+      hold(i % 2 == 0 ? "silent" : "slow", Long.toString(rig.wallMillis()));
+      rig.passMillis(10);
+    }
+    rig.passMillis(2000);
+
+    assertThat(lateMillis).hasSize(200).allMatch(late -> late >= transitMillis && late <= 950);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"299, 1, false", "100, 2, false", "-200, 2, false", "300, 1, true", "100, 3, true"})
+  void stepsOfTheClockCauseDoubtOnceTheyAddUpTo300Millis(int millis, int steps, boolean doubted) {
+    hold("charge", "expiry");
+    for (int i = 0; i < steps; i++) {
+      rig.wallOffsetMillis += millis;
+      rig.passMillis(10);
+    }
+
+    rig.passMillis(2000);
+
+    assertThat(rig.diary("x").isEmpty()).isEqualTo(doubted);
+  }
+
+  @Test
   void aStallBetweenAttemptsCausesNoDoubt() {
     refuseAll();
     hold("charge", "expiry");

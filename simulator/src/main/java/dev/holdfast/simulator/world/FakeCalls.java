@@ -38,7 +38,6 @@ final class FakeCalls implements CallTransport {
   private final SequencedSet<Flight> unreported = new LinkedHashSet<>();
   private final SequencedSet<Flight> unread = new LinkedHashSet<>();
   private long tickedAt;
-  private long clockErrorMillis;
 
   FakeCalls(Cluster cluster, Machine machine, Loop loop, Executor toLoop) {
     this.cluster = cluster;
@@ -76,11 +75,20 @@ final class FakeCalls implements CallTransport {
 
   /** Called at every tick of the loop, so that a gap between two calls is a stall. */
   void tick() {
-    if (hasStalledSince(tickedAt) || clockErrorMillis != machine.clockErrorMillis()) {
+    if (hasStalledSince(tickedAt)) {
       unreported.forEach(this::recordMishaps);
     }
     tickedAt = now();
-    clockErrorMillis = machine.clockErrorMillis();
+  }
+
+  /** A clock may jump and come back between two ticks. */
+  void onClockStep(long millis) {
+    for (Flight flight : unreported) {
+      long sumMillis = machine.clockErrorMillis() - flight.clockErrorMillis;
+      if (Math.max(Math.abs(millis), Math.abs(sumMillis)) >= STALL_MILLIS) {
+        cluster.mishaps().record(flight.key, now());
+      }
+    }
   }
 
   private Outcome read(Flight flight, Outcome outcome) {
@@ -100,8 +108,7 @@ final class FakeCalls implements CallTransport {
   private void recordMishaps(Flight flight) {
     long since = Math.max(tickedAt, flight.sentAt);
     flight.stalled |= hasStalledSince(since);
-    if (flight.stalled
-        || Math.abs(machine.clockErrorMillis() - flight.clockErrorMillis) >= STALL_MILLIS) {
+    if (flight.stalled) {
       cluster.mishaps().record(flight.key, since);
     }
   }

@@ -263,7 +263,11 @@ public final class Machine {
     if (millis != clockErrorMillis) {
       tell("has its clock off by " + millis + " ms");
     }
+    long stepMillis = millis - clockErrorMillis;
     clockErrorMillis = millis;
+    if (process != null) {
+      process.onClockStep(stepMillis);
+    }
   }
 
   public void setTurnNanos(long nanos) {

@@ -134,6 +134,10 @@ public final class NodeProcess {
     return !calls.isIdle();
   }
 
+  void onClockStep(long millis) {
+    calls.onClockStep(millis);
+  }
+
   public boolean isDead() {
     return loop.isDead();
   }
