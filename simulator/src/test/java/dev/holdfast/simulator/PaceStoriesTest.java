@@ -150,7 +150,6 @@ class PaceStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("careful-turns-made-expiries-late")
   void overdueHoldsExpireWithinASecondAfterManyBriefOwnerships() {
     limits = Limits.DEFAULTS;
     givenReplicasWithPaymentsOff();

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.containment;
 
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Label;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +19,19 @@ public final class Screen {
     TRY_ALONE
   }
 
+  /**
+   * Careful turns make timers late, so an object takes no more once they have waited this long.
+   * Those that it has taken are saved, so each further owner gets nearer to a culprit.
+   */
+  private static final long CAREFUL_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(400);
+
   private final CrashLoop crashLoop;
   private volatile @Nullable Restriction restriction;
 
   /** How many more turns must be accused before they run. See {@link CrashLoop}. */
   private int carefulTurns;
+
+  private long waitedNanos;
 
   /** For the loop, as the object is loaded. */
   Screen(@Nullable Restriction restriction, CrashLoop crashLoop) {
@@ -34,6 +43,11 @@ public final class Screen {
   /** For the loop. */
   void restrict(@Nullable Restriction newer) {
     restriction = newer;
+  }
+
+  /** For the loop, before it sends back a worker that has waited for an accusation. */
+  void onWaited(long nanos) {
+    waitedNanos += nanos;
   }
 
   /** For any thread: returns whether the object is suspended or quarantined. */
@@ -55,7 +69,11 @@ public final class Screen {
    */
   public Precaution precautionFor(Event event, boolean constructed) {
     Restriction now = restriction;
-    boolean careful = carefulTurns > 0 && event.mayHaveRun() && !crashLoop.isOver();
+    boolean careful =
+        carefulTurns > 0
+            && waitedNanos < CAREFUL_NANOS_MAX
+            && event.mayHaveRun()
+            && !crashLoop.isOver();
     if (now == null && !careful) {
       return Precaution.NONE;
     }

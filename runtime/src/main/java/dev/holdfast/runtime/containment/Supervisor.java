@@ -178,6 +178,7 @@ public final class Supervisor {
   /** Sends the worker back to the turn that is held, and returns false if it is too early. */
   boolean release(long committedPosition, long nowNanos) {
     if (held != null && committedPosition >= accusedAtPosition) {
+      screen.onWaited(nowNanos - accusedAtNanos);
       object.resumeAfter(nowNanos - accusedAtNanos);
       held = null;
       seenForNanos = 0;
