@@ -8,6 +8,7 @@ public final class RunClock {
 
   private final long offsetNanos;
   private volatile long originNanos;
+  private volatile boolean isSet;
 
   public RunClock(long offsetNanos) {
     this.offsetNanos = offsetNanos;
@@ -20,6 +21,12 @@ public final class RunClock {
 
   public void startAt(long sharedNanos) {
     originNanos = sharedNanos;
+    isSet = true;
+  }
+
+  /** Until it is, its times cannot be compared with those of the run. */
+  public boolean isSet() {
+    return isSet;
   }
 
   /** Time since the load began, warm-up included; negative just before. */

@@ -23,6 +23,7 @@ final class Watcher {
   private int show = Plan.HOT_SHOW;
   private @Nullable Channel channel;
   private boolean watching;
+  private long dialedNanos;
   private Runnable onFirstMap = () -> {};
 
   Watcher(Gallery gallery, int number, URI node, View view, boolean slow) {
@@ -74,6 +75,7 @@ final class Watcher {
 
   private void connect() {
     view.reconnected();
+    dialedNanos = System.nanoTime();
     var connection =
         new WatchConnection(this, node, gallery.setup().names().of(show), view.bytesNeeded());
     var opened = gallery.connect(node, connection, slow).channel();
@@ -112,6 +114,7 @@ final class Watcher {
   void message(byte[] start, int length) {
     long before = view.version();
     boolean whole = view.apply(start, length);
+    if (!watching) noteFirstMap();
     watching = true;
     gallery.delivered(this, before, whole);
     var map = view.map();
@@ -121,6 +124,15 @@ final class Watcher {
 
   void wrong(String what) {
     recorder().findings().wrong(Check.WATCHER, "watcher " + number + " on " + node + ": " + what);
+  }
+
+  /** A first map is as fresh as a read, so the audit of late holds counts it as one. */
+  private void noteFirstMap() {
+    var clock = gallery.setup().clock();
+    if (slow || show != Plan.HOT_SHOW || !clock.isSet()) return;
+    long now = clock.micros();
+    long dialed = now - (System.nanoTime() - dialedNanos) / 1000;
+    if (dialed > 0) recorder().note(show, new Fact.Moment(view.version(), dialed, now));
   }
 
   private Recorder recorder() {
