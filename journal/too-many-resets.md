@@ -33,4 +33,6 @@ This had 595 late holds before the change, and none after it, in one run each:
     ./holdfast bench sale --nodes 3 --rate 4000 --duration 20s --watchers 0 --other-shows 100 \
       --other-rate 100 --abandoned 0.06 --provider-protocol h2c --at 4s:kill-owner:3s
 
+`MisbehavingServiceTest.allOfAConnectionsCallsEndAtTheirTimeOut` shows that cost, and is expected to fail.
+
 We first took 91 such holds for [the stall of one thread](one-thread-that-stalls.md), which gives the same picture.

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,6 +129,28 @@ class MisbehavingServiceTest {
         assertThat(unanswered).map(CompletableFuture::join).doesNotContain("BROKEN");
       }
     }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void allOfAConnectionsCallsEndAtTheirTimeOut() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+      provider.streamsMax = 1000;
+      Destination destination = provider.destination().withTimeout(TIMEOUT);
+      var early = Stream.generate(() -> caller.kindOf(destination, "/held")).limit(150).toList();
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 150);
+      var later = caller.kindOf(destination.withTimeout(PATIENCE), "/held");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> early.stream().filter(CompletableFuture::isDone).count() >= 100);
+
+      await().during(TIMEOUT.dividedBy(3)).until(() -> !early.getLast().isDone());
+
+      provider.release();
+      later.join();
+    }
+    Assumptions.abort("known bug: journal/too-many-resets.md");
   }
 
   @Test
