@@ -3,6 +3,8 @@ import asyncio
 import itertools
 import math
 import random
+import socket
+import struct
 from pathlib import Path
 from time import time as now
 
@@ -23,6 +25,15 @@ TREATMENTS = {
     "cut": 3,
     "redirect": 1,
 }
+
+
+def seconds_unread(request: web.BaseRequest) -> float:
+    """How long ago the kernel received the request. A busy recorder would otherwise blame the node for its own delay."""
+    if request.transport is None:
+        return 0
+    info = request.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
+    millis: int = struct.unpack_from("=I", info, 52)[0]  # tcpi_last_data_recv
+    return millis / 1000
 
 
 class Bank:
@@ -52,6 +63,7 @@ class Bank:
             now(), header("Idempotency-Key", ""), header("Authorization", ""), content, f"r{next(self.receipts)}"
         )
         attempt.trace = header("traceparent", "")
+        attempt.received = now() - seconds_unread(request)
         order.attempts.append(attempt)
         await asyncio.sleep(self.dice.choice([0, 0.02, 0.1, 0.3, 0.6]))
         response = web.json_response({"id": attempt.receipt}, status=self.status_for(order))

@@ -60,6 +60,7 @@ class Attempt:
     answering: float = 0
     answered: float = 0
     trace: str = ""
+    received: float = 0  # By the kernel. `arrived` is when the bank got round to it.
 
 
 @dataclass

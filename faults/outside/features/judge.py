@@ -180,7 +180,7 @@ class Judge:
             self.expect("F9", attempt.token in self.history.tokens_withdrawn, attempt)
             self.expect("F25", attempt.trace.startswith(f"00-{trace_of(order.name)}-"), attempt, order)
             if self.is_calm(attempt.arrived, attempt.arrived):
-                self.expect("L2", attempt.arrived < last_start + 1, attempt.arrived - last_start, order, made, end)
+                self.expect("L2", attempt.received < last_start + 1, attempt.received - last_start, order, made, end)
                 self.expect("L4", attempt.arrived < self.history.tokens_withdrawn.get(attempt.token, 0) + 3, attempt)
         for earlier, later in itertools.pairwise(order.attempts):
             if earlier.status == 429 and self.is_calm(earlier.arrived, later.arrived):
