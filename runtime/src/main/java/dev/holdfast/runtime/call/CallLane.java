@@ -369,7 +369,7 @@ final class CallLane implements Runner, Guarded {
     if (leftMillis <= 0) {
       return dueMillis; // Without a back-off, an expiry that cannot be handled would spin.
     }
-    long storedNowMillis = outbox.backoff().dueBy(nowMillis);
+    long storedNowMillis = outbox.backoff().beginWait(nowMillis);
     long pauseMillis = Math.max(dueMillis - storedNowMillis, trouble.notBeforeMillis() - nowMillis);
     return storedNowMillis + Math.min(pauseMillis, leftMillis);
   }

@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
  * for a new owner, whose jar or network may do better than the last one's.
  */
 public final class Backoff {
+  /** No wait that a service asks for is longer. */
+  public static final long WAIT_MILLIS_MAX = 3_600_000;
+
   /** No back-off is longer, though a service may ask for a longer wait. */
   private static final long LONGEST_MILLIS = 4_000;
 
@@ -24,6 +27,8 @@ public final class Backoff {
     this.random = random;
     if (lane.isInherited()) {
       aheadMillis = Math.max(0, lane.get(Lane.Figure.LATEST_RETRY_MILLIS) - nowMillis);
+      // Its long waits may have been stored with a lead too, which is lost.
+      aheadMillis += aheadMillis > LONGEST_MILLIS ? WAIT_MILLIS_MAX : 0;
     }
   }
 
@@ -37,7 +42,15 @@ public final class Backoff {
 
   /** Returns the time to store for a retry. */
   public long dueAfter(int failures, long nowMillis) {
-    long dueMillis = dueBy(nowMillis) + pauseMillis(failures);
+    return noted(dueBy(nowMillis) + pauseMillis(failures));
+  }
+
+  /** Within a turn: returns the stored time from which to count a wait of any length. */
+  public long beginWait(long nowMillis) {
+    return noted(dueBy(nowMillis));
+  }
+
+  private long noted(long dueMillis) {
     long latestMillis = Math.max(dueMillis, lane.get(Lane.Figure.LATEST_RETRY_MILLIS));
     lane.set(Lane.Figure.LATEST_RETRY_MILLIS, latestMillis);
     return dueMillis;
@@ -47,7 +60,8 @@ public final class Backoff {
   public long dueBy(long nowMillis) {
     long latestMillis = lane.get(Lane.Figure.LATEST_RETRY_MILLIS);
     if (latestMillis > nowMillis + aheadMillis + LONGEST_MILLIS) {
-      aheadMillis = latestMillis - nowMillis;
+      // No stored time can be trusted, so even long waits come up, to be reckoned anew.
+      aheadMillis = latestMillis + WAIT_MILLIS_MAX - nowMillis;
     }
     return nowMillis + aheadMillis;
   }

@@ -108,6 +108,30 @@ class RetryAfterTest {
         .isZero();
   }
 
+  @Test
+  void aWaitThatOutlastsAnEvictionEndsOnTimeAfterAClockWasSetBack() {
+    var rig = new Rig();
+    rig.service =
+        call -> {
+          attempts.add(call.request());
+          call.done()
+              .accept(new Answered(429, new byte[0], Headers.NONE.with("Retry-After", "900")));
+        };
+    rig.turn("x", x -> x.calls.post("/", "before"));
+    rig.wallOffsetMillis -= Duration.ofDays(1).toMillis();
+    rig.passMillis(5000);
+    rig.turn("x", x -> x.calls.post("/", "after"));
+    attempts.clear();
+
+    IntStream.range(0, 899).forEach(_ -> rig.leap(Duration.ofSeconds(1)));
+    assertThat(attempts).isEmpty();
+    rig.passMillis(2000);
+    assertThat(attempts).containsExactly("after");
+
+    IntStream.range(0, 2700).forEach(_ -> rig.leap(Duration.ofSeconds(1)));
+    assertThat(attempts).containsSubsequence("after", "after", "after", "before");
+  }
+
   private Rig rigWith(Limits limits) {
     var rig = new Rig(limits, Rig.SERVICE);
     rig.service =
