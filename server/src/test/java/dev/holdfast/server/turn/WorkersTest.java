@@ -80,23 +80,26 @@ class WorkersTest {
   @Test
   void tasksThatBlockTooBrieflyToBeStuckLeaveTheirCoresToOthers() {
     var blocked = new CopyOnWriteArrayList<Thread>();
-    for (int i = 0; i < 2; i++) {
-      start(() -> {
-        blocked.add(Thread.currentThread());
-        testIsOver.join();
-      });
+    try (var few =
+        new Workers(2, 2, getClass().getClassLoader(), () -> onLoop, () -> lingerNanos)) {
+      for (int i = 0; i < 2; i++) {
+        few.execute(() -> {
+          blocked.add(Thread.currentThread());
+          testIsOver.join();
+        });
+      }
+      few.execute(ends::release);
+      few.flush();
+      await()
+          .until(() ->
+              testIsOver.getNumberOfDependents() == 2
+                  && blocked.stream().allMatch(it -> it.getState() == Thread.State.WAITING));
+
+      few.inspect();
+
+      assertThat(few.stuck()).isZero();
+      await().until(ends::tryAcquire);
     }
-    await()
-        .until(() ->
-            testIsOver.getNumberOfDependents() == 2
-                && blocked.stream().allMatch(it -> it.getState() == Thread.State.WAITING));
-    start(ends::release);
-
-    workers.inspect();
-
-    assertThat(workers.stuck()).isZero();
-    assertThat(workers.threads()).isEqualTo(3);
-    ends.acquireUninterruptibly();
   }
 
   @Test
