@@ -15,7 +15,6 @@ import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.MemoryKeeper;
 import dev.holdfast.server.process.NativeHeap;
-import dev.holdfast.server.turn.JdkCheckpoints;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -191,7 +190,6 @@ final class NodeCommand implements Callable<Integer> {
     NodeConfig config = config();
     MemoryKeeper.start();
     NativeHeap.keepTrim();
-    JdkCheckpoints.add();
     NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
     application.watchSecrets(config.settings(), node::changeSettings);
     node.awaitStopped();
