@@ -31,3 +31,5 @@ In a story in which the trial's own turn spent the reserve and then the heap, it
 We then looked for a sign that would tell the two apart, in a JVM with ZGC and 256 MB. When the reserve was spent, an innocent thread that slept beside a leak was waiting, and had allocated 35 kB.
 A guilty one that had given its hoarding to `CompletableFuture.runAsync` was waiting too, and had allocated 81 kB. One that asked the JDK for a single huge array had allocated 608 bytes.
 So any rule that reads the turn's own thread, and lets the sleeper off, lets such a culprit kill every owner for ever. That is worse than stopping one object of a cluster whose nodes are dying anyway, so we took the change out.
+
+**The JDK's arrays** now [meet a checkpoint](091-greedy-fold.md#checkpoints-inside-the-jdk) too, so a turn that asks for a huge one is accused first. With such a timer in place of its own, `MistakesIT` counted two deaths, in one run.

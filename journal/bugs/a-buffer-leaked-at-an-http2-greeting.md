@@ -9,6 +9,6 @@
 - About 3,000 connections, with and without TLS, went to a server that greeted late, allowed no streams, sent `GOAWAY` or a bad frame, and then closed, reset or half closed.
 - About 1,200 carried bursts of calls to a server that hung up, turned connections away or stopped. In both cases the transport was closed with calls under way.
 
-Three real nodes also rehearsed over HTTP/2 with that setting, and logged no leak after forced collections. Nodes that were paused or cut off under load were not tried.
+Three real nodes also rehearsed over HTTP/2 with that setting, and logged no leak after forced collections. Nor did they in a sale of 100 holds a second for 90 s, in which the owner was paused twice and the provider went down. Nodes that were cut off were not tried.
 
 **If it shows again,** keep the whole warning, and run the node with that setting, which adds where the buffer was last used.
