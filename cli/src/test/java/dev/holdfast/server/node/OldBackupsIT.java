@@ -69,7 +69,7 @@ class OldBackupsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void allStateIsThereAndAllWorkFinishesOnce(int format) throws Exception {
     Path backup = BACKUPS.resolve("format-" + format);
     assertThat(new BackupFolder(backup).manifest().format()).isEqualTo(format);
@@ -87,9 +87,10 @@ class OldBackupsIT {
     }
   }
 
-  @Test
-  void theDataFoldersOfFormat5OpenWithAllTheirStateAndWork() throws Exception {
-    try (var zip = FileSystems.newFileSystem(BACKUPS.resolve("data-folders-5.zip"));
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void dataFoldersOpenWithAllTheirStateAndWork(int format) throws Exception {
+    try (var zip = FileSystems.newFileSystem(BACKUPS.resolve("data-folders-" + format + ".zip"));
         var entries = Files.walk(zip.getPath("/"))) {
       for (Path entry : entries.skip(1).toList()) {
         Files.copy(entry, folder.resolve(entry.toString().substring(1)));

@@ -1,14 +1,18 @@
 package dev.holdfast.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
 import java.io.IOException;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,6 +50,20 @@ class ApplicationJarTest {
   @Test
   void anApplicationFindsItsOwnServicesWhileItDeclaresItself() throws IOException {
     assertThat(ApplicationJar.declarations(jarOf("Shop"), Map.of()).unfinishedTypes()).isEmpty();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void servicesAreFoundAfterTheTemporaryFolderIsEmptied() throws Exception {
+    try (var copy = ApplicationJar.copyOf(jarOf("Shop"));
+        var loaded = copy.load(Map.of())) {
+      var loader = (URLClassLoader) loaded.blueprint().classLoader();
+      Files.delete(Path.of(loader.getURLs()[0].toURI()));
+
+      assertThatThrownBy(() -> ServiceLoader.load(Runnable.class, loader).findFirst())
+          .isInstanceOf(ServiceConfigurationError.class);
+    }
+    Assumptions.abort("known bug: journal/bugs/jar-copy-depends-on-the-temporary-folder.md");
   }
 
   private Path jarOf(String name) throws IOException {
