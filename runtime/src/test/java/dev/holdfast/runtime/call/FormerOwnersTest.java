@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +113,25 @@ class FormerOwnersTest {
     rig.log.followedByAll = stepsDown;
     rig.passMillis(100);
     assertThat(cancelled.status).isEqualTo(200);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aThirdOwnerAlsoWaitsBeforeItShowsACancellation() {
+    var inherited = new AtomicReference<Call>();
+    rig.turn("x", thing -> inherited.set(thing.calls.start("/", "charge")));
+    rig.beginTakeOver(rig.b);
+    rig.log.followedByAll = false;
+    rig.settle();
+    assertThat(rig.turn("x", thing -> thing.self.cancel(inherited.get())).status).isZero();
+    rig.beginTakeOver(rig.b);
+    rig.log.followedByAll = false;
+    rig.settle();
+
+    Rig.Answer again = rig.b.send(rig.post("x", thing -> thing.self.cancel(inherited.get())));
+
+    assertThat(again.body).as("the known bug").contains("TOO_LATE");
+    Assumptions.abort("known bug: journal/bugs/cut-off-owner-repeats-cancelled-calls.md");
   }
 
   private void assertThatOneCallWaitsForAMajority() {
