@@ -32,6 +32,6 @@ The list of calls could never be complete, but every such call ends in one of so
 An array of over a 1,024th of the heap meets the same checkpoint, if the nearest caller outside the JDK is the application. So a method reference, a format's width and a `BigInteger` are covered too.
 
 - **Test.** `CheckpointsIT.soDoesOneThatHasTheJdkFillIt`. Each of its five cases ended a node before.
-- **Cost.** A comparison before each array in those classes, and their rewriting at each start. `holdfast dev` does without.
+- **Cost.** A comparison before each array in those classes, and their rewriting at each start, which took it from 6.5 to 9.9 s of CPU in one measurement. `holdfast dev` does without.
 - **Not built.** Going on after an `OutOfMemoryError` on a helper's thread: an array that just fits would still have another thread get the error.
 - **Left.** A loop of the JDK's that keeps small objects, makes no large array and calls no lambda, such as a stream of numbers that is collected into a `LinkedList`. The open script now makes that call, since the one that it made passes.

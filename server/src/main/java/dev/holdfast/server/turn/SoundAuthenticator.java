@@ -42,15 +42,22 @@ final class SoundAuthenticator implements Authenticator {
         continue;
       }
       var call = new Object();
+      boolean admits = false;
       try {
         Optional<String> caller = ask(asked, call, knock);
         awaitOtherCalls();
         if (asked.loader().isSoundFor(call)) {
+          admits = caller.isPresent();
           return caller;
         }
       } catch (RuntimeException | Error failure) {
         if (asked.loader().isSoundFor(call) || HelperThread.isStopped()) {
           throw failure;
+        }
+      } finally {
+        // The rest that follows such a stranger must begin with the next load.
+        if (!admits && asked.loader().isSpoiled()) {
+          asked.loader().awaitRetirement();
         }
       }
     }

@@ -120,6 +120,19 @@ class ReloaderTest {
     assertThat(List.of(greedy.join(), read.join())).containsExactly(500, 200);
   }
 
+  /** Otherwise each would come earlier in the next load's life, until no load served anybody. */
+  @Test
+  void aCallThatOverflowsEndsOnlyWithItsReload() {
+    mayLoad = new CompletableFuture<>();
+    var call = new Call("overflow");
+    CompletableFuture<Integer> status = call.start();
+    await().until(() -> status.isDone() || call.thread.getState() == Thread.State.TIMED_WAITING);
+
+    assertThat(status).isNotDone();
+    mayLoad.complete(true);
+    assertThat(status.join()).isEqualTo(500);
+  }
+
   @Test
   void manyStopsShareOneReloadAndOthersAreServedMeanwhile() {
     mayLoad = new CompletableFuture<>();
@@ -202,8 +215,13 @@ class ReloaderTest {
       code.accept("unlocked");
       code.accept("static");
       if (number != loadWithoutAuthenticator) {
-        app.authenticator(knock ->
-            Optional.of("me").filter(_ -> catchThrowable(() -> code.accept(knock.path())) == null));
+        app.authenticator(knock -> {
+          if (knock.path().equals("overflow")) {
+            throw new StackOverflowError();
+          }
+          return Optional.of("me")
+              .filter(_ -> catchThrowable(() -> code.accept(knock.path())) == null);
+        });
       }
     }
 
