@@ -57,4 +57,4 @@ The median fell by 15%, but the ranges overlap: the machine's load average was 5
 - In a shard that an earlier release has written to, an object is scanned at each load until it first changes, and that includes new objects. A migration that wrote every catalog could set the shard's mark.
 - An object with a feed also reads its last writer as it loads, and scans twice while it has none. The first change of any object reads that cell too. It belongs in the same row.
 - What fell behind before this release left no trace. And if an earlier release admitted the last jar of a move, a rollback to the jar with both names still believes the old one, until a jar that says `moved` has changed the object.
-- A write counts as a copy. Nothing shows that a map was copied in full.
+- A write counts as the copy of a cell. [A map needs more](bugs/a-moved-map-was-read-in-part.md).

@@ -22,6 +22,7 @@ public final class RenameGuard {
   private final Life life;
   private final FormerNames former;
   private final List<StateName> declared;
+  private final MapCopies copies;
   private final List<Move> moves = new ArrayList<>();
 
   /**
@@ -35,6 +36,7 @@ public final class RenameGuard {
     this.life = life;
     this.former = former;
     declared = names.declared;
+    copies = new MapCopies(state);
     for (StateName name : declared) {
       former.movedTo(name.name()).forEach(from -> moves.add(new Move(from, name)));
     }
@@ -86,7 +88,12 @@ public final class RenameGuard {
     unrecorded.values().removeAll(written);
     boolean changed = catalog.written.addAll(written);
     written.forEach(catalog.inherited::remove);
-    changed |= catalog.lags.removeIf(lag -> written.contains(lag.behind()));
+    for (StateName name : written) {
+      changed |= catchUp(name, catalog);
+      if (catalog.lags.stream().anyMatch(lag -> lag.behind().equals(name))) {
+        unrecorded.put(name.prefix(), name);
+      }
+    }
     for (Move move : moves) {
       changed |= written.contains(move.to()) && catalog.moves.add(move);
     }
@@ -94,6 +101,22 @@ public final class RenameGuard {
     if (changed) {
       catalog.write(state, life);
     }
+  }
+
+  /**
+   * Ends the lags of a name that has been written, and returns whether that changed the catalog. A
+   * map that still has entries from before stays behind. That holds up only a move to it, since a
+   * jar that uses it has now vouched for it.
+   */
+  private boolean catchUp(StateName name, Catalog catalog) {
+    List<Lag> before = catalog.lags.stream().filter(lag -> lag.behind().equals(name)).toList();
+    boolean isWhole =
+        before.isEmpty() || name.kind() != Kind.MAP || copies.isRewritten(name.prefix());
+    List<Lag> after =
+        isWhole ? List.of() : before.stream().map(lag -> new Lag(name, lag.ahead(), true)).toList();
+    before.forEach(catalog.lags::remove);
+    catalog.lags.addAll(after);
+    return !after.equals(before);
   }
 
   private Map<Key, StateName> unrecordedIn(Catalog catalog) {
@@ -150,12 +173,30 @@ public final class RenameGuard {
         throw new SchemaConflictException(
             "%s has not been copied to %s".formatted(lacked, move.to()));
       }
+      if (move.isFrom(lacked) && isCopiedInPart(lacked, move.to(), catalog)) {
+        throw new SchemaConflictException(
+            "%s has more entries than %s. A jar with both must copy the rest, or remove those that need no copy"
+                .formatted(lacked, move.to()));
+      }
     }
     if (!isExplained(lacked) && mayBeRenamed(lacked, catalog) && holdsData(lacked)) {
       throw new SchemaConflictException(
           "the object has stored %s, which this jar neither declares nor retires, and may have renamed"
               .formatted(lacked));
     }
+  }
+
+  /** Once a jar without the old map has used the new one, that may rightly have shrunk. */
+  private boolean isCopiedInPart(StateName from, StateName to, Catalog catalog) {
+    boolean mayBeInUse =
+        catalog.inherited.contains(to)
+            || catalog.moves.stream().anyMatch(move -> move.isFrom(from))
+            || catalog.lags.stream()
+                .anyMatch(lag -> lag.behind().equals(from) && lag.ahead().equals(to));
+    return from.kind() == Kind.MAP
+        && to.kind() == Kind.MAP
+        && !mayBeInUse
+        && copies.isShorter(to.prefix(), from.prefix());
   }
 
   private void requireOneUse(StateName name, Set<StateName> known) {

@@ -69,7 +69,17 @@ final class Writes {
   }
 
   boolean hasAnyUnder(Key prefix) {
+    for (int i = 0; i < cleared.size(); i++) {
+      if (cleared.get(i).startsWith(prefix)) {
+        return true;
+      }
+    }
     return rows.hasUnder(prefix, true) || clearedOver(prefix) != null;
+  }
+
+  /** Returns whether the key has been set or deleted. */
+  boolean has(Key key) {
+    return rows.get(key) != RowSet.UNKNOWN || clearedOver(key) != null;
   }
 
   boolean hasPutUnder(Key prefix) {

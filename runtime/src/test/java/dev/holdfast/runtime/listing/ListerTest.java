@@ -3,6 +3,7 @@ package dev.holdfast.runtime.listing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Feed;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.PageQuery;
@@ -11,6 +12,7 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +80,51 @@ class ListerTest {
 
     rig.turn("a", it -> it.count.next());
     assertThat(listAll()).containsExactly("a");
+  }
+
+  @Test
+  void aDeletedObjectGoesHoweverManyTimersItHad() {
+    rig.turn(
+        "a",
+        it -> IntStream.range(0, 40).forEach(i -> it.timers.set("t" + i, Duration.ofHours(1))));
+
+    rig.turn("a", it -> it.self.delete());
+
+    assertThat(listAll()).isEmpty();
+  }
+
+  @Test
+  void whatAFeedKeepsForItselfListsNoObject() {
+    declareAFeed();
+    rig.turn("never-made", it -> it.items.remove(1L));
+    rig.turn("a", it -> it.items.put(1L, "item"));
+    assertThat(listAll()).containsExactly("a");
+
+    rig.turn("a", it -> it.items.remove(1L));
+    assertThat(listAll()).isEmpty();
+
+    rig.takeOver(rig.b);
+    rig.turn("a", it -> it.items.put(1L, "item"));
+    assertThat(listAll()).containsExactly("a");
+  }
+
+  @Test
+  void aRowThatAnEarlierFormatNeededGoesWhenItsEmptyObjectIsNextWritten() {
+    declareAFeed();
+    rig.format = 6;
+    rig.turn("a", it -> it.items.remove(1L));
+    assertThat(listAll()).containsExactly("a");
+
+    rig.format = 7;
+    rig.takeOver(rig.b);
+    rig.turn("a", it -> it.items.remove(1L));
+
+    assertThat(listAll()).isEmpty();
+  }
+
+  private void declareAFeed() {
+    var feed = Feed.json("news", Long.class, Long.class, Long::sum);
+    rig.declarations = self -> self.publisher(feed, Optional::empty);
   }
 
   private List<String> listAll() {

@@ -68,7 +68,9 @@ class LargeValuesTest {
   void readingEachByItsKeyFillsNoCacheThoughTheLastWriteIsNotApplied() {
     var store = new ShardStore(rig.store, 0);
     var object = new ObjectAddress("thing", "a");
-    var state = new ObjectState(object, store, () -> false, new KeyHash(1), Runnable::run);
+    var state =
+        new ObjectState(
+            object, store, () -> false, new KeyHash(1), Runnable::run, () -> rig.format);
     state.begin(0, VALUE_BYTES);
     state.write(Layout.CELLS.name("large"), new byte[VALUE_BYTES]);
     state.prepareCommit();

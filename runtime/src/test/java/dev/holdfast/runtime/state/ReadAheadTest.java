@@ -125,6 +125,11 @@ class ReadAheadTest {
   private ObjectState newState() {
     var object = new ObjectAddress("thing", "x");
     return new ObjectState(
-        object, new ShardStore(store, 0), () -> false, new KeyHash(1), Runnable::run);
+        object,
+        new ShardStore(store, 0),
+        () -> false,
+        new KeyHash(1),
+        Runnable::run,
+        () -> Integer.MAX_VALUE);
   }
 }

@@ -538,6 +538,12 @@ class TablesTest {
   }
 
   private ObjectState newState() {
-    return new ObjectState(X, new ShardStore(store, 0), () -> false, new KeyHash(1), tasks::add);
+    return new ObjectState(
+        X,
+        new ShardStore(store, 0),
+        () -> false,
+        new KeyHash(1),
+        tasks::add,
+        () -> Integer.MAX_VALUE);
   }
 }

@@ -1,0 +1,61 @@
+package dev.holdfast.runtime.state;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Tells whether a map has been copied in full, which one write does not show as it does for a cell.
+ * It belongs to one instance, so a copy that spans two instances must be made again.
+ */
+final class MapCopies {
+  private static final int PAGE_ROWS = 16;
+
+  /** Counting is part of a load, which must not outlast a turn or fill the heap. */
+  private static final long COUNTED_BYTES_MAX = 32 << 20;
+
+  private final ObjectState state;
+
+  /** By a map's prefix: the key below which this instance has written each of its entries. */
+  private final Map<Key, Key> rewrittenTo = new TreeMap<>();
+
+  MapCopies(ObjectState state) {
+    this.state = state;
+  }
+
+  /**
+   * Ends a turn that wrote to a map, and returns whether this instance has now written all its
+   * entries: in one turn, or in several that went through the keys in order.
+   */
+  boolean isRewritten(Key map) {
+    Key from = rewrittenTo.getOrDefault(map, map);
+    for (int limit = 1; ; limit = Math.min(2 * limit, PAGE_ROWS)) {
+      Rows page = state.scan(from, map.end(), limit);
+      for (var row : page.list()) {
+        if (!state.hasWritten(row.getKey())) {
+          rewrittenTo.put(map, row.getKey());
+          return false;
+        }
+      }
+      if (!page.isFull()) {
+        return true;
+      }
+      from = page.reached(map.end());
+    }
+  }
+
+  /** Returns whether one map has fewer entries than another, as far as they can be counted. */
+  boolean isShorter(Key map, Key other) {
+    long bytesAtStart = state.storeBytesRead();
+    for (Key at = map, otherAt = other;
+        state.storeBytesRead() - bytesAtStart < COUNTED_BYTES_MAX; ) {
+      Rows own = state.scan(at, map.end(), PAGE_ROWS);
+      Rows others = state.scan(otherAt, other.end(), PAGE_ROWS);
+      if (!own.isFull() || !others.isFull()) {
+        return own.list().size() < others.list().size();
+      }
+      at = own.reached(map.end());
+      otherAt = others.reached(other.end());
+    }
+    return false;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.holdfast.runtime.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Definition;
+import dev.holdfast.api.OrderedMap;
+import dev.holdfast.runtime.rig.Rig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+
+/** One write to a map does not show that all of it has been copied. */
+class MovedMapTest {
+  /** It reads its first map, and writes them all. */
+  private record Jar(List<String> maps, Consumer<Definition> word) {}
+
+  private static final String WAITS = "503";
+  private static final Jar FIRST = new Jar(List.of("old"), _ -> {});
+  private static final Jar BOTH = new Jar(List.of("old", "new"), _ -> {});
+  private static final Jar MOVED =
+      new Jar(List.of("new"), it -> it.moved("thing/old", "thing/new"));
+
+  private final Rig rig = new Rig();
+  private final List<OrderedMap<Integer, String>> declared = new ArrayList<>();
+
+  @Test
+  void aMapThatWasCopiedInPartWaitsForTheRest() {
+    put(FIRST, 0, 100, "a");
+    put(BOTH, 7, 8, "b");
+    assertThat(read(MOVED, 99)).isEqualTo(WAITS);
+
+    copy(0, 99);
+    assertThat(read(MOVED, 99)).isEqualTo(WAITS);
+
+    copy(99, 100);
+    assertThat(read(MOVED, 99)).isEqualTo("a");
+  }
+
+  @Test
+  void anEntryThatAnOldNodeChangedIsNotRefreshedByAWriteToAnother() {
+    put(BOTH, 0, 100, "a");
+    put(FIRST, 70, 71, "b");
+    put(BOTH, 0, 1, "c");
+    assertThat(read(MOVED, 70)).isEqualTo(WAITS);
+
+    copy(0, 50);
+    rig.turn("x", _ -> copyWithinATurn(50, 100));
+    assertThat(read(MOVED, 70)).isEqualTo("b");
+  }
+
+  @Test
+  void theNewMapMayShrinkOnceTheMoveHasTakenEffect() {
+    put(BOTH, 0, 3, "a");
+    assertThat(read(MOVED, 1)).isEqualTo("a");
+    rig.turn("x", _ -> declared.getFirst().remove(0));
+
+    assertThat(read(MOVED, 1)).isEqualTo("a");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aMapTooLargeToCountWaitsForTheRestToo() {
+    String large = "a".repeat(1 << 20);
+    for (int key = 0; key < 20; key++) {
+      put(BOTH, key, key + 1, large);
+    }
+    rig.turn("x", _ -> declared.getFirst().put(20, "not copied"));
+
+    assertThat(read(MOVED, 20)).as("the known bug is gone").isEqualTo("missing");
+    Assumptions.abort("known bug: journal/bugs/a-moved-map-was-read-in-part.md");
+  }
+
+  private void put(Jar jar, int from, int to, String value) {
+    String answer =
+        turn(
+            jar,
+            maps -> {
+              for (int key = from; key < to; key++) {
+                for (var map : maps) {
+                  map.put(key, value);
+                }
+              }
+              return "done";
+            });
+    assertThat(answer).isEqualTo("done");
+  }
+
+  private void copy(int from, int to) {
+    assertThat(turn(BOTH, _ -> copyWithinATurn(from, to))).isEqualTo("done");
+  }
+
+  private String copyWithinATurn(int from, int to) {
+    for (int key = from; key < to; key++) {
+      declared.getLast().put(key, declared.getFirst().get(key).orElseThrow());
+    }
+    return "done";
+  }
+
+  private String read(Jar jar, int key) {
+    return turn(jar, maps -> maps.getFirst().get(key).orElse("missing"));
+  }
+
+  /** Runs a turn under a new owner. */
+  private String turn(Jar jar, Function<List<OrderedMap<Integer, String>>, String> script) {
+    rig.declarations =
+        self -> {
+          declared.clear();
+          jar.maps.forEach(name -> declared.add(self.map(name, Integer.class, String.class)));
+        };
+    rig.restartWithoutDestination(jar.word);
+    Rig.Answer answer = rig.owner().send(rig.post("x", _ -> script.apply(declared)));
+    assertThat(answer.status).isIn(200, 503);
+    return answer.status == 200 ? answer.body.replace("\"", "") : WAITS;
+  }
+}
