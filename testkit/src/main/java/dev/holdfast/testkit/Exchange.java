@@ -2,9 +2,11 @@ package dev.holdfast.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.api.PendingReply;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import java.time.Duration;
@@ -35,7 +37,7 @@ public final class Exchange {
     this.body = body instanceof byte[] raw ? raw.clone() : toJson(body);
     headers = stage.headers();
     headers.putIfAbsent("Idempotency-Key", stage.newKey());
-    attempt();
+    begin();
   }
 
   /**
@@ -45,14 +47,17 @@ public final class Exchange {
    */
   public Answer await() {
     needsAnotherJar = false;
-    stage.await(() -> answer != null || needsAnotherJar, "an answer to " + method + " " + path);
+    stage.await(
+        () -> answer != null || needsAnotherJar,
+        "an answer to " + method + " " + path,
+        PendingReply.DEADLINE_MAX);
     return answer != null ? answer : Answer.of(Problems.NEEDS_ANOTHER_JAR);
   }
 
   /** Sends the request again under its key, as a client would that never got the answer. */
   public Answer repeat() {
     answer = null;
-    attempt();
+    begin();
     return await();
   }
 
@@ -64,11 +69,23 @@ public final class Exchange {
     return Optional.ofNullable(object);
   }
 
+  private void begin() {
+    stage.stops.onRequest(this, stage.now().toEpochMilli());
+    if (body.length > Router.BODY_BYTES_MAX) {
+      onResponse(Problems.bodyOver(Router.BODY_BYTES_MAX));
+    }
+    attempt();
+  }
+
+  private boolean isHead() {
+    return method.equals("HEAD");
+  }
+
   private void attempt() {
     if (answer != null) {
       return;
     }
-    switch (stage.route(method, path, body, headers)) {
+    switch (stage.route(isHead() ? "GET" : method, path, body, headers)) {
       case Routed.ToObject(var request) -> {
         object = request.isListing() ? null : request.object();
         stage.anyNode().post(node -> node.submit(request, this::onResponse));
@@ -83,7 +100,9 @@ public final class Exchange {
 
   private void onResponse(Response response) {
     if (answer == null && !response.retryable()) {
-      answer = Answer.of(response);
+      stage.stops.onReply(this);
+      Answer whole = Answer.of(response);
+      answer = isHead() ? new Answer(whole.status(), "", whole.headers(), new byte[0]) : whole;
     } else if (Arrays.equals(response.body(), Problems.NEEDS_ANOTHER_JAR.body())) {
       needsAnotherJar = true;
     }

@@ -67,8 +67,8 @@ public final class Service {
 
   /**
    * From now on, answers each call with 200 and what {@code handler} returns, as JSON, or with the
-   * {@link Response} that it returns. A status that is no answer for the destination counts as not
-   * having acted, so the repeat comes to the handler too.
+   * {@link Response} that it returns. Text and bytes are sent as they are. A status that is no
+   * answer for the destination counts as not having acted, so the repeat comes to the handler too.
    */
   public void answer(Function<Call, Object> handler) {
     this.handler = handler;
@@ -111,15 +111,19 @@ public final class Service {
         calls.removeLast();
       }
     }
-    return answer;
+    return answer.body().length > CallTransport.ANSWER_BYTES_MAX
+        ? new CallTransport.Oversized(answer.status())
+        : answer;
   }
 
   private static CallTransport.Answered encode(Object given) {
     Response response = given instanceof Response whole ? whole : new Response(200, given);
     byte[] body =
-        response.body instanceof String text
-            ? text.getBytes(UTF_8)
-            : Json.writeForCall(response.body);
+        switch (response.body) {
+          case String text -> text.getBytes(UTF_8);
+          case byte[] raw -> raw.clone();
+          default -> Json.writeForCall(response.body);
+        };
     return new CallTransport.Answered(response.status, body, response.headers);
   }
 }

@@ -4,6 +4,7 @@ import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.RequestHead;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.call.RetryAfter;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.core.Dice;
@@ -34,6 +35,8 @@ final class Stage {
 
   /** Long enough for a due timer to be noticed and its turn to be saved. */
   private static final Duration BETWEEN_LEAPS = Duration.ofMillis(20);
+
+  final Stops stops = new Stops();
 
   private final Scheduler scheduler = new Scheduler();
   private final Map<String, Service> services = new TreeMap<>();
@@ -168,13 +171,20 @@ final class Stage {
     long endMillis = now().plus(time).toEpochMilli();
     long strideMillis = time.toMillis() / STRIDES;
     while (now().toEpochMilli() < endMillis) {
-      finishAttempts(stepBefore(endMillis));
-      if (agenda.isCurrent()) {
-        long nowMillis = now().toEpochMilli();
-        long landing = Math.min(nowMillis + strideMillis, endMillis) - BETWEEN_LEAPS.toMillis();
-        leap(Math.min(landing, agenda.nextDueMillis()) - nowMillis);
+      if (stops.nextMillis(now().toEpochMilli()) > now().toEpochMilli()) {
+        finishAttempts(stepBefore(endMillis));
+        leapTowards(
+            Math.min(now().toEpochMilli() + strideMillis, endMillis) - BETWEEN_LEAPS.toMillis());
       }
       scheduler.runFor(stepBefore(endMillis).toNanos());
+    }
+  }
+
+  private void leapTowards(long landingMillis) {
+    if (agenda.isCurrent()) {
+      long nowMillis = now().toEpochMilli();
+      long stopMillis = Math.min(stops.nextMillis(nowMillis), agenda.nextDueMillis());
+      leap(Math.min(landingMillis, stopMillis) - nowMillis);
     }
   }
 
@@ -218,8 +228,13 @@ final class Stage {
   }
 
   void await(BooleanSupplier done, String what) {
-    if (!scheduler.runUntil(done, PATIENCE.toNanos())) {
-      throw new AssertionError("waited " + PATIENCE.toSeconds() + " s in vain for " + what);
+    await(done, what, Duration.ZERO);
+  }
+
+  void await(BooleanSupplier done, String what, Duration mayTake) {
+    Duration patience = PATIENCE.plus(mayTake);
+    if (!scheduler.runUntil(done, patience.toNanos())) {
+      throw new AssertionError("waited " + patience.toSeconds() + " s in vain for " + what);
     }
   }
 
@@ -233,7 +248,22 @@ final class Stage {
         serviceDistance,
         () -> {
           CallTransport.Outcome outcome = service.receive(attempt);
+          note(attempt, outcome);
           after(serviceDistance, () -> done.accept(outcome));
         });
+  }
+
+  private void note(CallTransport.Attempt attempt, CallTransport.Outcome outcome) {
+    long nowMillis = now().toEpochMilli();
+    switch (outcome) {
+      case CallTransport.Answered it when attempt.destination().answers().test(it.status()) ->
+          stops.onAnswer(attempt.idempotencyKey(), nowMillis);
+      case CallTransport.Answered refusal ->
+          stops.onFailedAttempt(
+              attempt.idempotencyKey(),
+              nowMillis,
+              RetryAfter.notBeforeMillis(refusal.headers(), nowMillis));
+      default -> stops.onFailedAttempt(attempt.idempotencyKey(), nowMillis, nowMillis);
+    }
   }
 }

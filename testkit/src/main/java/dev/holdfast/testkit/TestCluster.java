@@ -173,8 +173,9 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   /**
    * Lets time pass: timers fire, and calls and messages travel. A long time costs little, since the
-   * wall clock leaps, though never past a timer: each that fires costs some milliseconds.
-   * Idempotency keys do not age in a leap.
+   * wall clock leaps, though never past a timer: each that fires costs some milliseconds. It waits
+   * for requests that are under way, and a failing call is tried again before its age has grown by
+   * half. Idempotency keys do not age in a leap.
    */
   public void advance(Duration time) {
     stage().advance(time);

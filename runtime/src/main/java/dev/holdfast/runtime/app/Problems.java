@@ -94,4 +94,9 @@ public final class Problems {
     }
     return new Response(status, out.tag('}').toBytes());
   }
+
+  /** Returns the 413 for a body that has more than so many bytes. */
+  public static Response bodyOver(int bytesMax) {
+    return of(413, "too_large", "A body may have up to " + bytesMax + " bytes.");
+  }
 }

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Reads the {@code Retry-After} of a refusal, which is a number of seconds or a date. */
-final class RetryAfter {
+public final class RetryAfter {
   /** One mistaken header must not stop a call for good, nor the timers that wait for it. */
   static final long MILLIS_MAX = TimeUnit.HOURS.toMillis(1);
 
@@ -26,7 +26,7 @@ final class RetryAfter {
   private RetryAfter() {}
 
   /** Returns the time before which the service wants no repeat, or 0 if it names none. */
-  static long notBeforeMillis(Headers headers, long nowMillis) {
+  public static long notBeforeMillis(Headers headers, long nowMillis) {
     long waitMillis =
         headers.first("retry-after").flatMap(it -> waitMillis(it, headers, nowMillis)).orElse(0L);
     return waitMillis <= 0 ? 0 : nowMillis + Math.min(waitMillis, MILLIS_MAX);

@@ -1,6 +1,7 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.replication.Ownership;
+import dev.holdfast.runtime.app.Router;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.SocketBudget;
 import java.time.Duration;
@@ -30,7 +31,7 @@ public record HttpLimits(
     return new HttpLimits(
         sockets,
         16 << 10,
-        1 << 20,
+        Router.BODY_BYTES_MAX,
         1024,
         MemoryBudget.within(shareBytes),
         Duration.ofSeconds(15),
