@@ -20,6 +20,8 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +90,56 @@ class HttpCallerTest {
     void note(String text) {
       notes.set(notes.get().map(it -> it + "; ").orElse("") + text);
     }
+  }
+
+  @Test
+  void anHttpCallerFinishesTheCallsThatAnEarlierJarMadeUnderItsName() {
+    assertThat(statusAfterBecomingAnHttpCaller(Set.of(200, 204))).isEqualTo(200);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void soItDoesIfItsDestinationTakesOtherStatusesToo() {
+    assertThat(statusAfterBecomingAnHttpCaller(Set.of(200, 402)))
+        .as("the known bug is gone")
+        .isZero();
+    Assumptions.abort("known bug: journal/bugs/calls-never-end-after-becoming-an-http-caller.md");
+  }
+
+  private int statusAfterBecomingAnHttpCaller(Set<Integer> answers) {
+    var mail =
+        Destination.at("mail", URI.create("https://mail.example")).withAnswers(answers::contains);
+    cluster.upgradeTo(app -> {
+      define(app);
+      app.destination(mail);
+      app.type("desk", self -> self.calls("sent", "mail", String.class, Void.class, (_, _) -> {}))
+          .post(
+              "/desks/{id}",
+              (letters, _) -> {
+                letters.post("/letters", "hello");
+                return Reply.noContent();
+              });
+    });
+    cluster.post("/desks/a", "");
+    cluster.upgradeTo(app -> {
+      define(app);
+      app.destination(mail);
+      app.type(
+              "desk",
+              self -> {
+                Cell<Integer> status = self.cell("status", Integer.class);
+                self.httpCaller(
+                    "sent",
+                    "mail",
+                    String.class,
+                    (_, result) -> status.set(((CallResult.Answered) result).status()));
+                return status;
+              })
+          .get("/desks/{id}", (status, _) -> Reply.ok(status.get().orElse(0)));
+    });
+    cluster.service("mail").answer(_ -> "{}");
+    cluster.advance(ofSeconds(10));
+    return cluster.get("/desks/a").as(Integer.class);
   }
 
   private static void define(Definition app) {

@@ -47,6 +47,13 @@ final class CallResults {
     return HeaderCodec.write(response.headers(), out).bytes(response.body()).toBytes();
   }
 
+  /** Encodes the answer to a call that an earlier jar made with {@code calls}, as a 200. */
+  static byte[] ofPlainCall(byte[] body) {
+    return Arrays.equals(body, Answer.OVERSIZED)
+        ? body
+        : encode(new CallTransport.Answered(200, body));
+  }
+
   static CallResult decode(byte[] answer, boolean mayHaveRunBefore, String lastFailure)
       throws UnreadableAnswerException {
     if (Arrays.equals(answer, EXPIRED)) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.CallRequest;
 import dev.holdfast.api.CallResult;
+import dev.holdfast.api.Destination;
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.codec.SchemaConflictException;
@@ -14,6 +15,7 @@ import dev.holdfast.runtime.state.Values;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of call whose author writes the whole request, and whose handler sees how it ended. */
@@ -54,15 +56,22 @@ public final class HttpCallKind<M> implements AnswerHandler {
   @Override
   public Runnable prepare(CallLane lane, PendingCall call, byte[] answer)
       throws UnreadableAnswerException {
-    if (call.stored().head() == null) {
+    if (call.stored().head() == null && !takesOnlySuccesses(lane.dispatcher().destination())) {
       throw new SchemaConflictException(
           "a call of " + name.kind() + " was not made by an httpCaller");
     }
     M memo = memos.decode(call.stored().content().request());
     CallResult result =
         CallResults.decode(
-            answer, lane.mayHaveRunBefore(call), Trouble.of(call.entry()).lastFailure());
+            call.stored().head() == null ? CallResults.ofPlainCall(answer) : answer,
+            lane.mayHaveRunBefore(call),
+            Trouble.of(call.entry()).lastFailure());
     return () -> handler.accept(memo, result);
+  }
+
+  /** The status of an answer to {@code calls} is not kept, so it must be known to be a success. */
+  private static boolean takesOnlySuccesses(Destination destination) {
+    return IntStream.range(100, 600).filter(destination.answers()).allMatch(it -> it / 100 == 2);
   }
 
   private static Headers headersOf(CallRequest request) {

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class SchemaHistoryTest {
@@ -386,6 +387,17 @@ class SchemaHistoryTest {
       app.moved(from, to);
       shop(constructor).define(app);
     };
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void timersMayNotBecomeSockets() {
+    start(app -> app.type("shop", self -> self.timers("it", _ -> {})));
+
+    start(app -> app.type("shop", self -> self.sockets("it", (_, _) -> {}, _ -> {})));
+
+    assertThat(history.jars()).as("the known bug is gone").hasSize(1);
+    Assumptions.abort("known bug: journal/bugs/calls-never-end-after-becoming-an-http-caller.md");
   }
 
   private static Application retiring(String name, Application jar) {
