@@ -2,11 +2,14 @@ package dev.holdfast.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Handshakes {
   static final int AT_ONCE = 16;
 
-  private final Map<URI, Semaphore> turnsByNode = new ConcurrentHashMap<>();
+  private final Map<URI, Line> linesByNode = new ConcurrentHashMap<>();
+  private final AtomicLong tickets = new AtomicLong();
 
   /** It may be ended more than once, by any thread. */
   interface Turn {
@@ -30,18 +34,66 @@ final class Handshakes {
 
   /** Returns null if no turn came in time. */
   @Nullable Turn awaitTurn(URI node, Duration time) throws InterruptedException {
+    return awaitTurn(node, time, newTicket());
+  }
+
+  /** The lowest ticket goes first, so one who returns with it keeps its place, at any node. */
+  @Nullable Turn awaitTurn(URI node, Duration time, long ticket) throws InterruptedException {
     if (!node.getScheme().equals("https")) {
       return () -> {};
     }
-    Semaphore turns = turnsByNode.computeIfAbsent(node, _ -> new Semaphore(AT_ONCE, true));
-    if (!turns.tryAcquire(time.toNanos(), TimeUnit.NANOSECONDS)) {
-      return null;
-    }
-    var ended = new AtomicBoolean();
-    return () -> {
-      if (!ended.getAndSet(true)) {
-        turns.release();
+    Line line = lineAt(node);
+    var called = new CountDownLatch(1);
+    line.join(ticket, called);
+    boolean hasTurn = false;
+    try {
+      hasTurn = called.await(time.toNanos(), TimeUnit.NANOSECONDS);
+    } finally {
+      if (!hasTurn) {
+        line.leave(ticket);
       }
-    };
+    }
+    return hasTurn ? () -> line.leave(ticket) : null;
+  }
+
+  /** It is good for one turn. */
+  long newTicket() {
+    return tickets.incrementAndGet();
+  }
+
+  int waitingAt(URI node) {
+    return lineAt(node).length();
+  }
+
+  private Line lineAt(URI node) {
+    return linesByNode.computeIfAbsent(node, _ -> new Line());
+  }
+
+  private static final class Line {
+    private final TreeMap<Long, CountDownLatch> waiting = new TreeMap<>();
+    private final Set<Long> served = new HashSet<>();
+
+    synchronized void join(long ticket, CountDownLatch called) {
+      waiting.put(ticket, called);
+      callNext();
+    }
+
+    synchronized void leave(long ticket) {
+      waiting.remove(ticket);
+      served.remove(ticket);
+      callNext();
+    }
+
+    synchronized int length() {
+      return waiting.size();
+    }
+
+    private void callNext() {
+      if (served.size() < AT_ONCE && !waiting.isEmpty()) {
+        var first = waiting.pollFirstEntry();
+        served.add(first.getKey());
+        first.getValue().countDown();
+      }
+    }
   }
 }

@@ -87,12 +87,13 @@ public final class Watch implements AutoCloseable {
 
   private void run() {
     try {
+      long ticket = wire.watchHandshakes.newTicket();
       while (!ended.isDone() && !wire.isClosed()) {
         Map<String, String> credentials = askForCredentials();
         if (credentials != null) {
           guide.refresh(credentials);
           URI node = guide.anyNode();
-          Handshakes.Turn turn = wire.watchHandshakes.awaitTurn(node, HANDSHAKE);
+          Handshakes.Turn turn = wire.watchHandshakes.awaitTurn(node, HANDSHAKE, ticket);
           if (turn == null) {
             continue; // The node may have been paused meanwhile, so the choice is made again.
           }
@@ -102,6 +103,7 @@ public final class Watch implements AutoCloseable {
             turn.end();
           }
           guide.failed(node);
+          ticket = wire.watchHandshakes.newTicket();
         }
         Thread.sleep(Wire.backOff(failures++));
       }

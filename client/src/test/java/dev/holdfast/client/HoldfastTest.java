@@ -43,6 +43,7 @@ import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -55,7 +56,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -730,11 +730,9 @@ class HoldfastTest {
     }
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   @Timeout(120)
   void aWatchThatHasWaitedLongForATurnKeepsItsPlace() throws Exception {
-    var uri = URI.create("https://127.0.0.1:1/");
     var attempts = new AtomicInteger();
     var leftTheQueue = new Semaphore(0);
     var mayReturn = new CompletableFuture<Boolean>();
@@ -748,22 +746,35 @@ class HoldfastTest {
               }
               return Map.of();
             });
-    var turns = new ArrayList<Handshakes.Turn>();
-    for (int i = 0; i < Handshakes.AT_ONCE; i++) {
-      turns.add(wire.watchHandshakes.awaitTurn(uri, Duration.ZERO));
-    }
-    try (var _ = new Watch(wire, new Guide(wire, List.of(uri), false), "/things/a", _ -> {})) {
-      leftTheQueue.acquire();
-      turns.getFirst().end();
+    Handshakes line = wire.watchHandshakes;
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var uri = URI.create("https://127.0.0.1:" + node.getLocalPort() + "/");
+      var turns = new ArrayList<Handshakes.Turn>();
+      for (int i = 0; i < Handshakes.AT_ONCE; i++) {
+        turns.add(line.awaitTurn(uri, Duration.ZERO));
+      }
+      try (var _ = new Watch(wire, new Guide(wire, List.of(uri), false), "/things/a", _ -> {})) {
+        leftTheQueue.acquire();
+        // This latecomer never ends its turn, so the watch connects only if it goes first.
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> line.awaitTurn(uri, Duration.ofMinutes(2))));
+        while (line.waitingAt(uri) < 1) {
+          Thread.sleep(1);
+        }
+        mayReturn.complete(true);
+        while (line.waitingAt(uri) < 2) {
+          Thread.sleep(1);
+        }
 
-      assertThat(wire.watchHandshakes.awaitTurn(uri, Duration.ZERO))
-          .as("the known bug is gone")
-          .isNotNull();
+        turns.getFirst().end();
+
+        node.setSoTimeout(30_000);
+        node.accept().close();
+      }
     } finally {
       mayReturn.complete(true);
       wire.close();
     }
-    Assumptions.abort("known bug: journal/bugs/stuck-watches-delay-healthy-ones.md");
   }
 
   private static Socket answerGreeting(Socket socket) throws IOException {
