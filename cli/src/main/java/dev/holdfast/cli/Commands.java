@@ -89,6 +89,7 @@ public final class Commands {
     return Configuration.applyTo(new CommandLine(new Commands()), environment)
         .registerConverter(InetSocketAddress.class, Commands::address)
         .registerConverter(ConnectString.class, ConnectString::parse)
+        .registerConverter(String.class, Commands::text)
         .registerConverter(Duration.class, Commands::duration)
         .setExpandAtFiles(false)
         .setOverwrittenOptionsAllowed(true)
@@ -108,6 +109,15 @@ public final class Commands {
       throw new TypeConversionException("'" + text + "' is not HOST:PORT: " + e.getMessage());
     }
     throw new TypeConversionException("'" + text + "' is not HOST:PORT");
+  }
+
+  /** The JVM puts this character in place of each byte that its locale cannot decode. */
+  private static String text(String given) {
+    if (given.contains("\uFFFD")) {
+      throw new TypeConversionException(
+          "this locale cannot decode it. Use a UTF-8 one, as with LC_ALL=C.UTF-8");
+    }
+    return given;
   }
 
   private static Duration duration(String text) {

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.holdfast.cli.operate.Http;
+import dev.holdfast.cli.operate.Shell;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -58,7 +59,8 @@ final class LarkfieldDemo {
 
       curl %s%s/holds -H 'Content-Type: application/json' -d '{"buyer":"me","seats":[14]}'
     """
-        .formatted(node, tls == null ? "" : "--cacert " + tls.resolve("ca.pem") + " ", show);
+        .formatted(
+            node, tls == null ? "" : "--cacert " + Shell.word(tls.resolve("ca.pem")) + " ", show);
   }
 
   /** Decided by the hold's version, so a repeat gets the same answer, and a first try succeeds. */

@@ -2,6 +2,7 @@ package dev.holdfast.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.cli.operate.Shell;
 import dev.holdfast.host.folder.Folders;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,7 +58,9 @@ final class NewCommand implements Callable<Integer> {
           mvn -f %1$s package
           %3$s dev %1$s/target/%2$s.jar
         """,
-        folder, name, Path.of(System.getProperty("holdfast.root", ""), "holdfast"));
+        Shell.word(folder),
+        name,
+        Shell.word(Path.of(System.getProperty("holdfast.root", ""), "holdfast")));
     return 0;
   }
 

@@ -82,6 +82,12 @@ class CommandsTest {
   }
 
   @Test
+  void aSettingThatTheLocaleCouldNotDecodeIsRefused() {
+    assertThat(run("cluster --dir @ --app @/missing.jar --set greeting=Caf\uFFFD")).isEqualTo(2);
+    assertThat(errors.toString()).contains("UTF-8");
+  }
+
+  @Test
   void aNodeFindsItsOwnAddressThroughAnyMemberOfTheCoordinator() throws IOException {
     assertThat(ConnectString.parse("gone.invalid:2181,127.0.0.1:2181").localAddress())
         .isEqualTo("127.0.0.1");

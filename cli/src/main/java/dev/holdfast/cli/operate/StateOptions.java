@@ -104,8 +104,7 @@ final class StateOptions {
     if (key.matches("\\w[\\w.-]*")) {
       return key;
     }
-    String json = escape(BEYOND_ASCII, StringNode.valueOf(key).toString());
-    return "'" + json.replace("'", "'\\''") + "'";
+    return Shell.word(escape(BEYOND_ASCII, StringNode.valueOf(key).toString()));
   }
 
   private static String keyOf(String argument) {

@@ -3,6 +3,9 @@ package dev.holdfast.runtime.app;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLConnection;
+import java.util.Locale;
+import java.util.Objects;
 
 /** Reads the files that an application serves, once, as the node starts. */
 final class Assets {
@@ -19,9 +22,9 @@ final class Assets {
     }
   }
 
-  private static String contentType(String resource) {
-    return switch (resource.substring(resource.lastIndexOf('.') + 1)) {
-      case "html" -> "text/html; charset=utf-8";
+  static String contentType(String resource) {
+    return switch (resource.substring(resource.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT)) {
+      case "html", "htm" -> "text/html; charset=utf-8";
       case "css" -> "text/css; charset=utf-8";
       case "js", "mjs" -> "text/javascript; charset=utf-8";
       case "txt" -> "text/plain; charset=utf-8";
@@ -33,7 +36,11 @@ final class Assets {
       case "webp" -> "image/webp";
       case "ico" -> "image/x-icon";
       case "woff2" -> "font/woff2";
-      default -> "application/octet-stream";
+      case "woff" -> "font/woff";
+      case "webmanifest" -> "application/manifest+json";
+      default ->
+          Objects.requireNonNullElse(
+              URLConnection.guessContentTypeFromName(resource), "application/octet-stream");
     };
   }
 }

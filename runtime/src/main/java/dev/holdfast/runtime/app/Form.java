@@ -4,17 +4,27 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Reads a body in {@code application/x-www-form-urlencoded}. */
 public final class Form {
+  /** Browsers escape such bytes, but {@code curl -d} sends them as they are. */
+  private static final Pattern BEYOND_ASCII = Pattern.compile("\\P{ASCII}");
+
   private Form() {}
 
   /**
    * Returns the values of a field. JSON or a multipart body must not pass for a form without it.
    */
   public static List<String> values(byte[] body, String name) {
-    String text = new String(body, ISO_8859_1).strip();
-    if (text.startsWith("{") || text.contains("\n")) {
+    String text =
+        BEYOND_ASCII
+            .matcher(new String(body, ISO_8859_1))
+            .replaceAll(it -> "%" + Integer.toHexString(it.group().charAt(0)))
+            .strip();
+    if (text.startsWith("{")
+        || (text.startsWith("[") && text.endsWith("]"))
+        || text.contains("\n")) {
       throw malformed();
     }
     var values = new ArrayList<String>();

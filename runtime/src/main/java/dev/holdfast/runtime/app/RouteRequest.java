@@ -89,7 +89,11 @@ final class RouteRequest implements Request {
     try {
       return Json.read(body, type);
     } catch (IllegalArgumentException e) {
-      throw new BadRequest(String.valueOf(e.getMessage()));
+      boolean isGzip = body.length > 1 && body[0] == 0x1f && body[1] == (byte) 0x8b;
+      throw new BadRequest(
+          isGzip
+              ? "The body is compressed. Send it with no Content-Encoding."
+              : String.valueOf(e.getMessage()));
     }
   }
 
