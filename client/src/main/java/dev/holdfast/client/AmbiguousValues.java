@@ -6,8 +6,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
@@ -160,7 +162,13 @@ final class AmbiguousValues extends ValueSerializerModifier {
     private void requireSameJson(Object record, SerializationContext context) throws Exception {
       Object own = accessor.invoke(record);
       Object helpers = get(record);
-      if (!Objects.deepEquals(own, helpers)
+      boolean bothSayNothing =
+          own == null
+              && (helpers instanceof Collection<?> list
+                  ? list.isEmpty()
+                  : Map.of().equals(helpers));
+      if (!bothSayNothing
+          && !Objects.deepEquals(own, helpers)
           && !context.valueToTree(own).toString().equals(context.valueToTree(helpers).toString())) {
         throw new IllegalStateException(
             "%s.%s() differs from the component %s, and would be sent in its place. Put @JsonProperty(\"%s\") on whichever of the two should be sent."

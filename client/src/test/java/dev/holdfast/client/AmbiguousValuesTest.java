@@ -207,6 +207,21 @@ class AmbiguousValuesTest {
     assertWritten(new User("ann", null), "{'name':'ann','note':null,'guest':false}");
   }
 
+  record Basket(List<String> items) {
+    public List<String> getItems() {
+      return List.of();
+    }
+  }
+
+  @Test
+  void aGetterMayTurnOnlyNullIntoAnEmptyList() {
+    assertWritten(new Basket(null), "{'items':[]}");
+    assertThatThrownBy(() -> Json.write(new Basket(List.of("vase"))))
+        .hasMessageContaining("differs");
+    assertThatThrownBy(() -> Holdfast.JSON.writeValueAsBytes(new Basket(List.of("vase"))))
+        .hasMessageContaining("differs");
+  }
+
   @Test
   void anEnumThatItsOwnCreatorWouldMisreadIsRefused() {
     Map<ReadByName, Integer> byState = Map.of(ReadByName.PAID, 1);

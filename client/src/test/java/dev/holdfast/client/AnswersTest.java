@@ -7,7 +7,6 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.holdfast.runtime.app.Json;
 import java.time.OffsetDateTime;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,16 +37,16 @@ class AnswersTest {
     assertThat(Holdfast.JSON.readTree(json).toString()).isEqualTo(json);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aNumberThatItsAuthorHasWrittenAsTextIsRead() {
-    record Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) long id) {}
-    byte[] written = Json.write(new Quoted(5));
+    record Quoted(
+        @JsonFormat(shape = JsonFormat.Shape.STRING) long id,
+        @JsonFormat(shape = JsonFormat.Shape.NUMBER) boolean paid) {}
+    byte[] written = Json.write(new Quoted(5, true));
 
-    assertThatThrownBy(
-            () -> Holdfast.JSON.readValue(written, Quoted.class), "the known bug is gone")
+    assertThat(Holdfast.JSON.readValue(written, Quoted.class)).isEqualTo(new Quoted(5, true));
+    assertThatThrownBy(() -> Holdfast.JSON.readValue("{\"id\":\"5.5\"}", Quoted.class))
         .isInstanceOf(JacksonException.class);
-    Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
   }
 
   private static Answer read(String json) {

@@ -3,8 +3,14 @@ package dev.holdfast.runtime.app;
 import java.math.BigDecimal;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TreeNode;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.util.JsonParserDelegate;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Refuses the numbers that pass a handler's checks and then do harm, whatever type they are read
@@ -13,6 +19,12 @@ import tools.jackson.core.util.JsonParserDelegate;
 final class BoundedNumbers extends JsonParserDelegate {
   /** As many digits as the parser lets a number spell out. Every double fits. */
   private static final int SCALE_MAX = 1_000;
+
+  private static final ObjectReader TREES =
+      JsonMapper.shared()
+          .readerFor(JsonNode.class)
+          .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   BoundedNumbers(JsonParser parser) {
     super(parser);
@@ -63,6 +75,13 @@ final class BoundedNumbers extends JsonParserDelegate {
       checked(getDecimalValue().doubleValue());
     }
     return deferred;
+  }
+
+  /** For an author's deserializer. The parser belongs to no mapper that could do this for it. */
+  @Override
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The signature is Jackson's.
+  public <T extends TreeNode> T readValueAsTree() {
+    return TREES.readValue(this);
   }
 
   private <N extends Number> N checked(N number) {

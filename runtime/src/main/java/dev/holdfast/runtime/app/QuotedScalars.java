@@ -7,11 +7,16 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.bean.BeanDeserializerBase;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedWithParams;
 import tools.jackson.databind.type.LogicalType;
+import tools.jackson.databind.util.ClassUtil;
 
 /**
  * Reads a number or a boolean whose author has it written as text. What is between the quotes is
@@ -29,13 +34,31 @@ final class QuotedScalars extends DelegatingDeserializer {
   }
 
   /** Returns {@code usual} itself for any other type. To Jackson a character is an integer. */
-  static ValueDeserializer<?> around(ValueDeserializer<?> usual, Class<?> type) {
+  static ValueDeserializer<?> around(ValueDeserializer<?> usual, BeanDescription.Supplier bean) {
+    Class<?> type = bean.getBeanClass();
     LogicalType logical = usual.logicalType();
     boolean isLiteral =
         logical == LogicalType.Float
             || logical == LogicalType.Boolean
             || (logical == LogicalType.Integer && type != char.class && type != Character.class);
-    return isLiteral ? new QuotedScalars(usual, false) : usual;
+    return isLiteral || wrapsANumber(usual, bean) ? new QuotedScalars(usual, false) : usual;
+  }
+
+  /** One whose creator takes text may read it in its author's own way, and is left to that. */
+  private static boolean wrapsANumber(ValueDeserializer<?> usual, BeanDescription.Supplier bean) {
+    if (!(usual instanceof BeanDeserializerBase reader)
+        || reader.getValueInstantiator().canCreateFromString()) {
+      return false;
+    }
+    AnnotatedMember value = bean.get().findJsonValueAccessor();
+    AnnotatedWithParams creator = reader.getValueInstantiator().getDelegateCreator();
+    return value != null
+        && isNumber(value.getRawType())
+        && (creator == null || isNumber(creator.getRawParameterType(0)));
+  }
+
+  private static boolean isNumber(Class<?> type) {
+    return Number.class.isAssignableFrom(type.isPrimitive() ? ClassUtil.wrapperType(type) : type);
   }
 
   @Override

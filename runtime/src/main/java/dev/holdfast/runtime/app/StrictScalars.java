@@ -92,8 +92,7 @@ final class StrictScalars extends ValueDeserializerModifier {
   public ValueDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
     Form form = formOf(bean.getBeanClass(), usual.logicalType());
-    return QuotedScalars.around(
-        form == null ? usual : new Checked(usual, form), bean.getBeanClass());
+    return QuotedScalars.around(form == null ? usual : new Checked(usual, form), bean);
   }
 
   @Override

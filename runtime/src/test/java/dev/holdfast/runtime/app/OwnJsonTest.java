@@ -3,7 +3,6 @@ package dev.holdfast.runtime.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -92,24 +90,21 @@ class OwnJsonTest {
     assertRefused("{'bare':1}", Flagged.class);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aWrappedNumberThatIsWrittenAsTextIsRead() {
     for (Record value :
         List.<Record>of(new Wrapped(new Id(5)), new Priced(new Price(BigDecimal.TEN)))) {
       byte[] written = Json.write(value);
 
-      assertThatThrownBy(() -> Json.read(written, value.getClass()), "the known bug is gone");
+      assertThat(Json.read(written, value.getClass())).isEqualTo(value);
     }
-    Assumptions.abort("known bug: journal/bugs/some-json-is-written-and-then-refused.md");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void anAuthorsDeserializerReadsATreeFromItsParser() {
-    assertThatThrownBy(() -> Json.read(bytes("{'a':1}"), Raw.class), "the known bug is gone")
-        .hasStackTraceContaining("ObjectReadContext");
-    Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
+    assertThat(Json.read(bytes("[[0.12345678901234567890],[2]]"), Raw[].class))
+        .containsExactly(new Raw("[0.12345678901234567890]"), new Raw("[2]"));
+    assertRefused("[1e-300000000]", Raw.class);
   }
 
   private static void assertRefused(String json, Class<?> type) {
