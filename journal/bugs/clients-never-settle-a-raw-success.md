@@ -5,8 +5,10 @@
 **Cause.** The clients settled a change only on a 2xx with JSON, a rule from before handlers could answer anything else.
 
 **Fix.** The mark alone settles it. What does not fit is an `UnreadableAnswer`, which TypeScript now has too. We did not return the text, since the caller's type would then lie.
-A browser hides all of a redirect from a script, so a request that names its cluster gets it as a 200 with `Holdfast-Status`.
+A browser hides all of a redirect from a script, so a page's change asks for it as a 200 with `Holdfast-Status`.
 
-**Cost.** In a browser, a redirect from a node of 0.1.0 still ends in `OutcomeUnknown`.
+**Our first version** did that to every 3xx of any request that named its cluster. An independent test of the fix showed a cache replacing its copy by an emptied 304, and 0.1.0's Java client taking a 307 for a success.
 
-**Tests.** `GreetingsTest.aSuccessWithTextOrARedirectSettlesAChangeAtOnce`, its twin in `holdfast.test.js`, and `GatewayTest.aClientThatNamesItsClusterGetsARedirectInAFormThatABrowserShowsIt`.
+**Cost.** In a browser, a redirect from another origin or a node of 0.1.0 still ends in `OutcomeUnknown`.
+
+**Tests.** `GreetingsTest.aSuccessWithTextOrARedirectSettlesAChangeAtOnce`, its twin in `holdfast.test.js`, and `GatewayTest.onlyAChangeThatAsksGetsARedirectInAFormThatABrowserShowsIt`.

@@ -4,8 +4,8 @@
 
 **Cause.** Relocation also rewrites the author's own annotations, which the node's Jackson then does not know. The same holds for those of Jackson 2's databind.
 
-**Fix.** Wherever Jackson looks for an annotation and there is only a foreign namesake, `ForeignAnnotations` throws. The declared types of bodies, calls and feeds are checked as a jar loads. Any other type, such as a reply's, fails its turn.
-We did not refuse every jar that holds a relocated Jackson, since libraries bring their own.
+**Fix.** Wherever Jackson looks for an annotation and there is only a foreign namesake, `ForeignAnnotations` throws. The declared types of bodies, calls and JSON feeds are checked as a jar loads. Any other type, such as a reply's, fails its turn.
+We did not refuse every jar that holds a relocated Jackson, since libraries bring their own. Our first version also checked binary feeds, and an independent test of the fix showed that it refused a sound jar.
 
 **Limit.** The JVM drops an annotation whose class is in no jar, so that of a `provided` Jackson 2 databind is still unseen.
 

@@ -220,6 +220,8 @@ export class Holdfast {
           headers.set("Content-Type", "application/json");
           headers.set("Idempotency-Key", key);
           headers.set("Holdfast-Key-Time", String(keyTime));
+          // A browser hides all of a redirect from a script. Another origin's proxy may not allow this header.
+          if (globalThis.location?.origin === new URL(node).origin) headers.set("Holdfast-Status", "wanted");
         }
         sent = true;
         const [response, text] = await this.#ask(node, path, { method, headers, body }, timeoutMillis, over);

@@ -92,11 +92,7 @@ class GreetingsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "200, Thank you, Content-Language, en",
-    "303, '', Location, /b",
-    "200, '', Holdfast-Status, 303"
-  })
+  @CsvSource({"200, Thank you, Content-Language, en", "303, '', Location, /b"})
   void aSuccessWithTextOrARedirectSettlesAChangeAtOnce(
       int status, String body, String header, String value) {
     success = new Success(status, body, Map.of(header, value));
@@ -106,6 +102,14 @@ class GreetingsTest {
             UnreadableAnswer.class, it -> assertThat(it.body()).isEqualTo(body));
     assertThat(client.send(Route.post("/a/{id}", Void.class, Void.class).at("a"))).isNull();
     assertThat(keysThatRan).hasSize(2);
+  }
+
+  @Test
+  void aRedirectThatSaysToAskElsewhereIsNoSilentSuccess() {
+    success = new Success(307, "", Map.of("Location", "/b"));
+
+    assertThatThrownBy(() -> client.send(Route.post("/a/{id}", Void.class, Void.class).at("a")))
+        .isInstanceOf(UnreadableAnswer.class);
   }
 
   private void serve(HttpExchange exchange) throws IOException {

@@ -208,8 +208,10 @@ final class RecordingContext implements Context {
         Kind.FEED,
         feed.name(),
         () -> {
-          ForeignAnnotations.requireNoneIn(feed.viewType());
-          ForeignAnnotations.requireNoneIn(feed.changeType());
+          if (feed instanceof Feed.Json) {
+            ForeignAnnotations.requireNoneIn(feed.viewType());
+            ForeignAnnotations.requireNoneIn(feed.changeType());
+          }
           return schemasOf(feed.viewType(), feed.changeType());
         });
     return new Publisher<>() {

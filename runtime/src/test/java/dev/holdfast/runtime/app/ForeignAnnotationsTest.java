@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
+import dev.holdfast.api.Feed;
 import dev.holdfast.api.Reply;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The annotations here are what relocating Jackson makes: the same names in another package. */
@@ -56,6 +58,14 @@ class ForeignAnnotationsTest {
     assertThat(Json.write(new ForBoth("visa", "private")))
         .asString(UTF_8)
         .isEqualTo("{\"card\":\"visa\"}");
+  }
+
+  @Test
+  void aBinaryFeedIsItsAuthorsToEncode() {
+    Feed<Receipt, Receipt> feed = Feed.binary("receipts", Receipt.class, Receipt.class, _ -> null);
+    Application jar = app -> app.type("till", self -> self.publisher(feed, Optional::empty));
+
+    assertThat(JarSchema.of(Blueprint.of(jar, Map.of())).unfinishedTypes()).isEmpty();
   }
 
   private static void assertRefused(Application jar) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway implements Service {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+  private static final AsciiString STATUS = AsciiString.cached("holdfast-status");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
   private static final Answer SERVER_OPTIONS =
@@ -210,7 +211,11 @@ public final class Gateway implements Service {
       }
       budget.giveBack(request, response);
       Answer answer = Answer.fromOwner(response);
-      exchange.respond(exchange.signer() == null ? answer : answer.visibleToScripts());
+      boolean isAScriptsChange =
+          answer.isRedirect()
+              && !exchange.method().equals("GET")
+              && exchange.header(STATUS) != null;
+      exchange.respond(isAScriptsChange ? answer.visibleToScripts() : answer);
     }
   }
 }

@@ -184,14 +184,16 @@ class GatewayTest {
   }
 
   @Test
-  void aClientThatNamesItsClusterGetsARedirectInAFormThatABrowserShowsIt() throws IOException {
-    RawClient.Reply reply = ask("POST /things/303", "Holdfast-Cluster: ours");
+  void onlyAChangeThatAsksGetsARedirectInAFormThatABrowserShowsIt() throws IOException {
+    RawClient.Reply reply = ask("POST /things/303", "Holdfast-Status: wanted");
 
     assertThat(reply.status()).isEqualTo(200);
     assertThat(reply.headers())
         .containsEntry("holdfast-status", "303")
         .containsKey("holdfast-success");
-    assertThat(ask("POST /things/303", "").status()).isEqualTo(303);
+    assertThat(ask("POST /things/303", "Holdfast-Cluster: ours").status()).isEqualTo(303);
+    assertThat(ask("GET /things/301", "Holdfast-Status: wanted").status()).isEqualTo(301);
+    assertThat(ask("POST /things/304", "Holdfast-Status: wanted").status()).isEqualTo(304);
   }
 
   @Test
