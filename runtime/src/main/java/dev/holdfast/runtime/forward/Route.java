@@ -50,6 +50,7 @@ final class Route {
   private final int shard;
   private final long deadlineNanos;
   private final Throttle throttle;
+  private final RepeatedRefusals refusals;
   private final Forwarder forwarder;
   private final ArrayDeque<PendingInvocation> unsent = new ArrayDeque<>();
 
@@ -87,6 +88,7 @@ final class Route {
     throttle =
         new Throttle(
             deadlineNanos, forwarder.shedder(), forwarder::otherOwners, unsent::add, this::finish);
+    refusals = new RepeatedRefusals(forwarder.shedder(), this::finish);
     reviewedAtNanos = nowNanos;
     this.shard = shard;
     this.forwarder = forwarder;
@@ -207,6 +209,7 @@ final class Route {
   /** Sends or ends the invocations that the throttle lets go. */
   void drain(long nowNanos) {
     drainsSoon = false;
+    refusals.drain(nowNanos);
     throttle.drain(nowNanos);
     send(nowNanos);
   }
@@ -218,7 +221,7 @@ final class Route {
   }
 
   boolean isEmpty() {
-    return oldest() == null && throttle.isIdle();
+    return oldest() == null && throttle.isIdle() && refusals.isEmpty();
   }
 
   long bytes() {
@@ -322,8 +325,12 @@ final class Route {
 
   /** Finishes an invocation that has passed the throttle. */
   private void end(PendingInvocation unfinished, Outcome outcome) {
-    throttle.onOutcome(unfinished, outcome, forwarder.nanos());
+    long nowNanos = forwarder.nanos();
+    throttle.onOutcome(unfinished, outcome, nowNanos);
     drainSoon();
+    if (refusals.delays(unfinished, outcome, nowNanos)) {
+      return;
+    }
     finish(
         unfinished,
         outcome instanceof Outcome.Refused(var reason) ? unfinished.refusal(reason) : outcome);
