@@ -1,6 +1,6 @@
 # No takeover ends while a majority's syncs are slow
 
-**Fixed.**
+**Fixed,** but for a paused owner under load (see below).
 
 **How it showed.** Both followers took 2.6 s a sync, and writes were still confirmed. Once the owner was killed, every write got 503 for the 70 s watched, while the epoch went from 3 to 26.
 
@@ -10,6 +10,11 @@
 
 **The fix.** An overdue claim is only no longer announced. It is given up once another voter doubts it, which one that is still syncing does not, or after 38 s.
 A quick voter may doubt it while slow ones sync, so each epoch without an owner also doubles the time until a claim is overdue (`Candidate`).
+
+The simulator then showed two siblings, both mended in `FailureDetector`. A node with a sync under way for over 0.6 s took no part in a takeover, and under other shards' writes it always had one.
+It now takes part once a dead owner's shard has been shut for three seconds. And two slow followers deposed a sound owner in the instant between two syncs, because it had stopped announcing the shard for want of their heartbeats. They now wait a silence first.
+
+**What is left.** Followers that never come out of a stall know an owner to be dead only once its link has closed. So they wait for one that is paused, and `andTheOwnerIsOnlyPaused` is expected to fail.
 
 **Tried first.** The doubling alone. The syncs of the claims that were given up piled up, and at 5 s a sync the takeover took 55 s.
 

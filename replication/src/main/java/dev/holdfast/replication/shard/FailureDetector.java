@@ -159,11 +159,35 @@ final class FailureDetector {
     }
   }
 
+  /**
+   * A node whose disk has stalled leaves a takeover to others. But slow disks under load are never
+   * without a stall, so it takes part once they have left a dead owner's shard shut for seconds.
+   */
+  private boolean standsBack() {
+    Peer owner = replica.record().owner();
+    boolean isDead =
+        owner == null
+            || ownerIsGone()
+            || !(host.isSelf(owner.node()) || host.liveness.isLinked(owner.node()));
+    return host.isStalled()
+        && !(isDead && host.hasPassed(STALL_TIMEOUT * host.settings.silenceNanos(), heardAt));
+  }
+
   private boolean ownerIsGone() {
     Peer owner = replica.record().owner();
     return owner == null
         || host.liveness.isSuperseded(owner)
         || (host.isSelf(owner.node()) && !owner.equals(host.self));
+  }
+
+  /** An owner that is well stops announcing its shard while this node's stall keeps it unheard. */
+  private boolean mayHaveSilencedOwner() {
+    Peer owner = replica.record().owner();
+    return host.hasJustStalled()
+        && owner != null
+        && !ownerIsGone()
+        && !host.isSelf(owner.node())
+        && host.liveness.isUp(owner.node());
   }
 
   /** Heartbeats wait behind a long frame, and would on the next owner's link too. */
@@ -222,7 +246,7 @@ final class FailureDetector {
 
   private void sendDoubt() {
     doubtSentAt = host.now();
-    if (!host.isStalled()) {
+    if (!standsBack()) {
       Report own = ownReport();
       ShardMetadata record = replica.record();
       host.sendToOthers(record.electors(), new Message.PreVote(record, own.end(), own.trust()));
@@ -241,7 +265,9 @@ final class FailureDetector {
     }
     boolean behind = !Takeover.allows(own.end(), record, reports, host.roster());
     LogPoint best = Takeover.best(record, reports).end();
-    if (host.isStalled() || (behind && !Takeover.allows(best, record, reports, host.roster()))) {
+    if (standsBack()
+        || mayHaveSilencedOwner()
+        || (behind && !Takeover.allows(best, record, reports, host.roster()))) {
       eligibleSince = NEVER;
       return;
     }
