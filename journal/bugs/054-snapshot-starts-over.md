@@ -50,3 +50,6 @@ Then writes yielded to a voter that had needed snapshots for 32 s, as to a newco
 **Why it was undone.** A tester of the fix found two new bugs. [One slow voter stopped a sound majority](a-slow-voter-stopped-a-sound-majority.md), which is worse than a copy that stays behind, and [a voter's copy escaped the repair rate](a-voters-copy-escaped-the-repair-rate.md).
 
 **A tester's attack, at 8f615c05.** The tester reran the slow voter's case once with the pacing undone; no read of 764 was refused, timers were at most 16 ms late, and the longest gap in writes was 0.2 s. The tester did not rerun the case of the repair rate.
+
+**Replacing it took minutes,** since a voter was given up only after its snapshot, and once half of its backlog was lost ground. It is now given up as soon as the shard has outrun it by more than a node retains.
+The test is `SeedingStoriesTest.thatDoesNotWaitForTheEndOfItsSnapshot`. The story before it had failed with the salt 5309, and now passes with that and five others. The cost is that a voter may be replaced which would still have caught up.

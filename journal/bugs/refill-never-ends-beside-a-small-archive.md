@@ -11,6 +11,8 @@
 **The fix.** An owner counts how often a member's entries were lost under it. After once, its copy waits for no credit. After twice, the shard writes a third of what a newcomer takes, then a ninth, and so on (`Seeding`). A voter is replaced instead, if there is a spare.
 The tables of a copy that is given up are deleted at once (`Staging`).
 
+**Tried first.** The writes were let go once the newcomer was trusted. It could gain trust just as its next entries were lost, and then stayed behind as a voter. They now yield until it has caught up.
+
 **Not chosen.** Telling the owner how much room the archive has. That would save a try, but room changes, and a block can be lost in other ways.
 
 **The cost.** Such a copy passes `--repair-rate`, and its shard may answer 429 meanwhile.

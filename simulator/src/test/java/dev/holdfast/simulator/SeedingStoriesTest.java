@@ -286,6 +286,17 @@ class SeedingStoriesTest extends Stories {
     await(() -> status(a).inSync().contains(d.id()));
   }
 
+  @Test
+  void thatDoesNotWaitForTheEndOfItsSnapshot() {
+    spares = 1;
+    BoxOffice busy = givenAVoterThatIsBehind(() -> c.drive().slowDown(600));
+    withhold(from(c).and(any(Message.SnapshotReceipt.class)));
+
+    versionsIn(busy, seconds(20), () -> record().voters().contains(d.replica()));
+
+    assertThat(record().voters()).containsExactlyInAnyOrder(a.replica(), b.replica(), d.replica());
+  }
+
   /** Nobody pays for these holds, so each sets a timer that writes again 20 s later. */
   @Test
   void aSlowVoterStopsNoWriteReadOrTimer() {

@@ -34,6 +34,9 @@ final class Contact {
   /** See {@link Seeding}. */
   int setbacks;
 
+  /** Whether it was a newcomer at the first of them. It can gain trust before it has caught up. */
+  boolean wasNewcomer;
+
   Contact(Peer peer, long incarnation, long trustAt, long now) {
     this.disk = peer.replica();
     this.addressee = new Message.Addressee(peer.run(), incarnation);

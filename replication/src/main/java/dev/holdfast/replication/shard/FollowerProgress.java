@@ -352,6 +352,7 @@ final class FollowerProgress {
 
   private void endSeeding() {
     if (seeding != null && contact != null && seeding.hasLostEntriesAfter(needsAfter())) {
+      contact.wasNewcomer = isNewcomer();
       contact.setbacks++;
       // No write yields to a voter, so one that fails even in a hurry is best replaced.
       contact.isLeftBehind |= contact.setbacks > 1 && !isNewcomer();
@@ -385,7 +386,7 @@ final class FollowerProgress {
 
     boolean hasSucceeded = state instanceof Replicate && needsAfter >= replica.copy.applied();
     boolean isLeftBehind = !isCopying() && !isNewcomer() && underWay.isLeftBehind();
-    if (isLeftBehind && contact != null) {
+    if (underWay.isLosingGround() && !isNewcomer() && contact != null) {
       contact.isLeftBehind = true;
     }
     boolean isHopeless = underWay.isStuck() || needsAfter() < log.base().position() || isLeftBehind;
@@ -410,10 +411,12 @@ final class FollowerProgress {
     };
   }
 
-  /** Whether the member is a learner, or a copy that is not trusted yet. */
+  /** Whether the member is a learner, or a copy that has yet to be trusted and to catch up. */
   private boolean isNewcomer() {
     ReplicaId disk = trustedDisk();
-    return disk == null || !replica.record().voters().contains(disk);
+    return disk == null
+        || !replica.record().voters().contains(disk)
+        || (contact != null && contact.setbacks > 0 && contact.wasNewcomer);
   }
 
   /** Whether the shard's writes wait for this member, for a majority or for its pace. */

@@ -157,7 +157,8 @@ final class Seeding {
     return setsPace() ? allowanceBytes : ReplicaLog.NO_LIMIT;
   }
 
-  private boolean isLosingGround() {
+  /** Whether the shard has outrun the member by more than a node retains. */
+  boolean isLosingGround() {
     return leadBytes > settings.retainedBytesMax() + AppendStream.catchUpWindowBytes(settings);
   }
 }
