@@ -16,7 +16,7 @@ package dev.holdfast.api;
  *       that takes up to 20 seconds. The last messages of a socket that is lost may be lost too.
  *   <li>If the handler of a message throws, its turn is undone and its socket is closed with 1011.
  *   <li>A client that sends faster than the object handles is slowed down. One that has 8 MiB left
- *       to read is disconnected.
+ *       to read is disconnected, unless it soon gains ground and its node has memory to spare.
  *   <li>Deleting the object closes its sockets with 1001, after all that was sent to them, and runs
  *       no handler for them.
  * </ul>

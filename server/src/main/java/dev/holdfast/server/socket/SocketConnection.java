@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** One two-way WebSocket (RFC 6455). For its {@link SocketThread} only. */
 final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     implements Revocable {
+  /** A socket with more is overdrawn, as a sound reader's may be when its node catches up. */
   private static final int UNWRITTEN_BYTES_MAX = 8 << 20;
+
+  /** For how many of its seconds an overdrawn socket's backlog may fail to shrink. */
+  private static final int GAINLESS_TICKS_MAX = 5;
 
   /** A socket may always hold this much, and more only while its thread has room. */
   private static final int OWN_BYTES = 4 << 10;
@@ -49,6 +53,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private boolean isText;
   private boolean awaitsFlush;
   private long heldBytes;
+  private boolean isOverdrawn;
+  private int gainlessTicks;
+  private long unwrittenBytesAtTick;
 
   private enum State {
     OPENING,
@@ -148,7 +155,18 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     return patience.hasProgressedSinceTick();
   }
 
+  /** A slow reader could not be told why, since its goodbye would wait behind all the rest. */
+  void drop() {
+    // At once, or the next socket to be measured would be closed for the same bytes.
+    onGone();
+    channel.close();
+  }
+
   void tick() {
+    if (isOverdrawn && writer.unwrittenBytes() >= unwrittenBytesAtTick) {
+      gainlessTicks++;
+    }
+    unwrittenBytesAtTick = writer.unwrittenBytes();
     keepWithinBounds();
     boolean needsPing = patience.tick(state != State.OPEN || channel.config().isAutoRead());
     if (patience.isOver(state == State.CLOSING)) {
@@ -261,7 +279,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  /** A slow reader could not be told why, since its goodbye would wait behind all the rest. */
   private void keepWithinBounds() {
     long bytes = 0;
     if (channel.isOpen()) {
@@ -271,11 +288,18 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     boolean isCrowded = thread.hold(bytes - heldBytes);
     heldBytes = bytes;
     long unwrittenBytes = writer.unwrittenBytes();
-    if (unwrittenBytes > UNWRITTEN_BYTES_MAX
-        || (isCrowded && Math.max(bytes, unwrittenBytes) > OWN_BYTES)) {
-      // At once, or the next socket to be measured would be closed for the same bytes.
-      onGone();
-      channel.close();
+    setOverdrawn(unwrittenBytes > UNWRITTEN_BYTES_MAX);
+    if (gainlessTicks > GAINLESS_TICKS_MAX
+        || (isCrowded && !thread.makeRoom() && Math.max(bytes, unwrittenBytes) > OWN_BYTES)) {
+      drop();
+    }
+  }
+
+  private void setOverdrawn(boolean is) {
+    if (is != isOverdrawn) {
+      isOverdrawn = is;
+      gainlessTicks = 0;
+      thread.setOverdrawn(this, is);
     }
   }
 
@@ -291,6 +315,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private void onGone() {
     leave();
     writer.clear();
+    setOverdrawn(false);
     var _ = thread.hold(-heldBytes);
     heldBytes = 0;
     thread.forget(this);

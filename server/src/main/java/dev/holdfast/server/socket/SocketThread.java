@@ -43,6 +43,9 @@ final class SocketThread implements AutoCloseable {
   /** Those that may read on as soon as this thread has room, in turn. */
   private final SequencedSet<SocketConnection> paused = new LinkedHashSet<>();
 
+  /** Those that hold more than a socket's limit, which they may only while there is room. */
+  private final SequencedSet<SocketConnection> overdrawn = new LinkedHashSet<>();
+
   /** Of the messages that this thread has decoded, and the node's loop has yet to come to. */
   private final AtomicLong passingBytes = new AtomicLong();
 
@@ -150,6 +153,22 @@ final class SocketThread implements AutoCloseable {
   boolean hold(long bytes) {
     heldBytes += bytes;
     return heldBytes > bytesMax;
+  }
+
+  void setOverdrawn(SocketConnection connection, boolean isOverdrawn) {
+    if (isOverdrawn) {
+      overdrawn.add(connection);
+    } else {
+      overdrawn.remove(connection);
+    }
+  }
+
+  /** Drops overdrawn sockets until the rest fit, and returns whether they do. */
+  boolean makeRoom() {
+    while (heldBytes > bytesMax && !overdrawn.isEmpty()) {
+      overdrawn.removeFirst().drop();
+    }
+    return heldBytes <= bytesMax;
   }
 
   @Override

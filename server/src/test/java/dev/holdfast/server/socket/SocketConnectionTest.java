@@ -34,7 +34,7 @@ class SocketConnectionTest {
   private static final int THREAD_BYTES = 8 << 20;
 
   private final Loop node = new Loop("node");
-  private final SocketThread thread = new SocketThread(node, THREAD_BYTES);
+  private SocketThread thread = new SocketThread(node, THREAD_BYTES);
   private final List<Guest> guests = new ArrayList<>();
 
   @AfterEach
@@ -125,6 +125,36 @@ class SocketConnectionTest {
   }
 
   @Test
+  void aClientThatReadsOutlivesABurstBeyondItsLimitAndOneThatDoesNotIsDropped() throws IOException {
+    giveThread(64 << 20);
+    var reader = new Guest();
+    var sleeper = new Guest();
+
+    guests.forEach(it -> it.awaitSent(20, new byte[1_000_000]));
+    for (int i = 0; i < 20; i++) {
+      assertThat(reader.read(Frames.BINARY).length).isEqualTo(1_000_000);
+      guests.forEach(it -> it.letSecondsPass(1));
+    }
+
+    assertThat(sleeper.channel().isOpen()).isFalse();
+  }
+
+  @Test
+  void thoseBeyondTheirLimitGoFirstWhenTheThreadIsFull() throws IOException {
+    giveThread(16 << 20);
+    var reader = new Guest();
+    var sleeper = new Guest();
+
+    sleeper.awaitSent(15, new byte[1_000_000]);
+    reader.awaitSent(5, new byte[1_000_000]);
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(reader.read(Frames.BINARY).length).isEqualTo(1_000_000);
+    }
+    assertThat(sleeper.channel().isOpen()).isFalse();
+  }
+
+  @Test
   void smallMessagesAreDecodedOnlyAsTheObjectHandlesThem() throws IOException {
     var guest = new Guest();
 
@@ -170,6 +200,11 @@ class SocketConnectionTest {
     guest.channel().close();
 
     assertThat(guest.hasLeft.join()).isEqualTo(600);
+  }
+
+  private void giveThread(int bytes) {
+    thread.close();
+    thread = new SocketThread(node, bytes);
   }
 
   private static byte[] emptyMessages(int count) {
@@ -233,6 +268,18 @@ class SocketConnectionTest {
       for (int i = 0; i < count; i++) {
         client.join().send(false, message);
       }
+    }
+
+    /** Sends copies, which share no memory, and returns once the thread holds them. */
+    void awaitSent(int count, byte[] message) {
+      var held = new CompletableFuture<Boolean>();
+      node.execute(() -> {
+        for (int i = 0; i < count; i++) {
+          beSent(1, message.clone());
+        }
+        thread.fromNode(() -> held.complete(true));
+      });
+      held.join();
     }
 
     /** Returns the payload of the next frame that is no ping, and answers those. */
