@@ -11,7 +11,7 @@ A stream leaves its link with room for as long as it was full, since a full link
 
 **Cost.** A burst is taken up again only at each tick of 10 ms, and an object whose budget is full answers 429.
 
-**What stays.** A link that takes nothing for a second, while the object's budget is full, counts as broken: its stream ends, and only stored deliveries are replayed. Otherwise one paused node would stop the object for all others. A session that is 32 MiB behind after such a break, or after a takeover, is still given up.
+**What stays.** A link that takes nothing for a second, while the object's budget is full, counts as broken: its stream ends, and only stored deliveries are replayed. Otherwise one paused node would stop the object for all others.
 
 **Not chosen.** Acknowledging frames would give each stream a window of its own, but changes what nodes send.
 

@@ -115,6 +115,28 @@ class SocketStoriesTest {
     assertThat(listener.heard).endsWith("150");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSessionGetsAllThatItMissedHoweverMuchThatIs(boolean ownerDies) {
+    HallGuest talker = join(owner);
+    HallGuest listener = join(entry);
+
+    isolate(entry);
+    numbersBelow(100).forEach(it -> talker.say("post " + it + " 1000000"));
+    scheduler.runFor(seconds(7));
+    assertThat(talker.heard).hasSize(100);
+    if (ownerDies) {
+      owner.cutPower();
+    }
+    cluster.network().healAll();
+    listener.say("post 100 10");
+    scheduler.runFor(seconds(10));
+    listener.say("show 101 10");
+    scheduler.runFor(seconds(1));
+
+    assertThat(listener.heard).isEqualTo(numbersBelow(102));
+  }
+
   @Test
   void whatWasSentBeforeADeletionOutlivesTheOwner() {
     HallGuest winner = join(entry);

@@ -2,6 +2,9 @@ package dev.holdfast.runtime.socket;
 
 /** What one ownership remembers of a session. For the loop, but where noted. */
 final class OwnerSession {
+  /** A session that is no less behind after this long is given up, like a slow reader. */
+  private static final int GAINLESS_SECONDS_MAX = 60;
+
   final long id;
   final OwnerStream stream;
 
@@ -22,10 +25,29 @@ final class OwnerSession {
 
   private long released;
 
+  // For the worker: the fewest deliveries that it has been behind by since it fell behind, and
+  // when.
+  private long leastBehind;
+  private long gainedAtSecond;
+
   OwnerSession(long id, FrameSender frames, long second) {
     this.id = id;
     stream = new OwnerStream(id, frames);
     heardAtSecond = second;
+  }
+
+  /** For the worker. */
+  boolean isBehind() {
+    return leastBehind > 0;
+  }
+
+  /** For the worker: notes how far behind it is, and returns whether it may yet catch up. */
+  boolean gainsGround(long deliveriesBehind, long second) {
+    if (!isBehind() || deliveriesBehind < leastBehind) {
+      leastBehind = deliveriesBehind;
+      gainedAtSecond = second;
+    }
+    return second - gainedAtSecond < GAINLESS_SECONDS_MAX;
   }
 
   void onReleased(long input) {

@@ -4,11 +4,15 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an owner sends to one session. S4: what the link has no room for waits here, in order. For
  * the loop, but where noted.
+ *
+ * <p>A stream is <em>behind</em> until it has the last instalment of what its session has missed.
+ * Until then it takes nothing from turns, since what they store comes in a later instalment.
  */
 final class OwnerStream {
   /** A frame passes this by one piece at most, which a message's or a write's limit bounds. */
@@ -31,9 +35,19 @@ final class OwnerStream {
   private long lastAdded;
   private long lastSent;
 
+  private Standing standing = Standing.LIVE;
+  private LongConsumer askForAllAfter = _ -> {};
+
   private int ticksWithoutRoom;
   private int ticksToRest;
   private volatile boolean keepsUp;
+
+  private enum Standing {
+    LIVE,
+    BEHIND,
+    /** It is behind, and has asked for its next instalment. */
+    ASKING
+  }
 
   OwnerStream(long session, FrameSender frames) {
     this.session = session;
@@ -46,30 +60,46 @@ final class OwnerStream {
   }
 
   /** For the worker: the gate will begin a stream before it releases any later turn. */
-  void willBegin() {
-    keepsUp = true;
+  void willBegin(Missed missed) {
+    keepsUp = missed.isLast();
   }
 
   /** Begins anew with what the session has missed, and goes on with what was still waiting. */
-  void begin(StreamPosition first, Release.Attach attach) {
-    List<Delivery> waiting = List.copyOf(unsent);
+  void begin(StreamPosition first, Release.Attach attach, LongConsumer askForAllAfter) {
+    Missed missed = attach.missed();
+    boolean staysLive = standing == Standing.LIVE && missed.isLast();
+    List<Delivery> waiting = staysLive ? List.copyOf(unsent) : List.of();
     long missedThrough = waiting.isEmpty() ? Long.MAX_VALUE : lastSent;
     unsent.clear();
     unsentBytes = 0;
     ticksToRest = 0;
     node = attach.node();
     next = first;
-    attach.missed().stream().filter(it -> it.number() <= missedThrough).forEach(this::add);
-    waiting.forEach(this::add);
-    lastSent = attach.passed();
-    lastAdded = attach.stored();
+    this.askForAllAfter = askForAllAfter;
+    missed.parts().stream().filter(it -> it.number() <= missedThrough).forEach(this::enqueue);
+    waiting.forEach(this::enqueue);
+    lastSent = missed.passed();
+    standAfter(missed);
     // Room or not: a receipt that named a stream before its first frame would look like a gap.
     sendFrame(attach.node(), frames.hasRoom(attach.node()) ? FRAME_BYTES : 0);
+  }
+
+  /** Goes on with an instalment, unless the stream that asked for it has ended. */
+  void catchUp(Missed missed) {
+    if (awaitsAllAfter(missed.passed())) {
+      missed.parts().forEach(this::enqueue);
+      standAfter(missed);
+    }
+  }
+
+  boolean awaitsAllAfter(long passed) {
+    return standing == Standing.ASKING && passed == lastAdded;
   }
 
   /** Drops what waits. The session's next receipt names no stream. */
   void end() {
     node = null;
+    standing = Standing.LIVE;
     next = StreamPosition.NONE;
     unsent.clear();
     unsentBytes = 0;
@@ -78,14 +108,11 @@ final class OwnerStream {
     keepsUp = false;
   }
 
-  /** Adds the session's part of a delivery, if there is a stream. */
+  /** Adds the session's part of a delivery, if there is a stream and it is not behind. */
   void add(Delivery delivery) {
-    if (node != null) {
+    if (node != null && standing == Standing.LIVE) {
       lastAdded = Math.max(lastAdded, delivery.number());
-      for (Delivery piece : delivery.partFor(session).pieces(FRAME_BYTES)) {
-        unsent.add(piece);
-        unsentBytes += piece.weightBytes();
-      }
+      enqueue(delivery);
     }
   }
 
@@ -95,7 +122,12 @@ final class OwnerStream {
       while (!unsent.isEmpty() && ticksToRest == 0 && frames.hasRoom(node)) {
         sendFrame(node, FRAME_BYTES);
       }
-      keepsUp = unsentBytes < BACKLOG_BYTES;
+      boolean isShort = unsentBytes < BACKLOG_BYTES;
+      keepsUp = isShort && standing == Standing.LIVE;
+      if (isShort && standing == Standing.BEHIND) {
+        standing = Standing.ASKING;
+        askForAllAfter.accept(lastAdded);
+      }
     }
   }
 
@@ -120,6 +152,18 @@ final class OwnerStream {
 
   Receipt receiptFor(long handled) {
     return new Receipt(handled, next, unsent.isEmpty() ? lastAdded : lastSent);
+  }
+
+  private void standAfter(Missed missed) {
+    lastAdded = missed.through();
+    standing = missed.isLast() ? Standing.LIVE : Standing.BEHIND;
+  }
+
+  private void enqueue(Delivery delivery) {
+    for (Delivery piece : delivery.partFor(session).pieces(FRAME_BYTES)) {
+      unsent.add(piece);
+      unsentBytes += piece.weightBytes();
+    }
   }
 
   private void sendFrame(NodeId to, int bytes) {

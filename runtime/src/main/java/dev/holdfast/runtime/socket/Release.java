@@ -3,7 +3,6 @@ package dev.holdfast.runtime.socket;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.port.ObjectAddress;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What waits at an object's gate for its sockets. All share one sink, so they keep their order. */
@@ -16,18 +15,12 @@ sealed interface Release {
   record Turned(ObjectAddress object, Delivery delivery, @Nullable OwnerSession from, long input)
       implements Release {}
 
-  /**
-   * A new stream, which begins with {@code missed} and so accounts for all after {@code passed} and
-   * up to {@code stored}.
-   */
-  record Attach(
-      ObjectAddress object,
-      OwnerSession session,
-      NodeId node,
-      long passed,
-      List<Delivery> missed,
-      long stored)
+  /** A new stream, which begins with {@code missed}. */
+  record Attach(ObjectAddress object, OwnerSession session, NodeId node, Missed missed)
       implements Release {}
+
+  /** The next instalment for a stream that is behind. */
+  record CatchUp(ObjectAddress object, OwnerSession session, Missed missed) implements Release {}
 
   /** The end of an ended session's stream, or its closed sockets would still get broadcasts. */
   record Detach(ObjectAddress object, OwnerSession session) implements Release {}
@@ -42,7 +35,8 @@ sealed interface Release {
   default int weightBytes() {
     return switch (this) {
       case Turned turned -> turned.delivery.weightBytes();
-      case Attach attach -> 64 + attach.missed.stream().mapToInt(Delivery::weightBytes).sum();
+      case Attach attach -> attach.missed.weightBytes();
+      case CatchUp catchUp -> catchUp.missed.weightBytes();
       case Detach _, Answer _, Ended _ -> 64;
     };
   }

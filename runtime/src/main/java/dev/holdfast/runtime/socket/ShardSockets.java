@@ -235,12 +235,25 @@ public final class ShardSockets {
     return shortOfDisk.getAsBoolean() || turn.instance().isBacklogged();
   }
 
+  long second() {
+    return second;
+  }
+
   String timeline() {
     return timeline;
   }
 
   void emit(Turn turn, Release release) {
     turn.emit(sink, release, release.weightBytes());
+  }
+
+  private void beginStream(Release.Attach attach) {
+    OwnerSession session = attach.session();
+    session.stream.begin(
+        new StreamPosition(host.ownership().epoch(), ++streams, 0),
+        attach,
+        passed ->
+            host.soon(() -> host.offer(attach.object(), new CatchUpEvent(this, session, passed))));
   }
 
   private void release(List<Release> batch) {
@@ -257,11 +270,9 @@ public final class ShardSockets {
             from.onReleased(input);
           }
         }
-        case Release.Attach attach ->
-            attach
-                .session()
-                .stream
-                .begin(new StreamPosition(host.ownership().epoch(), ++streams, 0), attach);
+        case Release.Attach attach -> beginStream(attach);
+        case Release.CatchUp(_, OwnerSession session, Missed missed) ->
+            session.stream.catchUp(missed);
         case Release.Detach(_, OwnerSession session) -> session.stream.end();
         case Release.Answer(_, OwnerSession session, long handled, Sender done) -> {
           session.onReleased(handled);
