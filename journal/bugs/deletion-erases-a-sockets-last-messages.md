@@ -9,7 +9,7 @@
 **Fix.** It is stored like any turn that writes, with `End` as its last directive. Its sessions take no more inputs, but get a stream as far as that `End`. They are swept once they fall silent.
 A row tells such a session from one that was given up by its timeline, so no encoding has changed, and 0.1.0 reads both as ended.
 
-**Cost.** What a deleting turn sends now counts among its 4 MiB. The rows stay for up to 25 s, and [after a takeover in that time, for longer](a-deleted-objects-socket-rows-stay.md).
+**Cost.** What a deleting turn sends now counts among its 4 MiB. The rows stay for up to 25 s, and [a new owner must find them](a-deleted-objects-socket-rows-stay.md).
 
 **A wrong turn.** An empty timeline first stood for "given up". It is also the timeline of every shard that has had no loss, which `ForumStoriesTest` showed at once.
 

@@ -169,7 +169,6 @@ class SocketStoriesTest {
   }
 
   @Test
-  @KnownBug("a-deleted-objects-socket-rows-stay")
   void aNewOwnerSweepsAwayTheSessionsOfADeletedObject() {
     join(entry).say("finish");
     scheduler.runFor(seconds(1));
@@ -178,10 +177,28 @@ class SocketStoriesTest {
     scheduler.runFor(seconds(60));
 
     assertThat(rowsUnder(Layout.qualify(HALL, Layout.SOCKETS))).as("the summary").isOne();
+    assertThat(rowsUnder(Layout.ATTENTION)).isZero();
   }
 
   @Test
-  @KnownBug("takeovers-put-off-a-dead-sockets-close")
+  void aSilenceThatWasBrokenIsNotInherited() {
+    HallGuest guest = join(entry);
+    isolate(entry);
+    scheduler.runFor(seconds(9));
+    cluster.network().healAll();
+    scheduler.runFor(seconds(3));
+
+    isolate(entry);
+    owner.cutPower();
+    scheduler.runFor(seconds(9));
+    cluster.network().healAll();
+    guest.say("post back 10");
+    scheduler.runFor(seconds(5));
+
+    assertThat(guest.heard).containsExactly("back");
+  }
+
+  @Test
   void aTakeoverDoesNotPutOffTheCloseOfADeadNodesSocket() {
     var _ = join(entry);
     entry.cutPower();

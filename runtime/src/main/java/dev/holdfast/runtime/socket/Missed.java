@@ -21,7 +21,7 @@ record Missed(long passed, List<Delivery> parts, long through, boolean isLast) {
     var rows = new SocketRows(turn.state());
     Missed missed = read(rows, stored, passed);
     if (missed != null
-        && session.gainsGround(rows.summary().last() - missed.through, shard.second())) {
+        && session.gainsGround(rows.summary().last() - missed.through, shard.sessions().second())) {
       return missed;
     }
     rows.put(stored.givenUp());

@@ -7,6 +7,7 @@ final class OwnerSession {
 
   final long id;
   final OwnerStream stream;
+  final Silence silence;
 
   /** The last input whose turn has committed. The object's worker writes it. */
   volatile long committed;
@@ -14,10 +15,7 @@ final class OwnerSession {
   /** The last stored delivery that the entry node has acknowledged. The worker reads it. */
   volatile long delivered;
 
-  /** The shard's count of seconds when its last batch came. The worker reads it. */
-  volatile long heardAtSecond;
-
-  /** That count when the last {@link SilenceEvent} that has passed the gate was offered. */
+  /** The shard's second when the last {@link SilenceEvent} that has passed the gate was offered. */
   long sweptAtSecond;
 
   /** The last {@link InputBatch#attachment} that has been acted on. */
@@ -30,10 +28,10 @@ final class OwnerSession {
   private long leastBehind;
   private long gainedAtSecond;
 
-  OwnerSession(long id, FrameSender frames, long second) {
+  OwnerSession(long id, FrameSender frames, int inheritedSilentSeconds) {
     this.id = id;
     stream = new OwnerStream(id, frames);
-    heardAtSecond = second;
+    silence = new Silence(inheritedSilentSeconds);
   }
 
   /** For the worker. */

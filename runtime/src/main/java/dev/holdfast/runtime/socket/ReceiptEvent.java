@@ -13,8 +13,12 @@ record ReceiptEvent(ShardSockets shard, OwnerSession session, InputBatch batch, 
     implements InvocationEvent {
   @Override
   public void run(Turn turn) {
-    SocketRows.Session stored = new SocketRows(turn.state()).session(session.id);
+    var rows = new SocketRows(turn.state());
+    SocketRows.Session stored = rows.session(session.id);
     if (shard.owesStream(batch, stored)) {
+      if (stored != null) {
+        rows.noteSilence(stored, 0);
+      }
       long handled = stored == null ? 0 : stored.handled();
       shard.emit(turn, new Release.Answer(turn.address(), session, handled, done));
     } else {

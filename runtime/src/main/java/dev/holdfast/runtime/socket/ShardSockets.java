@@ -3,26 +3,17 @@ package dev.holdfast.runtime.socket;
 import dev.holdfast.api.Socket;
 import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
-import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.forward.Outcome;
 import dev.holdfast.runtime.forward.Sender;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.queue.WakeRows;
-import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.timer.ShardTimers;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Sink;
 import dev.holdfast.runtime.turn.Turn;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -33,38 +24,13 @@ public final class ShardSockets {
   /** The method of a request that carries a session's inputs. No route has it. */
   public static final String METHOD = "SOCKET";
 
-  /**
-   * A session that has sent nothing for this long is ended. Its node may be away for ten seconds,
-   * its last heartbeat may be two older, and the first second may be counted at once.
-   */
-  private static final int SILENCE_SECONDS = 13;
-
-  /** What is added to the time for which a handshake can come again. */
-  private static final int MEMORY_SLACK_SECONDS = 4;
-
   private final ObjectHost host;
-  private final FrameSender frames;
   private final String timeline;
   private final BooleanSupplier shortOfDisk;
-  private final Set<String> types;
   private final Sink<Release> sink = this::release;
-  private final ConcurrentMap<ObjectAddress, ConcurrentMap<Long, OwnerSession>> sessions =
-      new ConcurrentHashMap<>();
-
+  private final KnownSessions sessions;
   private final WaitingStreams waiting = new WaitingStreams();
-
-  /**
-   * S3: for how long a silent session is remembered. Only its first handshakes could pass for a new
-   * session's. Its node sends those until their deadline, and the forwarder for one more.
-   */
-  private final long memorySeconds;
-
   private long streams;
-  private long awaitedRound;
-  private long countedAtNanos;
-
-  /** The seconds in which this owner could have heard a heartbeat. An outage counts as one. */
-  private volatile long second;
 
   /**
    * @param shortOfDisk asked by workers. While it holds, sockets are refused and messages wait.
@@ -77,13 +43,9 @@ public final class ShardSockets {
       BooleanSupplier shortOfDisk,
       Set<String> types) {
     this.host = host;
-    this.frames = frames;
     this.timeline = timeline;
     this.shortOfDisk = shortOfDisk;
-    this.types = types;
-    long repeatSeconds = 2 * TimeUnit.NANOSECONDS.toSeconds(host.limits().deadlineNanos());
-    memorySeconds = Math.max(SILENCE_SECONDS, repeatSeconds) + MEMORY_SLACK_SECONDS;
-    countedAtNanos = host.ports().clock().nanos();
+    sessions = new KnownSessions(host, frames, types, done -> new SilenceEvent(this, done));
   }
 
   /** For a constructor: declares the object's sockets. */
@@ -120,8 +82,7 @@ public final class ShardSockets {
   public void receive(ObjectRequest request, Sender done) {
     InputBatch batch = InputBatch.of(request);
     ObjectAddress object = request.object();
-    OwnerSession session = sessionOf(object, batch.session());
-    session.heardAtSecond = second;
+    OwnerSession session = sessions.heard(object, batch.session());
     session.delivered = Math.max(session.delivered, batch.delivered());
     if (batch.attachment() > session.attachment) {
       session.attachment = batch.attachment();
@@ -142,28 +103,7 @@ public final class ShardSockets {
   /** For the loop: has silent sessions ended, and later forgets them. */
   public void tick(long nowNanos) {
     waiting.tick();
-    Ownership ownership = host.ownership();
-    if (nowNanos - countedAtNanos < TimeUnit.SECONDS.toNanos(1)
-        || ownership.confirmedRound() < awaitedRound
-        || ownership.isAtStandstill()
-        || ownership.isPaused()) {
-      return;
-    }
-    countedAtNanos = nowNanos;
-    if (!sessions.isEmpty()) {
-      // An owner that is cut off and idle would not notice that the silence is its own.
-      awaitedRound = ownership.nextRound();
-    }
-    long now = second + 1;
-    second = now;
-    if (now == 1 && !types.isEmpty()) {
-      host.read(this::inheritSessions, _ -> {});
-    }
-    sessions.forEach((object, known) -> {
-      if (known.values().stream().anyMatch(this::isSilent)) {
-        onSilence(object, known.values());
-      }
-    });
+    sessions.tick(nowNanos);
   }
 
   /** G4: drops all that waits to be sent. */
@@ -171,56 +111,13 @@ public final class ShardSockets {
     waiting.fence();
   }
 
-  /** For any thread. */
-  boolean isSilent(OwnerSession session) {
-    return second - session.heardAtSecond >= SILENCE_SECONDS;
+  KnownSessions sessions() {
+    return sessions;
   }
 
-  /** For any thread: returns whether none of a session's inputs can come again. */
-  boolean mayForget(OwnerSession session) {
-    return second - session.heardAtSecond >= memorySeconds;
-  }
-
-  /** One sweep ends a silent session, and a later one deletes its row. */
-  private boolean awaitsSweep(OwnerSession session) {
-    long sweptAfter = session.sweptAtSecond - session.heardAtSecond;
-    return isSilent(session) && sweptAfter < (mayForget(session) ? memorySeconds : SILENCE_SECONDS);
-  }
-
-  private void onSilence(ObjectAddress object, Collection<OwnerSession> known) {
-    long now = second;
-    if (known.stream().anyMatch(this::awaitsSweep)) {
-      host.offer(object, new SilenceEvent(this, () -> known.forEach(it -> it.sweptAtSecond = now)));
-    } else {
-      sessions.computeIfPresent(
-          object,
-          (_, byId) -> {
-            byId.values().stream().filter(this::mayForget).forEach(it -> it.stream.end());
-            // A batch that was sent in time may have waited in a link for longer still.
-            byId.values().removeIf(it -> now - it.heardAtSecond >= memorySeconds + SILENCE_SECONDS);
-            return byId.isEmpty() ? null : byId;
-          });
-    }
-  }
-
-  /** On a worker. A node that died with the last owner would otherwise never be missed. */
-  private boolean inheritSessions(ShardStore store) {
-    WakeRows.forEach(
-        store,
-        0,
-        (object, _) -> {
-          if (types.contains(object.type())) {
-            SocketRows.sessionIdsIn(store, object).forEach(id -> sessionOf(object, id));
-          }
-        });
-    return true;
-  }
-
-  /** For any thread. A session that this ownership has not heard from counts as heard just now. */
-  OwnerSession sessionOf(ObjectAddress object, long id) {
-    return sessions
-        .computeIfAbsent(object, _ -> new ConcurrentSkipListMap<>())
-        .computeIfAbsent(id, _ -> new OwnerSession(id, frames, second));
+  /** Returns whether the stored format has a place for what a new owner should inherit. */
+  boolean mayBequeath() {
+    return host.ports().format().getAsInt() >= SocketRows.BEQUEST_FORMAT;
   }
 
   /** Returns whether the object still stands by the session that a batch is of. */
@@ -233,10 +130,6 @@ public final class ShardSockets {
 
   boolean refusesWrites(Turn turn) {
     return shortOfDisk.getAsBoolean() || turn.instance().isBacklogged();
-  }
-
-  long second() {
-    return second;
   }
 
   String timeline() {
@@ -258,8 +151,7 @@ public final class ShardSockets {
 
   private void release(List<Release> batch) {
     ObjectAddress object = batch.getFirst().object();
-    Map<Long, OwnerSession> known = sessions.get(object);
-    List<OwnerSession> all = known == null ? List.of() : List.copyOf(known.values());
+    List<OwnerSession> all = sessions.of(object);
     for (Release release : batch) {
       switch (release) {
         case Release.Turned(_, Delivery delivery, OwnerSession from, long input) -> {

@@ -8,15 +8,26 @@ import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.runtime.turn.Turn;
 
 /**
- * Runs a {@link Sweep} because a session has fallen silent. The shard offers one every second until
- * one has passed the gate and run {@code done}, so a refusal or a failure needs no handling.
+ * Stores the {@link Silence} of sessions, and runs a {@link Sweep} once one is too long. The shard
+ * offers one every second until one has passed the gate and run {@code done}, so a refusal or a
+ * failure needs no handling.
  */
 record SilenceEvent(ShardSockets shard, Output done) implements ExternalEvent {
   @Override
   public void run(Turn turn) {
-    SocketRows.Summary summary = new SocketRows(turn.state()).summary();
-    if (summary.sessions() > 0) {
-      new Sweep(turn, shard, ShardTimers.family(turn, summary.family()), false).run();
+    var rows = new SocketRows(turn.state());
+    long second = shard.sessions().second();
+    boolean sweeps = false;
+    for (SocketRows.Session session : rows.sessions()) {
+      Silence silence = shard.sessions().stored(turn.address(), session).silence;
+      if (silence.isTooLongAt(second)) {
+        sweeps = true;
+      } else if (shard.mayBequeath() && !rows.socketsOf(session.id(), 1).isEmpty()) {
+        rows.noteSilence(session, silence.toStoreAt(second));
+      }
+    }
+    if (sweeps) {
+      new Sweep(turn, shard, ShardTimers.family(turn, rows.summary().family()), false).run();
     }
     turn.emit(done);
   }

@@ -10,15 +10,23 @@ import dev.holdfast.runtime.state.Rows;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What an object stores of its sockets, within a turn. Stored data depends on these bytes. */
 record SocketRows(ObjectState state) {
+  /** The first format with {@link Session#silentSeconds} and {@link #REMAINS}. */
+  static final int BEQUEST_FORMAT = 7;
+
+  /** By this a new owner finds an object that has sessions, but was deleted and so has no timer. */
+  private static final Key REMAINS = Layout.ATTENTION.tag('s');
+
   private static final Key SUMMARY = Layout.SOCKETS.tag(0);
   private static final Key SESSIONS = Layout.SOCKETS.tag(1);
   private static final Key SOCKETS = Layout.SOCKETS.tag(2);
   private static final Key DELIVERIES = Layout.SOCKETS.tag(3);
-  private static final byte[] OPEN = {1};
+  private static final byte[] PRESENT = {1};
   private static final int PAGE_ROWS = 64;
 
   /**
@@ -39,20 +47,22 @@ record SocketRows(ObjectState state) {
    * @param handled the last of its inputs whose turn wrote
    * @param hasEnded whether it takes no more inputs. One that a deletion has ended keeps its
    *     timeline, and is still owed all that was sent until then.
+   * @param silentSeconds how much of its {@link Silence} a new owner inherits
    */
-  record Session(long id, long birth, String timeline, long handled, boolean hasEnded) {
+  record Session(
+      long id, long birth, String timeline, long handled, boolean hasEnded, int silentSeconds) {
     private static final String NO_TIMELINE = "none";
 
     Session handling(long input) {
-      return new Session(id, birth, timeline, input, hasEnded);
+      return new Session(id, birth, timeline, input, hasEnded, 0);
     }
 
     Session ended() {
-      return new Session(id, birth, timeline, handled, true);
+      return new Session(id, birth, timeline, handled, true, silentSeconds);
     }
 
     Session givenUp() {
-      return new Session(id, birth, NO_TIMELINE, handled, true);
+      return new Session(id, birth, NO_TIMELINE, handled, true, 0);
     }
 
     boolean isOwedDeliveriesIn(String presentTimeline) {
@@ -65,7 +75,8 @@ record SocketRows(ObjectState state) {
 
     private static Session decode(long id, byte[] row) {
       var in = new Decoder(row);
-      return new Session(id, in.number(), in.text(), in.number(), in.flag());
+      return new Session(
+          id, in.number(), in.text(), in.number(), in.flag(), in.hasMore() ? in.count() : 0);
     }
   }
 
@@ -95,22 +106,46 @@ record SocketRows(ObjectState state) {
         .toList();
   }
 
-  /** Returns the ids of an object's stored sessions, without loading it. It may block. */
-  static List<Long> sessionIdsIn(ShardStore store, ObjectAddress object) {
+  /** Returns an object's stored sessions, without loading it. It may block. */
+  static List<Session> sessionsIn(ShardStore store, ObjectAddress object) {
     Key prefix = Layout.qualify(object, SESSIONS);
-    var ids = new ArrayList<Long>();
-    Rows page;
-    do {
-      Key from = ids.isEmpty() ? prefix : prefix.number(ids.getLast()).successor();
-      page = store.scan(from, prefix.end(), PAGE_ROWS);
-      page.list().forEach(row -> ids.add(Key.readNumber(row.getKey().after(prefix))));
-    } while (page.isFull());
-    return ids;
+    var all = new ArrayList<Session>();
+    forEachRow(
+        store,
+        prefix,
+        (key, row) -> all.add(Session.decode(Key.readNumber(key.after(prefix)), row)));
+    return all;
+  }
+
+  /** Visits the objects whose sessions a deletion has ended, and left behind. It may block. */
+  static void forEachWithRemains(ShardStore store, Consumer<ObjectAddress> visitor) {
+    forEachRow(
+        store,
+        Layout.ATTENTION,
+        (key, _) -> {
+          if (Layout.unqualify(key).equals(REMAINS)) {
+            visitor.accept(Layout.objectOf(key));
+          }
+        });
+  }
+
+  void setHasRemains(boolean has) {
+    if (has != (state.get(REMAINS) != null)) {
+      state.write(REMAINS, has ? PRESENT : null);
+    }
   }
 
   void put(Session it) {
-    var out = new Encoder().number(it.birth).text(it.timeline).number(it.handled);
-    state.write(SESSIONS.number(it.id), out.flag(it.hasEnded).toBytes());
+    var out = new Encoder().number(it.birth).text(it.timeline).number(it.handled).flag(it.hasEnded);
+    byte[] row = (it.silentSeconds == 0 ? out : out.number(it.silentSeconds)).toBytes();
+    state.write(SESSIONS.number(it.id), row);
+  }
+
+  /** Writes only if that is news. */
+  void noteSilence(Session it, int seconds) {
+    if (seconds != it.silentSeconds) {
+      put(new Session(it.id, it.birth, it.timeline, it.handled, it.hasEnded, seconds));
+    }
   }
 
   void remove(Session session) {
@@ -122,7 +157,7 @@ record SocketRows(ObjectState state) {
   }
 
   void setOpen(SocketId socket, boolean isOpen) {
-    state.write(keyOf(socket), isOpen ? OPEN : null);
+    state.write(keyOf(socket), isOpen ? PRESENT : null);
   }
 
   List<SocketId> socketsOf(long session, int limit) {
@@ -162,6 +197,16 @@ record SocketRows(ObjectState state) {
       removeAllDeliveries();
       put(new Summary("", 0, summary.last, summary.last));
     }
+  }
+
+  private static void forEachRow(ShardStore store, Key prefix, BiConsumer<Key, byte[]> visitor) {
+    Key from = prefix;
+    Rows page;
+    do {
+      page = store.scan(from, prefix.end(), PAGE_ROWS);
+      page.list().forEach(row -> visitor.accept(row.getKey(), row.getValue()));
+      from = page.reached(prefix.end());
+    } while (page.isFull());
   }
 
   private static Key keyOf(SocketId socket) {

@@ -120,6 +120,7 @@ final class SocketTurn implements Participant {
     }
     if (deletes) {
       rows.endAll();
+      rows.setHasRemains(shard.mayBequeath() && rows.summary().sessions() > 0);
     }
     var delivery = new Delivery(number, directives);
     OwnerSession from = input == null ? null : input.session();
@@ -148,7 +149,7 @@ final class SocketTurn implements Participant {
         // A deletion leaves deliveries, but no timer.
         Sweep.schedule(ShardTimers.family(turn, family));
       }
-      session = new Session(id, summary.last() + 1, shard.timeline(), 0, false);
+      session = new Session(id, summary.last() + 1, shard.timeline(), 0, false, 0);
       addFirst(new Directive.Born(id, session.birth()));
       rows.put(new Summary(family, summary.sessions() + 1, summary.trimmed(), summary.last()));
     }

@@ -38,11 +38,14 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
     long acknowledged = before.last();
     int sessions = 0;
     int room = ROWS_MAX;
+    long second = shard.sessions().second();
+    boolean keepsEnded = false;
     boolean needsTimer = byTimer;
     for (Session session : rows.sessions()) {
-      OwnerSession known = shard.sessionOf(turn.address(), session.id());
+      OwnerSession known = shard.sessions().stored(turn.address(), session);
       needsTimer |= !session.hasEnded();
-      if (session.isOwedDeliveriesIn(shard.timeline()) && !shard.isSilent(known)) {
+      if (session.isOwedDeliveriesIn(shard.timeline()) && !known.silence.isTooLongAt(second)) {
+        keepsEnded |= session.hasEnded();
         acknowledged = Math.min(acknowledged, Math.max(known.delivered, session.birth() - 1));
         sessions++;
         continue;
@@ -51,12 +54,16 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
       List<SocketId> sockets = room == 0 ? List.of() : rows.socketsOf(session.id(), room);
       sockets.forEach(SocketTurn.of(turn, shard)::forget);
       room -= sockets.size();
-      if (room > 0 && shard.mayForget(known)) {
+      if (room > 0 && shard.sessions().mayForget(known)) {
         rows.remove(session);
       } else {
         rows.put(session.givenUp());
+        keepsEnded = true;
         sessions++;
       }
+    }
+    if (!keepsEnded) {
+      rows.setHasRemains(false);
     }
     long trimmed = trim(rows, before, acknowledged);
     rows.put(new Summary(before.family(), sessions, trimmed, before.last()));
