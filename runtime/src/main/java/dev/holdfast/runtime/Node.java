@@ -188,6 +188,7 @@ public final class Node {
     }
     feeds.tick();
     feeds.dismissStranded(reachability::isCutOffFrom);
+    shards.socketSessions().awaitOwners(reachability::lacksOnlyAnOwner);
   }
 
   /** Call this after each burst of events, ticks and posted tasks. */

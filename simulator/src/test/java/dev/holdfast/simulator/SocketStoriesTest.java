@@ -264,6 +264,31 @@ class SocketStoriesTest {
   }
 
   @Test
+  void aShardThatIsInTouchKeepsItsSocketsHoweverLongItHasNoOwner() {
+    HallGuest guest = join(entry);
+
+    cluster.machines().forEach(it -> cluster.coordinator().cutOff(it.id()));
+    owner.kill();
+    guest.say("post back 10");
+    scheduler.runFor(seconds(60));
+    cluster.machines().forEach(it -> cluster.coordinator().reconnect(it.id()));
+    scheduler.runFor(seconds(20));
+
+    assertThat(guest.closeCode).isZero();
+    assertThat(guest.heard).containsExactly("back");
+  }
+
+  @Test
+  void aNodeThatIsCutOffSendsItsSocketsAway() {
+    HallGuest guest = join(entry);
+
+    isolate(entry);
+    scheduler.runFor(seconds(21));
+
+    assertThat(guest.closeCode).isEqualTo(1013);
+  }
+
+  @Test
   void aNodeMayBeCutOffForNineSecondsJustBeforeAHeartbeat() {
     HallGuest guest = join(entry);
     scheduler.runFor(millis(1800));

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.forward;
 
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.port.Clock;
@@ -88,6 +89,17 @@ public final class Reachability {
     List<NodeId> voters = record == null ? List.of() : votersOf(record);
     askedAboutSinceCheck.addAll(voters);
     return !voters.isEmpty() && 2 * onOwnLink.countHeard(voters) <= voters.size();
+  }
+
+  /**
+   * Returns whether this node hears a majority of a shard's voters, but no owner, not even through
+   * them. No other node is then better off. As for {@link #isCutOffFrom}, keep asking.
+   */
+  public boolean lacksOnlyAnOwner(int shard) {
+    ShardMetadata record = replicator.map().record(shard);
+    Peer owner = record == null ? null : record.owner();
+    return !isCutOffFrom(shard)
+        && (owner == null || byAnyWay.countHeard(List.of(owner.node())) == 0);
   }
 
   /** Judges anew, if that is due. */

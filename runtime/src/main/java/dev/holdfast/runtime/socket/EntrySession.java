@@ -138,6 +138,15 @@ final class EntrySession {
     }
   }
 
+  boolean isLongSilent(long nowNanos) {
+    return nowNanos - heardAtNanos >= SILENCE_NANOS_MAX / 2;
+  }
+
+  /** Stops the count of its silence halfway, which leaves the next owner time to answer. */
+  void awaitOwner(long nowNanos) {
+    heardAtNanos = nowNanos - SILENCE_NANOS_MAX / 2;
+  }
+
   void onFrame(StreamPosition position, List<Delivery> deliveries) {
     if (position.compareTo(expected) < 0) {
       return;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** The entry node's end of all its clients' sockets. For the loop only. */
 public final class SocketSessions implements FrameSender {
@@ -28,6 +29,7 @@ public final class SocketSessions implements FrameSender {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final NodeId self;
+  private final ShardMap map;
   private final Forwarder forwarder;
   private final Network network;
   private final RuntimePorts ports;
@@ -36,6 +38,7 @@ public final class SocketSessions implements FrameSender {
   private final Map<Long, EntrySession> byId = new HashMap<>();
   private final ArrayDeque<EntrySession> toFlush = new ArrayDeque<>();
   private final ArrayDeque<EntrySession> paused = new ArrayDeque<>();
+  private final List<EntrySession> silent = new ArrayList<>();
   private long freeBytes;
   private long tickedAtNanos;
 
@@ -48,6 +51,7 @@ public final class SocketSessions implements FrameSender {
       RuntimePorts ports,
       Limits limits) {
     this.self = self;
+    this.map = map;
     this.forwarder = forwarder;
     this.network = network;
     this.ports = ports;
@@ -125,7 +129,19 @@ public final class SocketSessions implements FrameSender {
     if (nowNanos - tickedAtNanos >= TICK_NANOS) {
       tickedAtNanos = nowNanos;
       List.copyOf(byObject.values()).forEach(it -> it.tick(nowNanos));
+      silent.clear();
+      byObject.values().stream().filter(it -> it.isLongSilent(nowNanos)).forEach(silent::add);
     }
+  }
+
+  /** Keeps the silent sessions of shards that are only waiting for an owner, however long. */
+  public void awaitOwners(IntPredicate lacksOnlyAnOwner) {
+    for (EntrySession session : silent) {
+      if (lacksOnlyAnOwner.test(session.object.shard(map))) {
+        session.awaitOwner(nanos());
+      }
+    }
+    silent.clear();
   }
 
   /** Returns whether there is any session. */
