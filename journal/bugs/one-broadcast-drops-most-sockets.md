@@ -12,5 +12,6 @@
 
 **Test.** `SocketConnectionTest.aBroadcastIsChargedOnceHoweverManyHaveYetToReadIt`.
 
-**Not settled.** The case that first showed it failed once after the fix, on four cores that two other clusters shared: no socket was closed, but no guest had the message after 40 s.
-A copy that also printed the kernel's queues then ran alone, and all 1,000 got it. The case's thousand threads may have starved, but that was not shown.
+**The case was held up by its own threads.** It has a thousand, and after the fix it failed on shared cores: no socket was closed, but no guest had the message after 40 s.
+In a run that passed after some 25 s, it used 56 s of CPU while 58 to 77 MB lay unread in its own kernel buffers.
+An independent test replaced it with one thread, for the same guests, pace, size and limit, and that was checked apart from its author. All 1,000 got the message in 3.6 s, and on 0.1.0 it saw 732 ended. Unlike the first, it stops watching a socket that has the whole message.
