@@ -13,3 +13,5 @@
 **Cost.** Until the last instalment the session's own messages wait, and it misses what turns send without writing, as it did during the fault. Its node must still hold what its clients have yet to read.
 
 **Tests.** `SocketStoriesTest.aSessionGetsAllThatItMissedHoweverMuchThatIs`, `OwnerSessionTest`, and `SocketStormTest` under random faults.
+
+**What is left.** A first story of giving up failed: a session that loses every frame of its stream, and still gets its receipts, replays without end. We know of no real link that loses frames so, and have not mended it. `OwnerSessionTest` took that story's place, and is narrower.
