@@ -3,9 +3,7 @@ package dev.holdfast.runtime.app;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URLConnection;
 import java.util.Locale;
-import java.util.Objects;
 
 /** Reads the files that an application serves, once, as the node starts. */
 final class Assets {
@@ -38,9 +36,18 @@ final class Assets {
       case "woff2" -> "font/woff2";
       case "woff" -> "font/woff";
       case "webmanifest" -> "application/manifest+json";
-      default ->
-          Objects.requireNonNullElse(
-              URLConnection.guessContentTypeFromName(resource), "application/octet-stream");
+      case "gif" -> "image/gif";
+      case "avif" -> "image/avif";
+      case "ttf" -> "font/ttf";
+      case "otf" -> "font/otf";
+      case "pdf" -> "application/pdf";
+      case "xml" -> "application/xml";
+      case "zip" -> "application/zip";
+      case "csv" -> "text/csv; charset=utf-8";
+      case "mp3" -> "audio/mpeg";
+      case "mp4" -> "video/mp4";
+      case "webm" -> "video/webm";
+      default -> "application/octet-stream";
     };
   }
 }
