@@ -11,7 +11,7 @@
 | 88086094 | A call that blocked a timer found its outlet full, and lost its urgency. It then waited for 100 s behind the charges of ended holds. | It stays urgent until there is room. | `ScarceRoomTest.aCallThatBlocksATimerDoesNotWaitForAWholeBacklog` |
 | 88093897 | One call filled the outlet, reserve and all. Its object refilled it with each answer, so another show sent no charge for 90 s. | An object whose item took the last room waits its turn for the next. | `anObjectWithABacklogLeavesTheRoomToOneThatWaitsForIt` |
 
-**The opposite mistake.** Steps of under 300 ms never caused doubt, however many there were. They could use up a hold's time while its approval was on its way, which may be why [a sale under a stepped clock](../carrying-the-sale.md) expired such holds.
-Steps during one attempt now add up (`CallsInDoubtTest.stepsOfTheClockCauseDoubtOnceTheyAddUpTo300Millis`).
+**What we undid.** Many steps of under 300 ms can use up a hold's time while its approval is on its way, so we had them add up to a jump.
+An independent check of real nodes, with steps of 200 ms, then found holds that were late with none of the contract's causes. Such a hold is due by its owner's clock, and again expires (`CallsInDoubtTest.onlyAStepOfTheClockOf300MillisCausesDoubt`).
 
 **Cost.** An object that fills an outlet with one item waits up to a tick for the next.

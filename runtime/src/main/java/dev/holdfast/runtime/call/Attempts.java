@@ -35,9 +35,6 @@ final class Attempts {
   /** A question that is only repeated is answered no sooner. */
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A smaller step of the clock may be only its rounding, and counts with the next. */
-  private static final long STEP_NANOS_MIN = TimeUnit.MILLISECONDS.toNanos(5);
-
   private static final String NO_ROOM = "no room for the answer";
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -60,8 +57,6 @@ final class Attempts {
   private long ranAtNanos;
   private long ranAtMillis;
   private long stallsSeen;
-  private long leadNanos;
-  private long judgedLeadNanos;
   private long lagAtTickNanos;
   private long quietUntilNanos;
   private long quietOnDoubtsUntilNanos;
@@ -97,7 +92,6 @@ final class Attempts {
     final PendingCall call;
     final AnswerBudget.Share room;
     final long startedAtNanos = ranAtNanos;
-    final long leadAtStartNanos = leadNanos;
     private boolean isDoubted;
 
     /** It was not written, only because that would have passed the rate. */
@@ -443,14 +437,6 @@ final class Attempts {
     if (stalls != stallsSeen) {
       stallsSeen = stalls;
       underWay.forEach(attempt -> attempt.doubt(Doubt.STALLED));
-    }
-    leadNanos = pulse.leadNanos();
-    if (Math.abs(leadNanos - judgedLeadNanos) >= STEP_NANOS_MIN) {
-      judgedLeadNanos = leadNanos;
-      // Small steps add up to a jump.
-      underWay.stream()
-          .filter(attempt -> leadNanos - attempt.leadAtStartNanos >= Pulse.STALL_NANOS)
-          .forEach(attempt -> attempt.doubt(Doubt.STALLED));
     }
   }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * doubt would hold timers back for nothing.
  */
 final class Pulse {
-  static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final Clock clock;
   private long beatAtNanos;
@@ -28,10 +28,5 @@ final class Pulse {
     beatAtNanos = nowNanos;
     leadNanos = newLeadNanos;
     return gapNanos >= STALL_NANOS ? ++stalls : stalls;
-  }
-
-  /** Returns how far the wall clock led the monotonic one at the last beat. Only steps move it. */
-  synchronized long leadNanos() {
-    return leadNanos;
   }
 }

@@ -148,8 +148,8 @@ class CallsInDoubtTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"299, 1, false", "100, 2, false", "-200, 2, false", "300, 1, true", "100, 3, true"})
-  void stepsOfTheClockCauseDoubtOnceTheyAddUpTo300Millis(int millis, int steps, boolean doubted) {
+  @CsvSource({"299, 1, false", "100, 2, false", "-200, 2, false", "300, 1, true", "100, 3, false"})
+  void onlyAStepOfTheClockOf300MillisCausesDoubt(int millis, int steps, boolean doubted) {
     hold("charge", "expiry");
     for (int i = 0; i < steps; i++) {
       rig.wallOffsetMillis += millis;
