@@ -5,14 +5,17 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.shard.Stage;
 import dev.holdfast.server.loop.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every node whether it takes clients, and how its replicas are doing. */
 public final class Census {
@@ -73,6 +76,12 @@ public final class Census {
 
   /** Any thread may call it. The answer comes within about two seconds. */
   CompletableFuture<Survey> take() {
-    return canvass.take().thenApply(heard -> Survey.of(heard.members(), map, heard.answers()));
+    // A silent node draws the round out. A record from its end would discredit true answers from
+    // its start, and so make a handover of milliseconds look like a shard without an owner.
+    var known = new ArrayList<@Nullable ShardMetadata>();
+    for (int shard = 0; shard < map.shardCount(); shard++) {
+      known.add(map.record(shard));
+    }
+    return canvass.take().thenApply(heard -> Survey.of(heard.members(), known, heard.answers()));
   }
 }

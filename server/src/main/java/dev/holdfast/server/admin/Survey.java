@@ -3,7 +3,6 @@ package dev.holdfast.server.admin;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Roster;
-import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one round of a {@link Census} found.
@@ -28,7 +28,9 @@ record Survey(
     Set<NodeId> takingClients,
     int shardCount,
     List<ShardHealth> shards) {
-  static Survey of(List<Member> members, ShardMap map, Map<NodeId, Census.Report> heard) {
+  /** {@code known} has the asker's record of each shard, from before it asked. */
+  static Survey of(
+      List<Member> members, List<@Nullable ShardMetadata> known, Map<NodeId, Census.Report> heard) {
     var byShard = new HashMap<Integer, Map<NodeId, ReplicaReport>>();
     var takingClients = new HashSet<NodeId>();
     heard.forEach((node, answer) -> {
@@ -41,16 +43,16 @@ record Survey(
     });
     var roster = Roster.of(members);
     var shards = new ArrayList<ShardHealth>();
-    for (int shard = 0; shard < map.shardCount(); shard++) {
+    for (int shard = 0; shard < known.size(); shard++) {
       Map<NodeId, ReplicaReport> reports = byShard.getOrDefault(shard, Map.of());
       Stream.concat(
-              reports.values().stream().map(ReplicaReport::record), Stream.of(map.record(shard)))
+              reports.values().stream().map(ReplicaReport::record), Stream.of(known.get(shard)))
           .filter(Objects::nonNull)
           .max(Comparator.comparingLong(ShardMetadata::version))
           .ifPresent(
               newest -> shards.add(new ShardHealth(newest, reports, heard.keySet(), roster)));
     }
-    return new Survey(roster, heard.keySet(), takingClients, map.shardCount(), shards);
+    return new Survey(roster, heard.keySet(), takingClients, known.size(), shards);
   }
 
   /** The nodes that can be given replicas now. */

@@ -38,6 +38,7 @@ class CensusTest {
   private final Loop loop = new Loop("test-loop");
   private final BlockingQueue<byte[]> questions = new LinkedBlockingQueue<>();
   private final BlockingQueue<byte[]> reports = new LinkedBlockingQueue<>();
+  private final ShardMap map = new ShardMap(1);
   private final Census asker = census(ASKER, questions);
   private final Census owner = census(OWNER, reports);
 
@@ -72,6 +73,21 @@ class CensusTest {
 
     assertThat(report.length).isLessThan(Network.FRAME_BYTES_MAX);
     assertThat(health.get().underReplicatedShards()).isZero();
+  }
+
+  @Test
+  void aHandoverAfterTheOwnersReportDoesNotMakeItsShardLookUnserved() throws Exception {
+    CompletableFuture<ClusterHealth> health = health();
+    byte[] question = questions.take();
+    loop.execute(() -> owner.onFrame(ASKER, question));
+    byte[] report = reports.take();
+
+    loop.execute(() -> {
+      map.learn(RECORD.claimedBy(OWNER));
+      asker.onFrame(OWNER, report);
+    });
+
+    assertThat(health.get().unservedShards()).isZero();
   }
 
   @Test
@@ -139,7 +155,7 @@ class CensusTest {
         loop,
         network,
         self,
-        new ShardMap(1),
+        map,
         () -> List.of(member),
         () -> Collections.nCopies(replicas, status),
         _ -> Stage.OPEN);

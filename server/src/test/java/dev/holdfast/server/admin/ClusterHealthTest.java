@@ -12,13 +12,13 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
-import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.shard.Stage;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -403,6 +403,6 @@ class ClusterHealthTest {
   private Survey survey(int shards) {
     var answers = new HashMap<NodeId, Census.Report>();
     heard.forEach((node, replicas) -> answers.put(node, new Census.Report(true, replicas)));
-    return Survey.of(List.copyOf(members.values()), new ShardMap(shards), answers);
+    return Survey.of(List.copyOf(members.values()), Collections.nCopies(shards, null), answers);
   }
 }
