@@ -4,7 +4,6 @@ import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -26,8 +25,6 @@ import picocli.CommandLine.Parameters;
           + " own. Its times are by this machine's clock."
     })
 public final class BackupCommand implements Callable<Integer> {
-  private static final int ATTEMPTS = 8;
-
   @Parameters(paramLabel = "DIR", description = "A folder on this machine, new or empty.")
   Path dir;
 
@@ -41,7 +38,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Mixin Report report;
 
-  Duration pause = Duration.ofSeconds(2);
+  Duration pause = Attempts.PAUSE;
 
   private record Taken(String id, String folder, String began, int shards, long bytes) {}
 
@@ -53,7 +50,12 @@ public final class BackupCommand implements Callable<Integer> {
     Roll nodes = admin.nodesUp();
     var folder = new BackupFolder(dir.toAbsolutePath());
     folder.create();
-    Manifest taken = insist(nodes, folder);
+    Manifest taken =
+        new Attempts(admin, report, pause)
+            .insist(
+                nodes,
+                dir + " is no backup",
+                up -> new Backup(admin, up, folder, (long) rate << 20, report).take());
     folder.finish(taken);
     int shards = taken.shards().size();
     report.result(
@@ -66,28 +68,5 @@ public final class BackupCommand implements Callable<Integer> {
                 Progress.size(taken.totalBytes()),
                 taken.began()));
     return 0;
-  }
-
-  /** Parts of two attempts would not be of one moment, so each starts from nothing. */
-  private Manifest insist(Roll first, BackupFolder folder)
-      throws IOException, InterruptedException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        Roll nodes = attempt == 1 ? first : admin.nodesUp();
-        nodes.requireCluster(first.cluster());
-        return new Backup(admin, nodes, folder, (long) rate << 20, report).take();
-      } catch (FileSystemException local) {
-        throw local;
-      } catch (IOException failure) {
-        if (attempt == ATTEMPTS) {
-          throw new IOException(
-              "gave up after %d attempts, and %s is no backup. %s"
-                  .formatted(ATTEMPTS, dir, failure.getMessage()),
-              failure);
-        }
-        report.progress("Starting over. " + failure.getMessage());
-        Thread.sleep(pause);
-      }
-    }
   }
 }

@@ -10,6 +10,7 @@ import dev.holdfast.server.backup.Puts;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -53,6 +54,8 @@ public final class ExportCommand implements Callable<Integer> {
   @Mixin AdminPort admin;
   @Mixin ApplicationOptions application;
 
+  Duration pause = Attempts.PAUSE;
+
   private final Report report = Report.toStderr();
   private final LongAdder lines = new LongAdder();
   private final Set<String> typesSeen = ConcurrentHashMap.newKeySet();
@@ -67,7 +70,10 @@ public final class ExportCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--rate must be at least 1");
     }
     if (backup == null) {
-      exportCluster();
+      var _ =
+          new Attempts(admin, report, pause)
+              .insist(admin.nodesUp(), "nothing was exported", this::exportCluster);
+      requireWritten();
     } else {
       try (var readable = ReadableBackup.of(new BackupFolder(backup), application)) {
         exportBackup(readable.folder());
@@ -81,8 +87,17 @@ public final class ExportCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void exportCluster() throws IOException, InterruptedException {
-    Roll roll = admin.nodesUp();
+  private long exportCluster(Roll roll) throws IOException, InterruptedException {
+    lines.reset();
+    typesSeen.clear();
+    try (var spool = new Spool()) {
+      readCluster(roll, spool);
+      spool.copyTo(System.out);
+    }
+    return lines.sum();
+  }
+
+  private void readCluster(Roll roll, Spool spool) throws IOException, InterruptedException {
     var cluster = new PinnedCluster(admin, roll, (long) rate << 20);
     try {
       cluster.pin();
@@ -93,7 +108,7 @@ public final class ExportCommand implements Callable<Integer> {
           (_, _, chunks) -> {
             var values = new ShardValues(this::isWanted);
             for (byte[] chunk = chunks.next(); chunk != null; chunk = chunks.next()) {
-              write(values, chunk);
+              spool.add(linesOf(values, chunk));
             }
           });
     } finally {
@@ -113,7 +128,8 @@ public final class ExportCommand implements Callable<Integer> {
       folder.read(
           file,
           chunk -> {
-            write(values, chunk);
+            System.out.writeBytes(linesOf(values, chunk));
+            requireWritten();
             progress.moved(chunk.length);
           });
       progress.finished(shard.shard());
@@ -126,7 +142,7 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   /** A chunk's lines go out in one write, so that those of different nodes never mix. */
-  private void write(ShardValues values, byte[] chunk) throws IOException {
+  private byte[] linesOf(ShardValues values, byte[] chunk) throws IOException {
     var text = new ByteArrayOutputStream();
     Puts.forEach(
         chunk,
@@ -138,7 +154,10 @@ public final class ExportCommand implements Callable<Integer> {
             lines.increment();
           }
         });
-    text.writeTo(System.out);
+    return text.toByteArray();
+  }
+
+  private static void requireWritten() throws IOException {
     if (System.out.checkError()) {
       throw new IOException("cannot write to stdout, so the export is incomplete");
     }

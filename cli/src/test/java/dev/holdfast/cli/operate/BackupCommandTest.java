@@ -7,19 +7,25 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.admin.Schemas;
+import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Manifest;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +42,9 @@ class BackupCommandTest {
   private volatile String cluster = "first";
   private volatile String replacedAfter = "never";
   private volatile boolean pinned;
+  private final List<byte[]> chunks = new CopyOnWriteArrayList<>();
+  private final AtomicInteger chunksRead = new AtomicInteger();
+  private volatile int failingChunk = -1;
 
   @BeforeEach
   void listen() throws IOException {
@@ -76,10 +85,41 @@ class BackupCommandTest {
 
     moment.readAll(
         new Progress(new Report(), 1),
-        (_, _, chunks) -> {
+        (_, _, source) -> {
           reads.acquire();
-          assertThat(chunks.next()).isEmpty();
+          assertThat(source.next()).isEmpty();
         });
+  }
+
+  @Test
+  void anExportStartsOverWhenANodeFailsAndWritesEachLineOnce() throws Exception {
+    var backup = new BackupFolder(Path.of("src/test/backups/format-6"));
+    for (Manifest.Shard shard : backup.manifest().shards()) {
+      backup.read(backup.verify(shard), chunks::add);
+    }
+    String whole = export();
+    failingChunk = chunks.size() - 1;
+
+    assertThat(export()).isNotEmpty().isEqualTo(whole);
+    assertThat(failingChunk).as("the node did fail").isNegative();
+  }
+
+  private String export() throws Exception {
+    var command = new ExportCommand();
+    command.type = "box";
+    command.rate = 1000;
+    command.pause = Duration.ZERO;
+    command.admin = new AdminPort();
+    command.admin.addresses = List.of(port.getAddress());
+    var lines = new ByteArrayOutputStream();
+    PrintStream stdout = System.out;
+    System.setOut(new PrintStream(lines, true, UTF_8));
+    try {
+      assertThat(command.call()).isZero();
+    } finally {
+      System.setOut(stdout);
+    }
+    return lines.toString(UTF_8);
   }
 
   private int run() throws Exception {
@@ -95,6 +135,12 @@ class BackupCommandTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
+      if (path.endsWith("/pin")) {
+        chunksRead.set(0);
+      } else if (path.contains("/shards/") && chunksRead.get() == failingChunk) {
+        failingChunk = -1;
+        pinned = false;
+      }
       boolean unknown = path.contains("/shards/") && !pinned;
       byte[] body = bodyOf(path);
       pinned |= path.endsWith("/pin");
@@ -110,7 +156,10 @@ class BackupCommandTest {
   private byte[] bodyOf(String path) {
     if (path.contains("/shards/")) {
       reads.release();
-      return new Exports.Part(new byte[0], null).encode();
+      int next = chunksRead.getAndIncrement();
+      return next < chunks.size()
+          ? new Exports.Part(chunks.get(next), Layout.STATE.bytes()).encode()
+          : new Exports.Part(new byte[0], null).encode();
     }
     var node = new ClusterHealth.Node("n1", true, true, "default", "active", 1, 1, 0);
     return switch (path) {
