@@ -12,6 +12,7 @@ import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
@@ -144,8 +145,14 @@ public final class ApplicationLoader extends URLClassLoader {
 
   @Override
   public Enumeration<URL> findResources(String name) throws IOException {
-    return Collections.enumeration(
-        Collections.list(files.findResources(name)).stream().filter(this::isOnClassPath).toList());
+    boolean listsServices = name.startsWith("META-INF/services/") && !name.endsWith("/");
+    var found = new ArrayList<URL>();
+    for (URL resource : Collections.list(files.findResources(name))) {
+      if (isOnClassPath(resource)) {
+        found.add(listsServices ? OpenJars.alwaysCached(resource) : resource);
+      }
+    }
+    return Collections.enumeration(found);
   }
 
   private boolean isOnClassPath(URL resource) {

@@ -1,7 +1,6 @@
 package dev.holdfast.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
 import java.io.IOException;
@@ -9,10 +8,8 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.spi.ToolProvider;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,7 +49,6 @@ class ApplicationJarTest {
     assertThat(ApplicationJar.declarations(jarOf("Shop"), Map.of()).unfinishedTypes()).isEmpty();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void servicesAreFoundAfterTheTemporaryFolderIsEmptied() throws Exception {
     try (var copy = ApplicationJar.copyOf(jarOf("Shop"));
@@ -60,10 +56,14 @@ class ApplicationJarTest {
       var loader = (URLClassLoader) loaded.blueprint().classLoader();
       Files.delete(Path.of(loader.getURLs()[0].toURI()));
 
-      assertThatThrownBy(() -> ServiceLoader.load(Runnable.class, loader).findFirst())
-          .isInstanceOf(ServiceConfigurationError.class);
+      assertThat(
+              ServiceLoader.load(Runnable.class, loader)
+                  .findFirst()
+                  .orElseThrow()
+                  .getClass()
+                  .getName())
+          .isEqualTo("Shop$Tax");
     }
-    Assumptions.abort("known bug: journal/bugs/jar-copy-depends-on-the-temporary-folder.md");
   }
 
   private Path jarOf(String name) throws IOException {
