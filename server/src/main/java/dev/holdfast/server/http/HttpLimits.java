@@ -11,7 +11,7 @@ import java.time.Duration;
  *
  * @param sockets for its connections, upgraded ones included
  * @param headBytesMax for the request line, and again for the headers
- * @param pipelineDepthMax requests of one connection that are served at once; the rest wait unread
+ * @param pipelineDepthMax reads of one connection that are served at once; the rest wait unread
  * @param heldBytesMax of requests and answers. Above it, large ones are refused and pipelining
  *     stops. At half as much again, connections are closed.
  * @param timeout how long a request may take to arrive, and an answer to be taken

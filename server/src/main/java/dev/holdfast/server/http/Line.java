@@ -45,11 +45,21 @@ final class Line {
   /**
    * Whether a request waits, and there is room to serve it beside those that are under way. A
    * handshake waits for all earlier answers, so that its caller is checked when its WebSocket
-   * opens.
+   * opens. A change is served alone (RFC 9112, 9.3.2).
    */
   boolean canAdmit(MemoryBudget budget) {
-    return firstWaiting != null
-        && serving < (budget.isSpent() || firstWaiting.isHandshake() ? 1 : depthMax);
+    if (firstWaiting == null) {
+      return false;
+    }
+    return serving == 0
+        || (serving < depthMax
+            && !budget.isSpent()
+            && isPlainRead(first())
+            && isPlainRead(firstWaiting));
+  }
+
+  private static boolean isPlainRead(Exchange exchange) {
+    return exchange.method().equals("GET") && !exchange.isHandshake();
   }
 
   /** Returns the request that has waited longest, which now counts as under way. */

@@ -25,7 +25,9 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,24 @@ class HttpServerTest {
 
     for (String target : List.of("/later/1", "/later/2", "/now")) {
       assertThat(client.read().body()).isEqualTo(target);
+    }
+  }
+
+  @Test
+  void aPipelinedChangeRunsAfterWhatCameBeforeItAndBeforeWhatFollows() throws Exception {
+    List<String> methods = List.of("GET", "POST", "DELETE", "GET");
+    RawClient client =
+        start()
+            .send(
+                methods.stream()
+                    .map(it -> it + " /later/x HTTP/1.1\r\n\r\n")
+                    .collect(Collectors.joining()));
+
+    for (int answered = 0; answered < methods.size(); answered++) {
+      Runnable next = deferred.take();
+      assertThat(deferred.poll(100, TimeUnit.MILLISECONDS)).isNull();
+      next.run();
+      assertThat(client.read().status()).isEqualTo(200);
     }
   }
 
