@@ -1,6 +1,6 @@
 # A moved map was read in part, or out of date
 
-**Fixed for maps of up to about 16 MB, and open for the cases at the end.**
+**Fixed for a map that replaces a map. The cases at the end have no fix.**
 
 **How it showed.** A review of [the catalog](../an-objects-catalog.md) recorded it. The jar with both names wrote one entry to both maps, and the next jar then served the new map without the others, or with values that an old node had since changed.
 
@@ -15,6 +15,8 @@ Having the author say when a copy is whole would be exact, but would stop every 
 
 **Cost.** Until an object's first write under the moving jar, each load counts both maps. While a map is behind, each turn that writes it reads one more row. A copy that is meant to be smaller must empty the old map.
 
-**Still open.** Counting stops after 32 MB of both maps, or some 130,000 small entries in each. A cell that is spread over a map cannot be counted at all. What fell behind before 0.1.0 left no trace.
+**The first fix guessed.** It stopped counting after 32 MB of both maps, and then took the copy for whole. Counting now goes on to 512 MB, and a count that is cut short shows nothing: such a map must be emptied as it is copied. We have not timed the longest count.
 
-**Tests.** `MovedMapTest`, in which `aMapTooLargeToCountWaitsForTheRestToo` is expected to fail.
+**What has no fix.** A cell that is spread over a map cannot be counted. A program that means to keep one element of a list, and one that forgot the others, leave the same rows. What fell behind before 0.1.0 left no trace.
+
+**Tests.** `MovedMapTest`, in which `aMapThatHasOnlyPartOfACellWaitsToo` is expected to fail.

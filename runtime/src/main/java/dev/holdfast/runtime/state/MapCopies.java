@@ -10,8 +10,8 @@ import java.util.TreeMap;
 final class MapCopies {
   private static final int PAGE_ROWS = 16;
 
-  /** Counting is part of a load, which must not outlast a turn or fill the heap. */
-  private static final long COUNTED_BYTES_MAX = 32 << 20;
+  /** Counting is part of a load, which must end within seconds. */
+  static final long COUNTED_BYTES_MAX = 512 << 20;
 
   private final ObjectState state;
 
@@ -43,15 +43,14 @@ final class MapCopies {
     }
   }
 
-  /** Returns whether one map has fewer entries than another, as far as they can be counted. */
-  boolean isShorter(Key map, Key other) {
+  /** Returns whether a count that reads at most so much shows a map to be as long as another. */
+  boolean isShownAsLong(Key map, Key other, long countedBytesMax) {
     long bytesAtStart = state.storeBytesRead();
-    for (Key at = map, otherAt = other;
-        state.storeBytesRead() - bytesAtStart < COUNTED_BYTES_MAX; ) {
+    for (Key at = map, otherAt = other; state.storeBytesRead() - bytesAtStart < countedBytesMax; ) {
       Rows own = state.scan(at, map.end(), PAGE_ROWS);
       Rows others = state.scan(otherAt, other.end(), PAGE_ROWS);
       if (!own.isFull() || !others.isFull()) {
-        return own.list().size() < others.list().size();
+        return own.list().size() >= others.list().size();
       }
       at = own.reached(map.end());
       otherAt = others.reached(other.end());

@@ -173,9 +173,9 @@ public final class RenameGuard {
         throw new SchemaConflictException(
             "%s has not been copied to %s".formatted(lacked, move.to()));
       }
-      if (move.isFrom(lacked) && isCopiedInPart(lacked, move.to(), catalog)) {
+      if (move.isFrom(lacked) && mayBeCopiedInPart(lacked, move.to(), catalog)) {
         throw new SchemaConflictException(
-            "%s has more entries than %s. A jar with both must copy the rest, or remove those that need no copy"
+            "%s has more entries than %s, or too many to count. A jar with both must copy the rest, or empty the former"
                 .formatted(lacked, move.to()));
       }
     }
@@ -187,7 +187,7 @@ public final class RenameGuard {
   }
 
   /** Once a jar without the old map has used the new one, that may rightly have shrunk. */
-  private boolean isCopiedInPart(StateName from, StateName to, Catalog catalog) {
+  private boolean mayBeCopiedInPart(StateName from, StateName to, Catalog catalog) {
     boolean mayBeInUse =
         catalog.inherited.contains(to)
             || catalog.moves.stream().anyMatch(move -> move.isFrom(from))
@@ -196,7 +196,7 @@ public final class RenameGuard {
     return from.kind() == Kind.MAP
         && to.kind() == Kind.MAP
         && !mayBeInUse
-        && copies.isShorter(to.prefix(), from.prefix());
+        && !copies.isShownAsLong(to.prefix(), from.prefix(), MapCopies.COUNTED_BYTES_MAX);
   }
 
   private void requireOneUse(StateName name, Set<StateName> known) {

@@ -2,8 +2,10 @@ package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Cell;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,16 +62,58 @@ class MovedMapTest {
     assertThat(read(MOVED, 1)).isEqualTo("a");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aMapTooLargeToCountWaitsForTheRestToo() {
+  void aLargeMapWaitsForTheRestToo() {
     String large = "a".repeat(1 << 20);
     for (int key = 0; key < 20; key++) {
       put(BOTH, key, key + 1, large);
     }
     rig.turn("x", _ -> declared.getFirst().put(20, "not copied"));
 
-    assertThat(read(MOVED, 20)).as("the known bug is gone").isEqualTo("missing");
+    assertThat(read(MOVED, 20)).isEqualTo(WAITS);
+
+    copy(20, 21);
+    assertThat(read(MOVED, 20)).isEqualTo("not copied");
+  }
+
+  @Test
+  void aCountThatIsCutShortShowsNothingUnlessTheOldMapIsEmpty() {
+    var state =
+        new ObjectState(
+            new ObjectAddress("thing", "y"),
+            new ShardStore(rig.store, 0),
+            () -> false,
+            new KeyHash(1),
+            Runnable::run,
+            () -> rig.format);
+    state.begin(0, 1 << 20);
+    Key old = Layout.MAPS.name("old");
+    Key copy = Layout.MAPS.name("copy");
+    for (int key = 0; key < 100; key++) {
+      state.write(old.text("k" + key), new byte[1000]);
+      state.write(copy.text("k" + key), new byte[1000]);
+    }
+    var copies = new MapCopies(state);
+
+    assertThat(copies.isShownAsLong(copy, old, 300_000)).isTrue();
+    assertThat(copies.isShownAsLong(copy, old, 100_000)).isFalse();
+    assertThat(copies.isShownAsLong(copy, Layout.MAPS.name("empty"), 100_000)).isTrue();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aMapThatHasOnlyPartOfACellWaitsToo() {
+    var cells = new ArrayList<Cell<String>>();
+    rig.declarations =
+        self -> {
+          cells.add(self.cell("old", String.class));
+          declared.add(self.map("new", Integer.class, String.class));
+        };
+    rig.restartWithoutDestination(_ -> {});
+    rig.turn("x", _ -> cells.getLast().set("a,b"));
+    rig.turn("x", _ -> declared.getLast().put(0, "a"));
+
+    assertThat(read(MOVED, 1)).as("the known bug is gone").isEqualTo("missing");
     Assumptions.abort("known bug: journal/bugs/a-moved-map-was-read-in-part.md");
   }
 
