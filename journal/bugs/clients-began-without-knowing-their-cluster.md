@@ -18,7 +18,6 @@ Its own keys have their time in their text. An answer that may be cached has no 
 **Cost.** One round trip for each address, which a browser's console shows as a 412. After a restore a page must be reloaded, as a Java client must be built anew.
 Nodes of 0.1.0 do not name their cluster in a greeting, and a proxy that does not pass its path on leaves the client knowing nothing.
 
-**Still open.** A repeat can run twice if it reaches a node whose clock is over five minutes behind that of the first attempt's node.
-A caller's own `keyTime` that is ahead still ends in `OutcomeUnknown`. Dating it again would let a late repeat, which brings the same time, run twice. Neither has a test that is expected to fail.
+**Still open.** A caller's own `keyTime` that is ahead still ends in `OutcomeUnknown`. Dating it again would let a late repeat, which brings the same time, run twice. [Nodes' own clocks](one-slow-clock-ran-a-repeat-twice.md) were dealt with later.
 
 **Tests.** `GreetingsTest`, the tests with `Doorstep` in `holdfast.test.js`, and `GatewayTest.aClientsKeyExpiresThoughAProxyHasStrippedItsTime`.

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a change from running again after its idempotency key has been forgotten. Every attempt
- * names the same time in {@code Holdfast-Key-Time}, and runs only while that is near this node's.
- * So any two attempts that run are at most 55 minutes apart, however wrong the client's clock is.
- * The rest of a key's hour allows for the nodes' clocks to differ.
+ * names the same time in {@code Holdfast-Key-Time}, and runs only while that is near the {@link
+ * KeyClock}. So any two attempts that run are at most 55 minutes apart, however wrong the client's
+ * clock is. The rest of a key's hour allows for the nodes' clocks to differ.
  */
 final class KeyTime {
   private static final AsciiString HEADER = AsciiString.cached("holdfast-key-time");
@@ -55,7 +55,7 @@ final class KeyTime {
     } catch (NumberFormatException _) {
       return MALFORMED;
     }
-    long now = System.currentTimeMillis();
+    long now = KeyClock.at(System.currentTimeMillis());
     if (millis < now - BEHIND_MILLIS_MAX) {
       return EXPIRED;
     }

@@ -1,0 +1,19 @@
+# One node's slow clock let a late repeat run twice
+
+**Fixed for a minority of wrong clocks.**
+
+**Found by** a review of [how nodes judge a key's age](../a-keys-age.md). Each went by its own clock, so a slow one admitted a repeat whose key had been forgotten. It also ended honest changes in `OutcomeUnknown`.
+
+**Fix.** Once a second, `ClockPoll` asks up to four linked peers for their time. Keys are judged, and `Holdfast-Time` is given, by the median. Timers still go by their owner's own clock.
+
+| rejected, by reasoning | why |
+|---|---|
+| A shard stores the latest time of any key that it has forgotten, and refuses earlier ones. | It needs no clock. But after one clock has been years ahead, the shard refuses every change for years. |
+| Go by the latest of all clocks, and never back. | One fast clock then spoils them all, until the whole cluster is stopped at once. |
+| Go by the coordinator's clock. | One wrong clock there reaches every node. |
+
+**Cost.** Up to eight small frames a second for each node, which wait for other packets, and keep up to four links open. They are in link version 11.
+
+**Still open.** A repeat can run twice if most clocks go back by over five minutes, or in the two seconds after a node starts with a slow clock or has it set back. A node with no key on record cannot tell a new key from a forgotten one but by some clock.
+
+**Tests.** `ClockPollTest`, in which `aMajorityOfClocksThatGoBackIsNoticedToo` is expected to fail.

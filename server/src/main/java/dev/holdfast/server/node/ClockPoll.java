@@ -1,0 +1,73 @@
+package dev.holdfast.server.node;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.port.Network;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds how far this node's wall clock is from the median of itself and a few peers, so that nodes
+ * agree on a key's age though a minority of their clocks are wrong. For the loop only.
+ */
+final class ClockPoll {
+  static final byte PROTOCOL = (byte) 247;
+  private static final int LINK_VERSION = 11;
+  private static final int PEERS_MAX = 4;
+
+  /** A reading that took longer may have sat out a pause, or a step of this node's clock. */
+  private static final long ROUND_TRIP_MILLIS_MAX = 5_000;
+
+  private final Network network;
+  private final LongSupplier wallMillis;
+  private final Map<NodeId, Long> peersMillisAhead = new HashMap<>();
+  private long askedAtMillis;
+  private long correctionMillis;
+
+  ClockPoll(Network network, LongSupplier wallMillis) {
+    this.network = network;
+    this.wallMillis = wallMillis;
+  }
+
+  /** Ends one poll and begins the next. Returns what must be added to this node's clock. */
+  long next(Stream<NodeId> peers) {
+    long nowMillis = wallMillis.getAsLong();
+    if (Math.abs(nowMillis - askedAtMillis) > ROUND_TRIP_MILLIS_MAX) {
+      peersMillisAhead.clear();
+    }
+    long[] clocks =
+        LongStream.concat(LongStream.of(0), peersMillisAhead.values().stream().mapToLong(it -> it))
+            .map(ahead -> Math.abs(ahead) <= ROUND_TRIP_MILLIS_MAX ? 0 : ahead)
+            .sorted()
+            .toArray();
+    // An even number of clocks has two medians, and the last poll chooses between them.
+    correctionMillis =
+        Math.clamp(correctionMillis, clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
+
+    peersMillisAhead.clear();
+    askedAtMillis = nowMillis;
+    byte[] question = new Encoder().tag(PROTOCOL).number(nowMillis).toBytes();
+    peers
+        .filter(peer -> network.speaks(peer, LINK_VERSION))
+        .limit(PEERS_MAX)
+        .forEach(peer -> network.sendLingering(peer, question));
+    return correctionMillis;
+  }
+
+  /** A question has its asker's time, and its answer adds the peer's. */
+  void onFrame(NodeId from, byte[] frame) {
+    var in = new Decoder(frame);
+    in.tag();
+    long questionMillis = in.number();
+    if (!in.hasMore()) {
+      network.sendLingering(
+          from, new Encoder().raw(frame).number(wallMillis.getAsLong()).toBytes());
+    } else if (questionMillis == askedAtMillis) {
+      peersMillisAhead.put(from, in.number() - questionMillis);
+    }
+  }
+}

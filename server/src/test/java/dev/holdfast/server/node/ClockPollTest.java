@@ -1,0 +1,131 @@
+package dev.holdfast.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.port.Network;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClockPollTest {
+  private static final long HOUR = 3_600_000;
+
+  private final Queue<Runnable> inFlight = new ArrayDeque<>();
+  private final List<String> sent = new ArrayList<>();
+  private final Host a = new Host("a");
+  private final Host b = new Host("b");
+  private final Host c = new Host("c");
+  private final List<Host> up = new ArrayList<>(List.of(a, b, c));
+  private long trueMillis = 100 * HOUR;
+  private int linkVersion = 11;
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR, HOUR})
+  void oneWrongClockIsOutvotedAndMisleadsNobody(long error) {
+    a.errorMillis = error;
+    poll(2);
+
+    assertThat(up).allMatch(Host::isRight);
+  }
+
+  @Test
+  void twoThatDisagreeKeepWhatTheThirdLastDecided() {
+    a.errorMillis = -HOUR;
+    poll(2);
+    up.remove(c);
+    poll(3);
+    assertThat(up).allMatch(Host::isRight);
+
+    a.errorMillis = 0;
+    poll(1);
+    assertThat(up).allMatch(Host::isRight);
+  }
+
+  @Test
+  void readingsThatSatOutAPauseAreIgnored() {
+    up.forEach(Host::next);
+    trueMillis += HOUR;
+    poll(1);
+
+    assertThat(up).allMatch(Host::isRight);
+  }
+
+  @Test
+  void theseAreTheBytesOfLinkVersion11AndAnEarlierLinkGetsNone() {
+    trueMillis = 5;
+    b.errorMillis = 1;
+    up.remove(c);
+    a.next();
+    inFlight.remove().run();
+    linkVersion = 10;
+    a.next();
+
+    assertThat(sent).containsExactly("f705", "f70506");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aMajorityOfClocksThatGoBackIsNoticedToo() {
+    poll(2);
+    a.errorMillis = -HOUR;
+    b.errorMillis = -HOUR;
+    poll(3);
+
+    assertThat(up).as("the known bug is gone").noneMatch(Host::isRight);
+    Assumptions.abort("known bug: journal/bugs/one-slow-clock-ran-a-repeat-twice.md");
+  }
+
+  private void poll(int times) {
+    for (int i = 0; i < times; i++) {
+      while (!inFlight.isEmpty()) {
+        inFlight.remove().run();
+      }
+      trueMillis += 1_000;
+      up.forEach(Host::next);
+    }
+  }
+
+  private final class Host implements Network {
+    final NodeId id;
+    long errorMillis;
+    long correctionMillis;
+    final ClockPoll poll = new ClockPoll(this, () -> trueMillis + errorMillis);
+
+    Host(String name) {
+      id = new NodeId(name);
+    }
+
+    void next() {
+      correctionMillis = poll.next(up.stream().map(it -> it.id).filter(it -> !it.equals(id)));
+    }
+
+    boolean isRight() {
+      return errorMillis + correctionMillis == 0;
+    }
+
+    @Override
+    public void send(NodeId to, Lane lane, byte[] frame) {
+      sent.add(HexFormat.of().formatHex(frame));
+      up.stream()
+          .filter(it -> it.id.equals(to))
+          .forEach(it -> inFlight.add(() -> it.poll.onFrame(id, frame)));
+    }
+
+    @Override
+    public boolean hasRoom(NodeId to) {
+      return true;
+    }
+
+    @Override
+    public boolean speaks(NodeId node, int version) {
+      return version <= linkVersion;
+    }
+  }
+}
