@@ -17,3 +17,4 @@
 **Still open.** A repeat can run twice if most clocks go back by over five minutes, or in the two seconds after a node starts with a slow clock or has it set back. A node with no key on record cannot tell a new key from a forgotten one but by some clock.
 
 **Tests.** `ClockPollTest`, in which `aMajorityOfClocksThatGoBackIsNoticedToo` is expected to fail.
+On three real nodes, one of them 30 minutes slow, 965d927b admitted a key of 65 minutes there and refused a new one. With the fix all three did the opposite.

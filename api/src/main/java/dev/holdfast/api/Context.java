@@ -35,8 +35,8 @@ import java.util.function.Supplier;
  * <p>Components and enum constants are matched by name, and a later version may add, reorder and
  * {@linkplain Retired retire} them. A jar uses a value only if it knows all of it: otherwise the
  * turn is undone, whatever its handler catches, and its event waits for a jar that does. A node
- * refuses a jar that changes a type, or seems to rename something: see {@link StoredAs} and the
- * guide's "Changing the application".
+ * refuses a jar that changes a type, or seems to rename something: see {@link StoredAs} and
+ * docs/upgrading.md.
  */
 public interface Context {
   /** Returns the object's id. */

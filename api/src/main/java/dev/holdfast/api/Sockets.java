@@ -17,6 +17,8 @@ package dev.holdfast.api;
  *   <li>If the handler of a message throws, its turn is undone and its socket is closed with 1011.
  *   <li>A client that sends faster than the object handles is slowed down. One that has 8 MiB left
  *       to read is disconnected, unless it soon gains ground and its node has memory to spare.
+ *   <li>A socket is closed with 1013 after 20 seconds without a majority, and with 1001 once its
+ *       own node has been paused or cut off for ten.
  *   <li>Deleting the object closes its sockets with 1001, after all that was sent to them, and runs
  *       no handler for them.
  * </ul>

@@ -17,7 +17,8 @@ import java.util.List;
  * is in doubt.</b> A call is in doubt once its answer may have been missed: it has outlived its
  * owner, its node stood still or its connection broke during an attempt, or an answer came and
  * could not be handled. A refusal by status, a failure to connect and silence cause no doubt. Doubt
- * has no time limit. It lasts until an answer has been handled, or an operator ends the call.
+ * has no time limit. It lasts until an answer has been handled, or the call expires, is cancelled
+ * or is ended by an operator.
  *
  * <p>A timer that waits for such a call delays no request and no other timer. A request never
  * passes any other timer that was over 900 ms late when the request came.

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Write the cells and map entries of every object of a type to stdout, one JSON object a"
           + " line.",
-      "They are of one moment, as a backup is. Progress goes to stderr. Unless it exits with 0, the"
+      "They are what a backup would hold. Progress goes to stderr. Unless it exits with 0, the"
           + " output is incomplete."
     })
 public final class ExportCommand implements Callable<Integer> {
