@@ -25,6 +25,9 @@ public final class OpenJars {
    * Returns the same address, for a reader that turns caches off, as {@code ServiceLoader} does.
    */
   static URL alwaysCached(URL resource) throws IOException {
+    if (!resource.getProtocol().equals("jar")) {
+      return resource;
+    }
     return URL.of(
         URI.create(resource.toString()),
         new URLStreamHandler() {
