@@ -1,6 +1,6 @@
 # A moved map was read in part, or out of date
 
-**Fixed for a map that replaces a map. The cases at the end have no fix.**
+**Fixed for copies that go entry for entry, and open for the cases at the end.**
 
 **How it showed.** A review of [the catalog](../an-objects-catalog.md) recorded it. The jar with both names wrote one entry to both maps, and the next jar then served the new map without the others, or with values that an old node had since changed.
 
@@ -15,8 +15,10 @@ Having the author say when a copy is whole would be exact, but would stop every 
 
 **Cost.** Until an object's first write under the moving jar, each load counts both maps. While a map is behind, each turn that writes it reads one more row. A copy that is meant to be smaller must empty the old map.
 
-**The first fix guessed.** It stopped counting after 32 MB of both maps, and then took the copy for whole. Counting now goes on to 512 MB, and a count that is cut short shows nothing: such a map must be emptied as it is copied. We have not timed the longest count.
+**The first fix guessed.** It stopped counting after 32 MB of both maps, and then took the copy for whole. Counting now goes on to 512 MB, and a count that is cut short shows nothing: such a map must be emptied once it is copied. We have not timed the longest count.
 
-**What has no fix.** A cell that is spread over a map cannot be counted. A program that means to keep one element of a list, and one that forgot the others, leave the same rows. What fell behind before 0.1.0 left no trace.
+**An independent test of stored values** then got two unfinished copies past the count. Two maps that moved to one were compared with it singly; they are now summed. And our own advice, to empty the old map while copying it, made the new one the longer at half way. The advice is now to empty it at the end.
+
+**Still open.** Half of a copy that drains its source leaves the same rows as a whole one that changes its keys. Likewise for one that makes several entries of one, or of a cell. Only the author's word could tell them apart, and asking for it would shut objects that 0.1.0 has rightly moved. What fell behind before 0.1.0 left no trace.
 
 **Tests.** `MovedMapTest`, in which `aMapThatHasOnlyPartOfACellWaitsToo` is expected to fail.

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -43,18 +44,23 @@ final class MapCopies {
     }
   }
 
-  /** Returns whether a count that reads at most so much shows a map to be as long as another. */
-  boolean isShownAsLong(Key map, Key other, long countedBytesMax) {
-    long bytesAtStart = state.storeBytesRead();
-    for (Key at = map, otherAt = other; state.storeBytesRead() - bytesAtStart < countedBytesMax; ) {
-      Rows own = state.scan(at, map.end(), PAGE_ROWS);
-      Rows others = state.scan(otherAt, other.end(), PAGE_ROWS);
-      if (!own.isFull() || !others.isFull()) {
-        return own.list().size() >= others.list().size();
+  /** Returns whether a map has as many entries as its sources together, if those can be counted. */
+  boolean isShownAsLong(Key map, List<Key> sources, long countedBytesMax) {
+    long bytesReadMax = state.storeBytesRead() + countedBytesMax;
+    long needed = sources.stream().mapToLong(it -> count(it, Long.MAX_VALUE, bytesReadMax)).sum();
+    return count(map, needed, bytesReadMax) >= needed;
+  }
+
+  private long count(Key map, long enough, long bytesReadMax) {
+    long entries = 0;
+    for (Key at = map; entries < enough && state.storeBytesRead() < bytesReadMax; ) {
+      Rows page = state.scan(at, map.end(), PAGE_ROWS);
+      entries += page.list().size();
+      if (!page.isFull()) {
+        break;
       }
-      at = own.reached(map.end());
-      otherAt = others.reached(other.end());
+      at = page.reached(map.end());
     }
-    return false;
+    return entries;
   }
 }

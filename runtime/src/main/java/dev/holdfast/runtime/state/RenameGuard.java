@@ -173,9 +173,9 @@ public final class RenameGuard {
         throw new SchemaConflictException(
             "%s has not been copied to %s".formatted(lacked, move.to()));
       }
-      if (move.isFrom(lacked) && mayBeCopiedInPart(lacked, move.to(), catalog)) {
+      if (move.isFrom(lacked) && mayBeCopiedInPart(move.to(), catalog)) {
         throw new SchemaConflictException(
-            "%s has more entries than %s, or too many to count. A jar with both must copy the rest, or empty the former"
+            "%s may not all be in %s, which has fewer entries than what it replaces, or too many to count. A jar with both must finish the copy, and may then empty the former"
                 .formatted(lacked, move.to()));
       }
     }
@@ -186,17 +186,23 @@ public final class RenameGuard {
     }
   }
 
+  private boolean mayBeCopiedInPart(StateName to, Catalog catalog) {
+    List<Key> sources =
+        catalog.names().stream()
+            .filter(from -> from.kind() == Kind.MAP && moves.contains(new Move(from.name(), to)))
+            .filter(from -> !mayHaveReplaced(to, from, catalog))
+            .map(StateName::prefix)
+            .toList();
+    return to.kind() == Kind.MAP
+        && !copies.isShownAsLong(to.prefix(), sources, MapCopies.COUNTED_BYTES_MAX);
+  }
+
   /** Once a jar without the old map has used the new one, that may rightly have shrunk. */
-  private boolean mayBeCopiedInPart(StateName from, StateName to, Catalog catalog) {
-    boolean mayBeInUse =
-        catalog.inherited.contains(to)
-            || catalog.moves.stream().anyMatch(move -> move.isFrom(from))
-            || catalog.lags.stream()
-                .anyMatch(lag -> lag.behind().equals(from) && lag.ahead().equals(to));
-    return from.kind() == Kind.MAP
-        && to.kind() == Kind.MAP
-        && !mayBeInUse
-        && !copies.isShownAsLong(to.prefix(), from.prefix(), MapCopies.COUNTED_BYTES_MAX);
+  private static boolean mayHaveReplaced(StateName to, StateName from, Catalog catalog) {
+    return catalog.inherited.contains(to)
+        || catalog.moves.stream().anyMatch(move -> move.isFrom(from))
+        || catalog.lags.stream()
+            .anyMatch(lag -> lag.behind().equals(from) && lag.ahead().equals(to));
   }
 
   private void requireOneUse(StateName name, Set<StateName> known) {

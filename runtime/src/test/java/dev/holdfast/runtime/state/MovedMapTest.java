@@ -63,6 +63,22 @@ class MovedMapTest {
   }
 
   @Test
+  void aMapThatReplacesTwoWaitsForBoth() {
+    var all = new Jar(List.of("old", "other", "new"), _ -> {});
+    var merged =
+        new Jar(MOVED.maps, MOVED.word.andThen(it -> it.moved("thing/other", "thing/new")));
+    assertThat(read(all, 0)).isEqualTo("missing");
+    rig.turn("x", _ -> declared.get(0).put(0, "a"));
+    rig.turn("x", _ -> declared.get(1).put(1, "b"));
+    rig.turn("x", _ -> declared.get(2).put(0, "a"));
+    assertThat(read(merged, 1)).isEqualTo(WAITS);
+
+    assertThat(read(all, 0)).isEqualTo("a");
+    rig.turn("x", _ -> declared.get(2).put(1, "b"));
+    assertThat(read(merged, 1)).isEqualTo("b");
+  }
+
+  @Test
   void aLargeMapWaitsForTheRestToo() {
     String large = "a".repeat(1 << 20);
     for (int key = 0; key < 20; key++) {
@@ -95,9 +111,9 @@ class MovedMapTest {
     }
     var copies = new MapCopies(state);
 
-    assertThat(copies.isShownAsLong(copy, old, 300_000)).isTrue();
-    assertThat(copies.isShownAsLong(copy, old, 100_000)).isFalse();
-    assertThat(copies.isShownAsLong(copy, Layout.MAPS.name("empty"), 100_000)).isTrue();
+    assertThat(copies.isShownAsLong(copy, List.of(old), 300_000)).isTrue();
+    assertThat(copies.isShownAsLong(copy, List.of(old), 100_000)).isFalse();
+    assertThat(copies.isShownAsLong(copy, List.of(Layout.MAPS.name("empty")), 100_000)).isTrue();
   }
 
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
