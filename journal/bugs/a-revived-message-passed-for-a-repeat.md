@@ -36,8 +36,8 @@ If a claimant crashes with the cut on its disk and the barrier not, and no other
 
 **Parking the rest.** A review of the limits found that the silence was needless. A receiver now keeps the spans of numbers that a sender skipped at each change of its owner (`Gaps`).
 A message in such a span was never accepted, so it is parked with a notice that says so, and the sender's later ones wait behind it. True repeats are still acknowledged.
-Beyond 32 spans the oldest are merged, and the notice then says that the message may have been handled.
+At first the oldest were merged beyond 32 spans, which [caused a bug](a-late-repeat-passed-for-a-revived-message.md).
 We did not have the sender flag all messages from before a loss: most of those are true repeats, and the operator would have had to guess.
 
-It costs a byte in each receiver's mark, and a row of up to some 200 bytes for each pair that has exchanged messages under two owners. Spans are kept from format 7 on, so `accept-loss` still warns of writes that were given up before that.
+It costs a byte in each receiver's mark, and a small row for each span. Spans are kept from format 7 on, so `accept-loss` still warns of writes that were given up before that.
 `MessagesAfterLossTest.revivedMessagesThatNeverArrivedAreParkedAndHandledOnce` and the two after it failed without it.

@@ -82,10 +82,29 @@ class MessagesAfterLossTest {
 
   @Test
   void theyAreParkedHoweverManyOwnersHaveFollowed() {
-    revive(2 * Gaps.COUNT_MAX);
+    revive(64);
 
     assertThat(rig.parked()).extracting(ParkedEvent::waiting).containsExactly(2L);
-    assertThat(rig.parked().toString()).contains("may have been handled");
+    assertThat(rig.parked().toString()).contains("has never been handled");
+  }
+
+  @Test
+  void aRepeatIsKnownHoweverManyOwnersHaveFollowed() {
+    rig.owner().shards.cut();
+    send("first");
+    Runnable unsent = rig.store.savepoint(ROWS_OF_X);
+    for (int owner = 0; owner < 64; owner++) {
+      loseWritesSince(() -> {});
+      rig.passMillis(3000);
+      send("later");
+    }
+
+    loseWritesSince(unsent);
+    rig.passMillis(3000);
+
+    assertThat(rig.parked()).isEmpty();
+    assertThat(rig.diary("y")).hasSize(65).containsOnlyOnce("first");
+    assertThat(rig.store.countMessages()).isZero();
   }
 
   @Test
