@@ -1,6 +1,6 @@
 # A cut-off owner repeated calls that its successor had cancelled
 
-**Fixed for one takeover, and open for two within 3.6 s.** It was a gap in [the fix for a woken owner](woken-owner-repeats-cancelled-calls.md).
+**Fixed.** It was a gap in [the fix for a woken owner](woken-owner-repeats-cancelled-calls.md).
 
 **How it showed.** Other traffic built a queue of 1.5 s on an owner's downlink, and the owner was then cut off from its peers. Its successor cancelled 300 refused calls, and said so. Some 50 attempts reached the service up to 0.8 s later.
 A cut that reset the links let a few through with no queue at all.
@@ -18,8 +18,9 @@ A cut that reset the links let a few through with no queue at all.
 
 **Cost.** After a takeover from an owner that is dead or out of reach, an object that cancels an inherited call lets nothing out for up to 3.6 s. A shard whose rounds take over 3.5 s sends no calls.
 
-**What is open.** The wait is not stored, so if the successor is itself replaced within those seconds, the third owner shows the cancellation at once.
-An independent test of the fix showed that with five replicas, in 3 of 3 runs: up to 55 attempts came up to a second later. `FormerOwnersTest.aThirdOwnerAlsoWaitsBeforeItShowsACancellation` is expected to fail.
-No fix has been tried. The object could store that it has cancelled an inherited call, and a new owner then hold its outputs too.
+**A third owner.** At first the wait was not stored, so if the successor was itself replaced within those seconds, the next owner showed the cancellation at once.
+An independent test of the fix showed that with five replicas, in 3 of 3 runs: up to 55 attempts came up to a second later.
+The shard's head now lists each such object, in an entry ahead of the turn's (`Withdrawals`). Every owner holds the listed objects' outputs until its own wait is over, and then deletes the list.
+That costs one small entry for each object, and works only from format 7. A row of the object's own would have needed a further turn to delete it. One mark for the shard would have stalled its other objects.
 
-**Tests.** `FormerOwnersTest.anAcknowledgmentThatWasLongOnItsWayConfirmsNothing` and `aSuccessorConfirmsACancellationOnlyOnceNoFormerOwnerCanSendTheCall` fail without the fix. On real nodes the first case now has no late attempt, twice.
+**Tests.** `FormerOwnersTest.anAcknowledgmentThatWasLongOnItsWayConfirmsNothing` and `aSuccessorConfirmsACancellationOnlyOnceNoFormerOwnerCanSendTheCall` fail without the fix, and `aLaterOwnerAlsoWaitsBeforeItShowsACancellation` without the list. On real nodes the first case now has no late attempt, twice.

@@ -144,7 +144,7 @@ public final class ShardCalls implements Runner.Factory {
   public void tick(long nowNanos) {
     host.tenure().tick(node.areBusy() && size() > 0);
     if (host.tenure().becomesAlone()) {
-      host.advanced();
+      host.onAlone();
     }
     if (nowNanos - reviewedAtNanos >= host.limits().burstNanos()) {
       reviewedAtNanos = nowNanos;

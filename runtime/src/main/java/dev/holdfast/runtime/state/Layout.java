@@ -40,6 +40,9 @@ public final class Layout {
   /** Object: nothing. Its parked events are being retried. */
   public static final Key REPLAYS = HEAD.tag(6);
 
+  /** Object: nothing. A former owner may still send a call that it has withdrawn. From format 7. */
+  public static final Key WITHDRAWALS = HEAD.tag(8);
+
   /** What a load reads, in this order, as far as the object is small. */
   public static final Key STATE = space(8);
 

@@ -16,6 +16,7 @@ import java.util.List;
 final class OutputGates {
   private final Ownership ownership;
   private final Tenure tenure;
+  private final Withdrawals withdrawals;
 
   // The next entry and round, and the batches that will share them.
   private final List<Staged> staged = new ArrayList<>();
@@ -34,7 +35,8 @@ final class OutputGates {
   /** An activation that waits for a position or a round. */
   private record Waiter(Activation activation, long until) {}
 
-  OutputGates(Ownership ownership, Tenure tenure) {
+  OutputGates(Ownership ownership, Tenure tenure, Withdrawals withdrawals) {
+    this.withdrawals = withdrawals;
     this.tenure = tenure;
     this.ownership = ownership;
   }
@@ -43,6 +45,9 @@ final class OutputGates {
   void add(Activation activation, Batch batch, long nowNanos) {
     byte[] section = batch.section;
     batch.awaited = batch.needsRound || batch.outputs.isAwaited();
+    if (!tenure.isAlone() && batch.outputs.awaitsFormerOwners()) {
+      withdrawals.add(activation.address());
+    }
     if (section != null) {
       // A small write should not wait for a large one to be sent and synced.
       if (entryBytes + section.length > Batcher.BYTES_MAX) {
@@ -125,7 +130,7 @@ final class OutputGates {
       batch.section = null;
       awaitingCommitted.add(new Waiter(activation, position));
     }
-    if (!tenure.isAlone() && batch.outputs.awaitsFormerOwners()) {
+    if (!tenure.isAlone() && withdrawals.contain(activation.address())) {
       batch.awaitsFormerOwners = true;
       awaitingFormerOwners.add(activation);
     }

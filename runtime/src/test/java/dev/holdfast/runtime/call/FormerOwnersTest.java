@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.api.Call;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.state.Layout;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,23 +115,57 @@ class FormerOwnersTest {
     assertThat(cancelled.status).isEqualTo(200);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLaterOwnerAlsoWaitsBeforeItShowsACancellation(int moreTakeovers) {
+    Call inherited = cancelAnInheritedCall();
+    for (int i = 0; i < moreTakeovers; i++) {
+      takeOverWithOneMemberUnheard();
+    }
+
+    Rig.Answer again = rig.b.send(rig.post("x", thing -> thing.self.cancel(inherited)));
+    Rig.Answer neighbour = rig.turn("y", thing -> thing.calls.post("/", "charge"));
+    assertThat(neighbour.status).isEqualTo(200);
+    rig.passMillis(3500);
+    assertThat(again.status).isZero();
+
+    rig.passMillis(100);
+    assertThat(again.body).contains("TOO_LATE");
+  }
+
   @Test
-  void aThirdOwnerAlsoWaitsBeforeItShowsACancellation() {
+  void butNotForOneThatHasBeenShown() {
+    Call inherited = cancelAnInheritedCall();
+    rig.passMillis(3700);
+    assertThat(rig.store.count(Layout.WITHDRAWALS)).isZero();
+    takeOverWithOneMemberUnheard();
+
+    Rig.Answer again = rig.b.send(rig.post("x", thing -> thing.self.cancel(inherited)));
+
+    assertThat(again.body).contains("TOO_LATE");
+  }
+
+  @Test
+  void formatSixStoresNothingOfTheWait() {
+    rig.format = 6;
+
+    cancelAnInheritedCall();
+
+    assertThat(rig.store.count(Layout.WITHDRAWALS)).isZero();
+  }
+
+  private Call cancelAnInheritedCall() {
     var inherited = new AtomicReference<Call>();
     rig.turn("x", thing -> inherited.set(thing.calls.start("/", "charge")));
-    rig.beginTakeOver(rig.b);
-    rig.log.followedByAll = false;
-    rig.settle();
+    takeOverWithOneMemberUnheard();
     assertThat(rig.turn("x", thing -> thing.self.cancel(inherited.get())).status).isZero();
+    return inherited.get();
+  }
+
+  private void takeOverWithOneMemberUnheard() {
     rig.beginTakeOver(rig.b);
     rig.log.followedByAll = false;
     rig.settle();
-
-    Rig.Answer again = rig.b.send(rig.post("x", thing -> thing.self.cancel(inherited.get())));
-
-    assertThat(again.body).as("the known bug").contains("TOO_LATE");
-    Assumptions.abort("known bug: journal/bugs/cut-off-owner-repeats-cancelled-calls.md");
   }
 
   private void assertThatOneCallWaitsForAMajority() {
