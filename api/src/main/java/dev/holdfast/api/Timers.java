@@ -10,7 +10,8 @@ import java.util.List;
  * or not the object is in memory, and after any change of owner. If the handler throws, the timer
  * stays set and is tried again, with back-off. After eight failures it is <em>parked</em> until an
  * operator retries or drops it, or the object sets or cancels it. Until it is parked it counts as
- * late, so requests wait for it.
+ * late, so requests wait for it. The tries take 13 s, or under one while the object has a parked
+ * timer.
  *
  * <p>A timer may be the time-out of {@linkplain Calls calls}, which it is said to <em>guard</em>.
  * It never passes an answer that came in time, so <b>it does not fire while a call that it guards

@@ -20,6 +20,12 @@ final class Retries {
   private static final long LONGEST_MILLIS =
       FIRST_MILLIS << (Notice.Kind.TIMER.throwsUntilParked() - 2);
 
+  /**
+   * While the object has a parked timer, all of another's tries fit in before a request must wait
+   * for it. A stream of timers that always throw would otherwise keep the object shut.
+   */
+  private static final long HURRIED_FIRST_MILLIS = 5;
+
   /** Timers that have failed as often, and are due at about the same time, count as one. */
   private record Cohort(int failures, long dueByMillis) {
     static Cohort of(Schedule.Entry timer) {
@@ -41,7 +47,9 @@ final class Retries {
 
   /** Returns what takes the place of a timer that has just thrown. */
   Schedule.Entry after(Schedule.Entry timer, long nowMillis) {
-    long dueMillis = nowMillis + (FIRST_MILLIS << timer.failures());
+    long firstMillis =
+        lane.table(Lane.Table.PARKED).isEmpty() ? FIRST_MILLIS : HURRIED_FIRST_MILLIS;
+    long dueMillis = nowMillis + (firstMillis << timer.failures());
     var retry = new Schedule.Entry(timer.name(), dueMillis, timer.failures() + 1, timer.detail());
     promisedMillis.merge(Cohort.of(retry), asPromised(timer).dueMillis(), Math::min);
     lane.set(

@@ -138,6 +138,27 @@ class TimersTest {
   }
 
   @Test
+  void aStreamOfTimersThatAlwaysThrowHoldsRequestsBackOnlyAtFirst() {
+    var tries = new HashMap<String, Integer>();
+    rig.onLine =
+        name -> {
+          tries.merge(name, 1, Integer::sum);
+          throw new IllegalStateException("never");
+        };
+    for (int i = 1; i <= 300; i++) {
+      Duration delay = Duration.ofMillis(100L * i);
+      rig.turn("x", thing -> thing.timers.set(delay.toString(), delay));
+    }
+    rig.passMillis(21_000);
+
+    for (int i = 0; i < 100; i++) {
+      assertThat(rig.a.send(rig.get("x", Thing::diary)).status).isEqualTo(200);
+      rig.passMillis(100);
+    }
+    assertThat(tries.values()).hasSize(300).containsOnly(8);
+  }
+
+  @Test
   void aStreamOfTimersThatEachThrowTwiceHoldsBackNoRequest() {
     var tries = new HashMap<String, Integer>();
     rig.onLine =
