@@ -8,6 +8,9 @@
 
 We rejected a new kind of declaration. Nodes of 0.1.0 could not read the history, and every jar with an `httpCaller` would lose its fingerprint, and so its right to be rolled back to.
 
-**Still open.** If the destination takes other statuses than 2xx, the earlier calls still wait for their own jar, since such an answer's status is not kept. And the check cannot tell a rollback from a new jar that turns an `httpCaller` into `calls`, nor a family of timers from sockets of the same name. By reading, pending timers would then reach `onClose`.
+**The other changes are refused.** No jar can finish the work if an `httpCaller` becomes `calls`, if timers become sockets or the reverse, or if the new `httpCaller`'s destination takes other statuses than 2xx, since a plain answer's status is not kept.
+The history now has a note of how each name is used (`Uses`). It is of a kind that 0.1.0 keeps and ignores, so no format changes. Two such jars have one fingerprint, so a further note says which of them has run, and may be rolled back to.
 
-**Test.** `HttpCallerTest.anHttpCallerFinishesTheCallsThatAnEarlierJarMadeUnderItsName`. The one after it and `SchemaHistoryTest.timersMayNotBecomeSockets` are expected to fail.
+**Cost.** About 40 bytes of history for each jar, and a note for each name. Such a change needs a new name even if no work is left. A jar that has run only under 0.1.0 left no notes, so nothing is refused on its account.
+
+**Tests.** `HttpCallerTest.anHttpCallerFinishesTheCallsThatAnEarlierJarMadeUnderItsName`. The one after it and `SchemaHistoryTest.timersMayNotBecomeSockets` showed those jars being admitted before. `anHttpCallerBecomesCallsOnlyByARollback` is new.

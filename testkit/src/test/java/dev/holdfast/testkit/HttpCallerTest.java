@@ -3,6 +3,7 @@ package dev.holdfast.testkit;
 import static java.time.Duration.ofSeconds;
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Call;
 import dev.holdfast.api.CallRequest;
@@ -21,7 +22,6 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,13 +97,10 @@ class HttpCallerTest {
     assertThat(statusAfterBecomingAnHttpCaller(Set.of(200, 204))).isEqualTo(200);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void soItDoesIfItsDestinationTakesOtherStatusesToo() {
-    assertThat(statusAfterBecomingAnHttpCaller(Set.of(200, 402)))
-        .as("the known bug is gone")
-        .isZero();
-    Assumptions.abort("known bug: journal/bugs/calls-never-end-after-becoming-an-http-caller.md");
+  void oneThatCouldNotKnowTheirStatusesIsRefused() {
+    assertThatThrownBy(() -> statusAfterBecomingAnHttpCaller(Set.of(200, 402)))
+        .hasMessageContaining("desk/sent with httpCaller, where an earlier jar had calls");
   }
 
   private int statusAfterBecomingAnHttpCaller(Set<Integer> answers) {

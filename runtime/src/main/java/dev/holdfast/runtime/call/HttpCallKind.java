@@ -70,7 +70,7 @@ public final class HttpCallKind<M> implements AnswerHandler {
   }
 
   /** The status of an answer to {@code calls} is not kept, so it must be known to be a success. */
-  private static boolean takesOnlySuccesses(Destination destination) {
+  public static boolean takesOnlySuccesses(Destination destination) {
     return IntStream.range(100, 600).filter(destination.answers()).allMatch(it -> it / 100 == 2);
   }
 

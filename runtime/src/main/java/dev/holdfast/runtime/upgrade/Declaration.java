@@ -31,8 +31,8 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     ROUTE("route"),
     /** A type whose constructor threw, and so may declare more than is recorded. */
     UNFINISHED("type"),
-    /** A note that the histories of earlier releases hold, and that nothing reads. */
-    DROPPED("state");
+    /** One of a jar's {@link Uses}. Earlier releases wrote other notes, and keep any unread. */
+    NOTE("note");
 
     private final String noun;
     private final List<String> parts;

@@ -20,13 +20,16 @@ import dev.holdfast.api.Socket;
 import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
 import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.ForeignAnnotations;
+import dev.holdfast.runtime.call.HttpCallKind;
 import dev.holdfast.runtime.codec.AnswerSchema;
 import dev.holdfast.runtime.codec.Codec;
 import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.state.StoredCounter;
 import dev.holdfast.runtime.state.StoredMap;
 import dev.holdfast.runtime.upgrade.Declaration.Kind;
+import dev.holdfast.runtime.upgrade.Uses.Use;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,6 +47,8 @@ import java.util.stream.Stream;
 /** Shows a constructor an object that has no state, and records what the constructor declares. */
 final class RecordingContext implements Context {
   private final String type;
+  private final Blueprint application;
+  private final Uses uses;
   final List<Declaration> declared = new ArrayList<>();
 
   /** The class of the requests of each kind of call, by {@code type/name}. */
@@ -52,8 +57,10 @@ final class RecordingContext implements Context {
   /** Why the values of some declarations cannot be stored. */
   final List<String> unstorable = new ArrayList<>();
 
-  RecordingContext(String type) {
+  RecordingContext(String type, Blueprint application, Uses uses) {
     this.type = type;
+    this.application = application;
+    this.uses = uses;
   }
 
   /** A number, because that is the id that the fewest constructors fail to parse. */
@@ -103,6 +110,7 @@ final class RecordingContext implements Context {
   @Override
   public Timers timers(String name, Consumer<String> handler) {
     declare(Kind.TIMERS, name, List::of);
+    uses.add(type + "/" + name, Use.TIMERS, Use.SOCKETS);
     return new Timers() {
       @Override
       public void set(String timer, Duration delay) {
@@ -129,6 +137,7 @@ final class RecordingContext implements Context {
       Class<A> answerType,
       BiConsumer<Q, A> handler) {
     requestTypes.put(type + "/" + name, requestType);
+    uses.add(type + "/" + name, Use.CALLS, Use.HTTP_CALLER);
     declare(
         Kind.CALLS,
         name,
@@ -146,6 +155,12 @@ final class RecordingContext implements Context {
   public <M> HttpCaller<M> httpCaller(
       String name, String destination, Class<M> memoType, BiConsumer<M, CallResult> handler) {
     requestTypes.put(type + "/" + name, memoType);
+    if (application.destinations().stream()
+        .anyMatch(it -> it.name().equals(destination) && HttpCallKind.takesOnlySuccesses(it))) {
+      uses.add(type + "/" + name, Use.HTTP_CALLER);
+    } else {
+      uses.add(type + "/" + name, Use.HTTP_CALLER, Use.CALLS);
+    }
     declare(Kind.CALLS, name, () -> schemasOfCalls(memoType, Void.class));
     return (_, _) -> {
       throw refusal();
@@ -156,6 +171,7 @@ final class RecordingContext implements Context {
   public Sockets sockets(
       String name, BiConsumer<Socket, SocketMessage> onMessage, Consumer<Socket> onClose) {
     declare(Kind.TIMERS, name, List::of);
+    uses.add(type + "/" + name, Use.SOCKETS, Use.TIMERS);
     return new NoSockets();
   }
 

@@ -68,9 +68,12 @@ public final class SchemaHistory {
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
   public SchemaHistory admit(JarSchema jar) {
-    var own = new SchemaHistory(List.of(jar.fingerprint()), jar.declarations(), jar.removals());
-    List<String> conflicts =
-        has(jar.fingerprint()) ? List.of() : jar.conflictsFollowing(declarations);
+    String fingerprint = jar.fingerprint();
+    List<Declaration> declared =
+        Stream.concat(jar.declarations().stream(), jar.uses().notes(fingerprint)).toList();
+    var own = new SchemaHistory(List.of(fingerprint), declared, jar.removals());
+    boolean hasRun = has(fingerprint) && !jar.uses().areNewTo(declarations, fingerprint);
+    List<String> conflicts = hasRun ? List.of() : jar.conflictsFollowing(declarations);
     if (!conflicts.isEmpty()) {
       throw new IllegalArgumentException(
           "this jar cannot safely use what earlier jars have stored:\n  "

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Context;
+import dev.holdfast.api.Destination;
 import dev.holdfast.api.Feed;
 import dev.holdfast.api.Message;
 import dev.holdfast.api.Question;
@@ -12,6 +13,7 @@ import dev.holdfast.api.Retired;
 import dev.holdfast.api.StoredAs;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.rig.Rig;
+import java.net.URI;
 import java.time.ZonedDateTime;
 import java.util.HashMap;
 import java.util.List;
@@ -21,8 +23,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class SchemaHistoryTest {
@@ -389,15 +391,37 @@ class SchemaHistoryTest {
     };
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void timersMayNotBecomeSockets() {
     start(app -> app.type("shop", self -> self.timers("it", _ -> {})));
 
-    start(app -> app.type("shop", self -> self.sockets("it", (_, _) -> {}, _ -> {})));
+    assertRefused(
+        app -> app.type("shop", self -> self.sockets("it", (_, _) -> {}, _ -> {})),
+        "It declares shop/it with sockets, where an earlier jar had timers.");
+  }
 
-    assertThat(history.jars()).as("the known bug is gone").hasSize(1);
-    Assumptions.abort("known bug: journal/bugs/calls-never-end-after-becoming-an-http-caller.md");
+  @Test
+  void anHttpCallerBecomesCallsOnlyByARollback() {
+    Application plain =
+        calling(self -> self.calls("it", "mail", String.class, Void.class, (_, _) -> {}));
+    start(plain);
+    start(calling(self -> self.httpCaller("it", "mail", String.class, (_, _) -> {})));
+
+    start(plain);
+
+    assertRefused(
+        app -> {
+          plain.define(app);
+          app.type("other", self -> self.counter("count"));
+        },
+        "It declares shop/it with calls, where an earlier jar had httpCaller.");
+  }
+
+  private static Application calling(Function<Context, Object> shop) {
+    return app -> {
+      app.destination(Destination.at("mail", URI.create("https://mail.example")));
+      app.type("shop", shop);
+    };
   }
 
   private static Application retiring(String name, Application jar) {
