@@ -16,6 +16,8 @@ Damage that is already stored heals when it is met. A wake row only describes it
 
 **Cost.** One range deletion for each restored shard. A future bug that counts too many rows gives a warning where it gave a halt, also in the simulator.
 
-**Not healed, by reading.** A *parked answer* that 0.1.0 converted twice is two rows, of which only one has a notice. The other stays an open call in doubt, and holds back the timers that guard it. Restoring the backup again ends that.
+**A parked answer** that 0.1.0 converted twice is two calls, of which only one has a notice. The other stayed in doubt for ever, and held back the timers that guard it. That was found by reading the first healing.
+An object that loads now ends each converted call that no notice names (`ParkedTwins`), at the cost of reading its converted answers. A retry or a drop loads it. One whose answer was dealt with under 0.1.0 heals at its next event.
+`FormerCallsTest.aParkedAnswerThatWasConvertedTwiceIsOneCall` fails without that. It was not staged on real nodes.
 
 **Tests.** `RestoreTest.anOldBackupThatChangesHandsIsConvertedOnlyOnceItIsWhole` and the next, and `MiscountedRowsTest`. The case on real nodes passes.

@@ -50,6 +50,7 @@ final class AnswerBudget {
     private int heldBytes;
     private int refusedBytes;
     private volatile boolean isAnswering;
+    private volatile Runnable cutOff = () -> {};
 
     private Share(ObjectAddress caller) {
       this.caller = caller;
@@ -63,6 +64,16 @@ final class AnswerBudget {
     @Override
     public void setAnswering(boolean hasBegun) {
       isAnswering = hasBegun;
+    }
+
+    @Override
+    public void onSent(Runnable cutOff) {
+      this.cutOff = cutOff;
+    }
+
+    /** For any thread: has its attempt time out now, unless that has ended. */
+    void cutOff() {
+      cutOff.run();
     }
 
     boolean isAnswering() {

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -207,14 +208,14 @@ final class Attempts {
     }
   }
 
-  void onUnreadable(PendingCall call, UnreadableAnswerException why) {
+  void onUnreadable(PendingCall call, @Nullable String why) {
     failed.incrementAndGet();
     if (mayLog()) {
       LOG.warn(
           "An answer of {} to {} cannot be read, so the call is sent again: {}",
           destination.name(),
           call.caller().address(),
-          why.getMessage());
+          why);
     }
   }
 
@@ -311,8 +312,13 @@ final class Attempts {
           onRefusal(attempt, status, Headers.NONE);
       case CallTransport.Answered it ->
           onAnswer(
-              attempt, attempt.call.stored().head() == null ? it.body() : CallResults.encode(it));
-      case CallTransport.Oversized _ -> onAnswer(attempt, Answer.OVERSIZED);
+              attempt,
+              attempt.call.stored().head() == null ? it.body() : CallResults.encode(it),
+              null);
+      case CallTransport.Oversized _ ->
+          onAnswer(attempt, UnusableBody.STAND_IN, UnusableBody.OVERSIZED);
+      case CallTransport.Unproven _ ->
+          onAnswer(attempt, UnusableBody.STAND_IN, UnusableBody.UNPROVEN);
       case CallTransport.Failed it
           when it.kind() == CallTransport.Failure.RECALLED || attempt.isEarly -> {
         attempt.room.release();
@@ -356,7 +362,7 @@ final class Attempts {
     onFailure(attempt, "status " + status, CallResults.mayHaveActed(status), notBeforeMillis);
   }
 
-  private void onAnswer(UnderWay attempt, byte[] body) {
+  private void onAnswer(UnderWay attempt, byte[] body, @Nullable UnusableBody unusable) {
     if (attempt.slot.kind().isDown()) {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
@@ -367,7 +373,9 @@ final class Attempts {
 
     if (attempt.room.tryResize(body.length)) {
       attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
-      tell(attempt.call.caller(), Answer.to(attempt.call, body, attempt.room, courier));
+      tell(
+          attempt.call.caller(),
+          Answer.to(attempt.call, body, attempt.room, courier).because(unusable));
     } else {
       onDropped(attempt);
     }
@@ -417,10 +425,12 @@ final class Attempts {
     if (heard.isEmpty()) {
       return;
     }
-    var unfinished = new HashMap<Caller, List<PendingCall>>();
+    var unfinished = new HashMap<Caller, List<UnfinishedAnswers.Attempt>>();
     for (UnderWay attempt : underWay) {
       if (attempt.room.isAnswering()) {
-        unfinished.computeIfAbsent(attempt.call.caller(), _ -> new ArrayList<>()).add(attempt.call);
+        unfinished
+            .computeIfAbsent(attempt.call.caller(), _ -> new ArrayList<>())
+            .add(new UnfinishedAnswers.Attempt(attempt.call, attempt.room::cutOff));
       }
     }
     for (Question it : heard) {

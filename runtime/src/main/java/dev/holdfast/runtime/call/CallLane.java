@@ -56,6 +56,7 @@ final class CallLane implements Runner, Guarded {
   private final UrgentCalls urgent = new UrgentCalls();
   private final LiveBacklog live = new LiveBacklog();
   private final SlowStart slowStart;
+  private final ParkedTwins twins;
   private boolean retriesGoNext;
 
   /** Whether its last call was one that no request and no time-out waits for. */
@@ -90,6 +91,7 @@ final class CallLane implements Runner, Guarded {
     caller = new Caller(queues, this, lane.name(), outlet, tenure);
     outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
+    twins = new ParkedTwins(lane);
     slowStart = new SlowStart(lane, turn.wallMillis());
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());
     arrived =
@@ -111,6 +113,8 @@ final class CallLane implements Runner, Guarded {
       return (Chore) _ -> noteRetirement();
     } else if (!lane.isEmpty() && doubts.needsRecount()) {
       return (Chore) _ -> doubts.recount();
+    } else if (!twins.areGone()) {
+      return (Chore) _ -> twins.endSome(turn, this);
     } else if (urgent.dueMillis() <= nowMillis && outbox.hasRoomInReserve()) {
       return (Chore)
           _ -> urgent.sendDue(turn.wallMillis(), outbox::hasRoomInReserve, this::sendAhead);
@@ -180,9 +184,10 @@ final class CallLane implements Runner, Guarded {
 
   @Override
   public void doubtIfUnfinished(ItemNumber number) {
-    PendingCall call = unfinished.find(number);
-    if (call != null) {
-      doubt(call, Doubt.UNFINISHED);
+    UnfinishedAnswers.Attempt attempt = unfinished.find(number);
+    if (attempt != null) {
+      attempt.cutOff().run();
+      doubt(attempt.call(), Doubt.UNFINISHED);
     }
   }
 
@@ -418,9 +423,9 @@ final class CallLane implements Runner, Guarded {
     return outlet.status() == Outlet.Status.RETIRED;
   }
 
-  private void onLook(List<PendingCall> answering, long askedAtMillis) {
+  private void onLook(List<UnfinishedAnswers.Attempt> answering, long askedAtMillis) {
     unfinished.onLook(
-        answering.stream().filter(it -> !doubts.contain(it)).toList(),
+        answering.stream().filter(it -> !doubts.contain(it.call())).toList(),
         askedAtMillis,
         turn.wallMillis());
   }

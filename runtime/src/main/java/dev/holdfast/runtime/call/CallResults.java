@@ -49,7 +49,7 @@ final class CallResults {
 
   /** Encodes the answer to a call that an earlier jar made with {@code calls}, as a 200. */
   static byte[] ofPlainCall(byte[] body) {
-    return Arrays.equals(body, Answer.OVERSIZED)
+    return Arrays.equals(body, UnusableBody.STAND_IN)
         ? body
         : encode(new CallTransport.Answered(200, body));
   }
@@ -58,8 +58,8 @@ final class CallResults {
       throws UnreadableAnswerException {
     if (Arrays.equals(answer, EXPIRED)) {
       return new CallResult.Expired(mayHaveRunBefore, lastFailure);
-    } else if (Arrays.equals(answer, Answer.OVERSIZED)) {
-      throw new UnreadableAnswerException(new IllegalArgumentException("It is over 1 MiB."));
+    } else if (Arrays.equals(answer, UnusableBody.STAND_IN)) {
+      throw new UnreadableAnswerException(new IllegalArgumentException("It has no usable body."));
     }
     var in = new Decoder(answer);
     return new Response(in.count(), HeaderCodec.read(in), in.bytes(), mayHaveRunBefore);

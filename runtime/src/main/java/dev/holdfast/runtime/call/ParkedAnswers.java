@@ -30,8 +30,17 @@ public final class ParkedAnswers {
   }
 
   static Notice noticeOf(LaneName lane, ItemNumber number, StoredCall call, String reason) {
-    String subject = lane.text() + " " + number.ownership() + " " + number.count();
-    return new Notice(Notice.Kind.ANSWER, call.label(lane), subject, 1, reason);
+    return new Notice(Notice.Kind.ANSWER, call.label(lane), subjectOf(lane, number), 1, reason);
+  }
+
+  static boolean hasNotice(Turn turn, PendingCall call) {
+    Notice notice = Notice.find(turn, call.label().name());
+    return notice != null
+        && notice.subject().equals(subjectOf(call.caller().name(), call.number()));
+  }
+
+  private static String subjectOf(LaneName lane, ItemNumber number) {
+    return lane.text() + " " + number.ownership() + " " + number.count();
   }
 
   private static void withCall(Turn turn, Notice notice, BiConsumer<CallLane, PendingCall> action) {

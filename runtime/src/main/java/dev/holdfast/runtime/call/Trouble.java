@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What the schedule keeps of a call that has failed.
  *
  * @param thrown how often the answer's handler has thrown
- * @param oversized how many answers were too large to read
+ * @param unusable how many answers had an {@link UnusableBody}
  * @param expectedBytes if the last answer found no room, how much to set aside for the next
  * @param answer is kept while it is parked, and not asked for again, because by the time of a retry
  *     the service may have forgotten the call's idempotency key
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Trouble(
     int thrown,
-    int oversized,
+    int unusable,
     int expectedBytes,
     String lastFailure,
     byte[] answer,
@@ -49,13 +49,13 @@ record Trouble(
 
   Trouble after(String failure, int newExpectedBytes) {
     String brief = failure.substring(0, Math.min(failure.length(), FAILURE_LENGTH_MAX));
-    return new Trouble(thrown, oversized, newExpectedBytes, brief, answer, mayHaveRun, 0);
+    return new Trouble(thrown, unusable, newExpectedBytes, brief, answer, mayHaveRun, 0);
   }
 
   Trouble afterAttempt(boolean mayHaveActed, long newNotBeforeMillis) {
     return new Trouble(
         thrown,
-        oversized,
+        unusable,
         expectedBytes,
         lastFailure,
         answer,
@@ -68,13 +68,13 @@ record Trouble(
     return afterAttempt(false, Math.min(notBeforeMillis, nowMillis + RetryAfter.MILLIS_MAX));
   }
 
-  Trouble afterUnhandledAnswer(int moreThrown, int moreOversized) {
+  Trouble afterUnhandledAnswer(int moreThrown, int moreUnusable) {
     String failure = "the answer could not be read or handled";
-    return new Trouble(thrown + moreThrown, oversized + moreOversized, 0, failure, answer, true, 0);
+    return new Trouble(thrown + moreThrown, unusable + moreUnusable, 0, failure, answer, true, 0);
   }
 
   byte[] encode() {
-    Encoder out = new Encoder(64 + answer.length).number(thrown).number(oversized);
+    Encoder out = new Encoder(64 + answer.length).number(thrown).number(unusable);
     out.number(expectedBytes).text(lastFailure).bytes(answer);
     // A row without these claims nothing, which is also all that an outage's failures can say.
     if (!mayHaveRun || notBeforeMillis != 0) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A2: the calls of a lane whose responses had begun, and not ended, at the last look. Each may be
- * an approval, so no timer that guards it may pass. Most end within a moment, so it comes into
- * doubt only once such a timer can wait no longer. For the object's worker.
+ * an approval, so no timer that guards it may pass. Most end within a moment, so only once such a
+ * timer can wait no longer is it cut off, and its call put in doubt. For the object's worker.
  */
 final class UnfinishedAnswers {
   /** How late a timer may get. At 900 ms it would hold requests back. */
@@ -19,18 +19,21 @@ final class UnfinishedAnswers {
   /** A timer that is later than that for other reasons still waits so long. */
   private static final long WAIT_MILLIS_MIN = 100;
 
-  private record Seen(PendingCall call, long firstMillis) {}
+  /** A call's attempt, and what cuts it off. */
+  record Attempt(PendingCall call, Runnable cutOff) {}
+
+  private record Seen(Attempt attempt, long firstMillis) {}
 
   private Map<ItemNumber, Seen> seen = Map.of();
   private long lookedAtMillis;
 
   /** The look was between the two times. */
-  void onLook(List<PendingCall> calls, long fromMillis, long byMillis) {
+  void onLook(List<Attempt> attempts, long fromMillis, long byMillis) {
     var now = new LinkedHashMap<ItemNumber, Seen>();
-    for (PendingCall call : calls) {
-      Seen before = underWay(call.number());
+    for (Attempt attempt : attempts) {
+      Seen before = underWay(attempt.call.number());
       long firstMillis = before == null ? byMillis : Math.min(before.firstMillis, byMillis);
-      now.put(call.number(), new Seen(call, firstMillis));
+      now.put(attempt.call.number(), new Seen(attempt, firstMillis));
     }
     seen = now;
     lookedAtMillis = fromMillis;
@@ -53,18 +56,19 @@ final class UnfinishedAnswers {
     return seen.isEmpty()
         ? List.of()
         : seen.values().stream()
-            .filter(it -> which.test(it.call.stored()))
-            .map(it -> it.call.number())
+            .map(it -> it.attempt.call)
+            .filter(it -> which.test(it.stored()))
+            .map(PendingCall::number)
             .toList();
   }
 
-  @Nullable PendingCall find(ItemNumber number) {
+  @Nullable Attempt find(ItemNumber number) {
     Seen it = underWay(number);
-    return it == null ? null : it.call;
+    return it == null ? null : it.attempt;
   }
 
   private @Nullable Seen underWay(ItemNumber number) {
     Seen it = seen.get(number);
-    return it != null && it.call.isHandedOver() ? it : null;
+    return it != null && it.attempt.call.isHandedOver() ? it : null;
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.ObjLongConsumer;
 final class Watermark {
   private final boolean awaitsTransit;
   private final Consumer<Wish> ask;
-  private final ObjLongConsumer<List<PendingCall>> onLook;
+  private final ObjLongConsumer<List<UnfinishedAnswers.Attempt>> onLook;
   private long heardThroughMillis = Long.MIN_VALUE;
   private long askedAtMillis;
   private boolean isAsking;
@@ -29,11 +29,14 @@ final class Watermark {
 
   interface Reply {
     /** Makes the event to post, given how long before the wish all else has been heard. */
-    Event of(long unheardMillis, List<PendingCall> unfinished);
+    Event of(long unheardMillis, List<UnfinishedAnswers.Attempt> unfinished);
   }
 
   /** If it {@code awaitsTransit}, an answer counts from when it was written, not when it came. */
-  Watermark(boolean awaitsTransit, Consumer<Wish> ask, ObjLongConsumer<List<PendingCall>> onLook) {
+  Watermark(
+      boolean awaitsTransit,
+      Consumer<Wish> ask,
+      ObjLongConsumer<List<UnfinishedAnswers.Attempt>> onLook) {
     this.onLook = onLook;
     this.awaitsTransit = awaitsTransit;
     this.ask = ask;
@@ -63,7 +66,7 @@ final class Watermark {
     }
   }
 
-  private Chore reply(long unheardMillis, List<PendingCall> unfinished) {
+  private Chore reply(long unheardMillis, List<UnfinishedAnswers.Attempt> unfinished) {
     return _ -> {
       isAsking = false;
       heardThroughMillis = askedAtMillis - unheardMillis;

@@ -112,6 +112,9 @@ public interface CallTransport {
      * unread}.
      */
     default void setAnswering(boolean hasBegun) {}
+
+    /** Says that the request is being written, and how any thread may have it time out at once. */
+    default void onSent(Runnable cutOff) {}
   }
 
   /** How an attempt ended. */
@@ -130,6 +133,9 @@ public interface CallTransport {
 
   /** The body grew beyond {@link #ANSWER_BYTES_MAX}, and was thrown away. */
   record Oversized(int status) implements Outcome {}
+
+  /** The body of an answer ended with its connection, and nothing shows that it was whole. */
+  record Unproven(int status) implements Outcome {}
 
   /** No response came that can be used. The reason is for people, and the kind for the runtime. */
   record Failed(Failure kind, String reason) implements Outcome {}

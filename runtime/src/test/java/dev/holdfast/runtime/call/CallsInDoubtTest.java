@@ -115,6 +115,30 @@ class CallsInDoubtTest {
     assertThat(rig.diary("x")).containsExactly("first", "second");
   }
 
+  @Test
+  void anUnfinishedResponseIsCutOffOnlyOnceAndAsItsTimerBeginsToWait() {
+    var cutOff = new ArrayList<Rig.Call>();
+    rig.service =
+        call -> {
+          rig.calls.add(call);
+          call.attempt().room().onSent(() -> cutOff.add(call));
+          call.attempt().room().setAnswering(true);
+        };
+    hold("charge", "expiry");
+    rig.passMillis(1780);
+    assertThat(cutOff).isEmpty();
+
+    rig.passMillis(120);
+    assertThat(cutOff).hasSize(1);
+
+    endFirstAttempt(Failure.BROKEN);
+    rig.passMillis(9000);
+    assertThat(cutOff).as("its repeat has the whole time-out").hasSize(1);
+    rig.calls.removeFirst().answer(200, "approved");
+    rig.passMillis(100);
+    assertThat(rig.diary("x")).containsExactly("charge=approved", "expiry");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {300, 750})
   void aConnectionThatDrainsWithinTheSecondCausesNoDoubt(int transitMillis) {

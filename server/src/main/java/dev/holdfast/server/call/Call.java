@@ -1,7 +1,5 @@
 package dev.holdfast.server.call;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport.Answered;
@@ -10,6 +8,7 @@ import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
+import dev.holdfast.runtime.port.CallTransport.Unproven;
 import io.netty.buffer.ByteBuf;
 import java.net.InetAddress;
 import java.util.List;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** One attempt in a pool, and as much of its response as has come. It ends exactly once. */
 final class Call {
   static final int HEADER_BYTES_MAX = 32 << 10;
-
-  /** Stands for a body that may be only a beginning. It is not JSON, so only Void can be read. */
-  private static final byte[] UNPROVEN = "may_have_been_cut_off".getBytes(US_ASCII);
 
   private static final Predicate<String> JSON_TYPE =
       Pattern.compile("(?i)[^/;]+/([^;]*\\+)?json\\s*(;.*)?").asMatchPredicate();
@@ -296,13 +292,8 @@ final class Call {
     if (coding != null && outcome == null && !hasRefusal()) {
       require(body.decode(coding.toString()));
     }
-    if (proven || bodyProvesItsEnd()) {
-      end(new Answered(status, body.toBytes(), headers));
-    } else if (attempt.head() == null) {
-      end(new Answered(status, UNPROVEN, headers));
-    } else {
-      fail("the response has no length, and may have been cut off");
-    }
+    boolean isUsable = proven || hasRefusal() || bodyProvesItsEnd();
+    end(isUsable ? new Answered(status, body.toBytes(), headers) : new Unproven(status));
   }
 
   /** Other types, such as lines of JSON, may go on after a whole value. */

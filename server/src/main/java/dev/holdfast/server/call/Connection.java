@@ -27,7 +27,7 @@ interface Connection {
     return Transit.NANOS_MIN;
   }
 
-  /** Ends a call whose time is up, at the latest when the last of its other calls ends. */
+  /** Ends a call whose time is up, as soon as its request can no longer be on its way. */
   default void timeOut(Call call) {
     call.timeOut();
   }

@@ -289,6 +289,7 @@ final class Pool {
     }
     call.goesBy(connection);
     sent.add(call);
+    call.attempt().room().onSent(() -> cutOff(call));
     connection.send(call);
     connection.flush();
     // Last, since a stall just before the write must not shorten the service's time.
@@ -428,10 +429,22 @@ final class Pool {
       unsent.remove().fail("timed out waiting for a connection");
     }
     while (nanosLeft(sent, dueNanos) <= 0) {
-      Call call = sent.removeFirst();
-      call.connection().timeOut(call);
+      timeOut(sent.getFirst());
     }
     setTimer();
+  }
+
+  /** For any thread. */
+  private void cutOff(Call call) {
+    if (!thread.isShuttingDown()) {
+      thread.execute(() -> timeOut(call));
+    }
+  }
+
+  private void timeOut(Call call) {
+    if (sent.remove(call)) {
+      call.connection().timeOut(call);
+    }
   }
 
   private void setIdleTimer() {

@@ -10,6 +10,7 @@ import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
+import dev.holdfast.runtime.port.CallTransport.Unproven;
 import dev.holdfast.server.process.SocketBudget;
 import java.net.InetAddress;
 import java.time.Duration;
@@ -68,7 +69,7 @@ final class Caller implements AutoCloseable {
   static String kindOf(Outcome outcome) {
     return switch (outcome) {
       case Answered answer -> Integer.toString(answer.status());
-      case Oversized _ -> tell(outcome);
+      case Oversized _, Unproven _ -> tell(outcome);
       case Failed failed -> failed.kind().name();
     };
   }
@@ -116,6 +117,7 @@ final class Caller implements AutoCloseable {
     return switch (outcome) {
       case Answered(int status, byte[] body, _) -> status + " " + new String(body, UTF_8);
       case Oversized(int status) -> "oversized " + status;
+      case Unproven(int status) -> "unproven " + status;
       case Failed(_, String reason) -> "failed: " + reason;
     };
   }

@@ -2,10 +2,8 @@ package dev.holdfast.server.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.holdfast.api.Destination;
-import dev.holdfast.runtime.app.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -14,11 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import javax.net.ssl.SSLContext;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,14 +38,8 @@ class CutAnswersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", " ", "125", "-1.5"})
-  void aBodyThatMayBeOnlyABeginningKeepsItsStatusButCannotBeRead(String body) throws Exception {
-    String told = ask(HEAD + body, Ending.TLS_CUT);
-
-    assertThat(told).isEqualTo("200 may_have_been_cut_off");
-    byte[] given = told.substring("200 ".length()).getBytes(UTF_8);
-    for (Class<?> type : List.of(String.class, Double.class, Map.class, Object.class)) {
-      assertThatIllegalArgumentException().isThrownBy(() -> Json.readAnswer(given, type, Set.of()));
-    }
+  void aBodyThatMayBeOnlyABeginningGivesOnlyItsStatus(String body) throws Exception {
+    assertThat(ask(HEAD + body, Ending.TLS_CUT)).isEqualTo("unproven 200");
   }
 
   @ParameterizedTest
@@ -77,14 +65,7 @@ class CutAnswersTest {
   @ParameterizedTest
   @ValueSource(strings = {"", " ", "125", "-1.5"})
   void aBodyThatMayHaveBeenCutWithoutTlsCannotBeReadEither(String body) throws Exception {
-    assertThat(ask(HEAD + body, Ending.PLAIN)).isEqualTo("200 may_have_been_cut_off");
-  }
-
-  /** Expected to fail, since its bytes are those of an answer that was cut off. */
-  @Test
-  void anEmptyAnswerIsTakenFromAServiceThatNeverSendsCloseNotify() throws Exception {
-    assertThat(ask(HEAD, Ending.TLS_CUT)).as("the bug still shows").isNotEqualTo("200 ");
-    Assumptions.abort("known bug: journal/bugs/a-whole-answer-was-distrusted.md");
+    assertThat(ask(HEAD + body, Ending.PLAIN)).isEqualTo("unproven 200");
   }
 
   private static String ask(String response, Ending ending) throws Exception {

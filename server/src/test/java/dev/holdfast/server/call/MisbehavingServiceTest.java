@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +115,26 @@ class MisbehavingServiceTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void anAnswerThatHasBegunCanBeCutOffAndBreaksNoOtherCall(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      Destination destination = provider.destination().withTimeout(Duration.ofHours(1));
+      var room = new WatchedRoom();
+      var other = caller.kindOf(destination, "/held");
+      var attempt = new Attempt(destination, "/begun/200", "key", new byte[0], null, room);
+      var begun = caller.start(attempt, Caller::kindOf);
+      await().atMost(PATIENCE).until(() -> room.isAnswering.get() && !provider.held.isEmpty());
+
+      room.cutOff.run();
+
+      assertThat(begun.join()).isEqualTo("BROKEN");
+      provider.release();
+      assertThat(other.join()).isEqualTo("200");
+    }
+  }
+
   /** The provider has Netty's usual defence, and hangs up after 200 resets in half a minute. */
   @Test
   void hundredsOfTimeOutsDoNotProvokeAnHttp2ServiceToBreakOtherCalls() throws Exception {
@@ -131,7 +150,6 @@ class MisbehavingServiceTest {
     }
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void allOfAConnectionsCallsEndAtTheirTimeOut() throws Exception {
     try (var provider = new Provider(Wire.HTTP_2, certificate);
@@ -141,16 +159,14 @@ class MisbehavingServiceTest {
       var early = Stream.generate(() -> caller.kindOf(destination, "/held")).limit(150).toList();
       await().atMost(PATIENCE).until(() -> provider.held.size() == 150);
       var later = caller.kindOf(destination.withTimeout(PATIENCE), "/held");
+
       await()
-          .atMost(PATIENCE)
-          .until(() -> early.stream().filter(CompletableFuture::isDone).count() >= 100);
+          .atMost(PATIENCE.dividedBy(2))
+          .until(() -> early.stream().allMatch(CompletableFuture::isDone));
 
-      await().during(TIMEOUT.dividedBy(3)).until(() -> !early.getLast().isDone());
-
-      provider.release();
-      later.join();
+      assertThat(early).map(CompletableFuture::join).containsOnly("SILENT");
+      assertThat(later).isNotDone();
     }
-    Assumptions.abort("known bug: journal/too-many-resets.md");
   }
 
   @Test
@@ -301,6 +317,12 @@ class MisbehavingServiceTest {
 
   private static final class WatchedRoom implements Room {
     final AtomicBoolean isAnswering = new AtomicBoolean();
+    volatile Runnable cutOff = () -> {};
+
+    @Override
+    public void onSent(Runnable cutOff) {
+      this.cutOff = cutOff;
+    }
 
     @Override
     public boolean tryHold(int bytes) {

@@ -242,11 +242,11 @@ class ResponseDecodingTest {
           """
           application/json                | {"a": [{"b": 1}]} | 200
           Application/Problem+JSON; a=b   | {"a": 1}          | 200
-          application/json                | {"a": [{"b": 1}   | BROKEN
-          application/json                | {"a": "b"         | BROKEN
-          application/json                | "one              | BROKEN
-          application/x-ndjson            | {"a": 1}          | BROKEN
-          application/json-seq            | {"a": 1}          | BROKEN
+          application/json                | {"a": [{"b": 1}   | unproven 200
+          application/json                | {"a": "b"         | unproven 200
+          application/json                | "one              | unproven 200
+          application/x-ndjson            | {"a": 1}          | unproven 200
+          application/json-seq            | {"a": 1}          | unproven 200
           """)
   void anHttpCallersAnswerWithNoLengthIsWholeOnlyAsOneJsonValue(
       String type, String body, String kind) {
