@@ -3,6 +3,7 @@ package dev.holdfast.cli.operate;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.host.security.AdminTokens;
 import dev.holdfast.host.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,7 +21,7 @@ public final class Http {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   private final HttpClient client;
-  private final @Nullable String token;
+  private final @Nullable AdminTokens tokens;
   private final Duration timeout;
 
   /** With a folder of credentials, every request goes by TLS and bears the admin token. */
@@ -39,12 +40,12 @@ public final class Http {
       builder.sslContext(new Credentials(tls).clientContext());
     }
     client = builder.build();
-    token = tls == null ? null : new Credentials(tls).token();
+    tokens = tls == null ? null : new AdminTokens(new Credentials(tls));
   }
 
   public String origin(InetSocketAddress address) {
     String host = address.getHostString();
-    return (token == null ? "http://" : "https://")
+    return (tokens == null ? "http://" : "https://")
         + (host.contains(":") ? "[" + host + "]" : host)
         + ":"
         + address.getPort();
@@ -71,8 +72,8 @@ public final class Http {
             .method(method, BodyPublishers.ofByteArray(body))
             .header("Content-Type", "application/json")
             .timeout(timeout);
-    if (token != null) {
-      request.header("Authorization", "Bearer " + token);
+    if (tokens != null) {
+      request.header("Authorization", "Bearer " + tokens.first());
     }
     return client.send(request.build(), _ -> new TimedBody(timeout));
   }

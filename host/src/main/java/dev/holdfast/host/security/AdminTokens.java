@@ -16,10 +16,15 @@ public final class AdminTokens {
   private List<String> lastRead;
   private boolean unreadable;
 
-  AdminTokens(Credentials credentials) throws IOException {
+  public AdminTokens(Credentials credentials) throws IOException {
     this.credentials = credentials;
     credentials.token(); // Warns if others can read the file.
     lastRead = credentials.tokens();
+  }
+
+  /** The one that commands send. */
+  public String first() {
+    return current().getFirst();
   }
 
   /** The comparison takes as long for a near miss as for a wild one. */
