@@ -1,6 +1,6 @@
 # The stories under new salts, on the new engine
 
-**Forty salts found three delays in the balancer, which are fixed, and eight mistakes in stories, which are mended. Three stories still fail under some salts.** None showed a lost write or a wrong answer.
+**Forty salts found three delays in the balancer, which are fixed, and eight mistakes in stories, which are mended. Three more stories failed under some salts, and were taken up later.** None showed a lost write or a wrong answer.
 
 Every story ran under the salts 5001 to 5020 at 957e62d9. Sixteen of them failed some story, so any change that shifted the draws could have broken CI.
 After the first mends (f5eae36e), 3 of the salts 5301 to 5320 did. A short story that had failed was then run under 200 salts, and those are the counts below.
@@ -40,5 +40,5 @@ These stories are unchanged. We found no replacement as strict, and did not chan
 | story | fails | cause |
 |---|---|---|
 | `aVoterThatIsAlwaysSlowerThanItsShardIsReplacedIfThereIsASpare` | 2 of 40: 5008, 5309 | **The system.** A voter is given up only once the ground that it has lost is half of its backlog, so a long snapshot puts that off. With 5008 the snapshot took 44 s, and the voter was replaced after 130 to 140 s. The story allows 100. 5309 was not traced |
-| `everyRequestIsAnsweredAndRunsOnceWhenAGathererIs` | 1 of 40: 5303 | **The system.** Once the crowd has ended, a bundle that is due in 3 ms waits for its node's next tick. The last read met two such waits, and was 1.1 ms over the story's 20 |
-| `aPaymentThatNobodyIsWatchingRidesWithTheNextHold` | 31 of 200 | It demands exactly 100 appends to one follower. It saw 99 under 24 salts, since the follower that no majority needs may get two holds at once. It saw 101 or 102 under 7: in the traces that we read, a payment that was logged during a hold's wait left at once. "At most 102" would be looser |
+
+Two more were open at first: see [the late bundle](a-bundle-waited-for-a-tick.md) and [the count of appends](a-story-counted-appends-by-luck.md).

@@ -35,6 +35,7 @@ import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.runtime.socket.SocketSessions;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -197,6 +198,14 @@ public final class Node {
     shards.flush();
     replicator.flush();
     shards.flush();
+  }
+
+  /**
+   * Call this after each {@link #flush}. If that held frames back for less than a tick, this says
+   * how soon there must be another, even if nothing else happens.
+   */
+  public void setAlarm(LongConsumer wakeAfterNanos) {
+    shards.forwarder().setAlarm(wakeAfterNanos);
   }
 
   /** Returns the protocol, for its map, its status and its operator's commands. */

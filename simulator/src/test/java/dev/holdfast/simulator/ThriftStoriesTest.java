@@ -3,17 +3,23 @@ package dev.holdfast.simulator;
 import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.message.MessageCodec;
+import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** In a fleet most shards are idle or nearly so, and what they cost is the packets they send. */
 class ThriftStoriesTest extends Stories {
+  private record Answered(long atNanos, long logEnd) {}
+
   @Test
   void anIdleNodeSendsOnlyAFewHeartbeatsHoweverManyShardsItHas() {
     shards = 50;
@@ -42,15 +48,52 @@ class ThriftStoriesTest extends Stories {
   void aPaymentThatNobodyIsWatchingRidesWithTheNextHold() {
     givenReplicas(3);
     List<Frame> appends = overhear(any(Message.Append.class).and(to(b)));
+    var answers = new ArrayList<Answered>();
 
     for (int seat = 0; seat < 100; seat++) {
       hold(a, seat);
+      answers.add(new Answered(world.scheduler.now(), status(a).end().position()));
       pass(millis(25));
     }
 
     assertThat(status(a).end().position()).isGreaterThan(180);
-    assertThat(appends).hasSize(100);
+    assertEachIsForAHold(appends, answers);
     itEndsWell();
+  }
+
+  /**
+   * Each append must bring a new hold. One exception is the round that an idle owner may need for
+   * its first call (A6). The other is a tick that finds a hold waiting: it sends what has been
+   * logged behind that hold, and hurries a follower that was to take its time.
+   */
+  private static void assertEachIsForAHold(List<Frame> appends, List<Answered> answers) {
+    int holds = 0;
+    long sent = 0;
+    long round = 0;
+    boolean wasAwaited = true;
+    for (Frame frame : appends) {
+      var append = (Message.Append) MessageCodec.decode(frame.bytes());
+      assertThat(append.previous().position()).as("a repeat").isGreaterThanOrEqualTo(sent);
+      sent = append.previous().position() + append.entries().size();
+      int holdsBefore = holds;
+      while (new String(frame.bytes(), ISO_8859_1).contains(Provider.APPROVED + (holds + 1))) {
+        holds++;
+      }
+      if (holds == holdsBefore) {
+        Answered hold = answers.get(holds - 1);
+        assertThat(sent).as("the end of an append with no hold").isLessThanOrEqualTo(hold.logEnd);
+        boolean confirmsOwner = holds == 1 && append.round() > round;
+        if (append.entries().isEmpty() && !confirmsOwner) {
+          assertThat(wasAwaited)
+              .as("an empty append follows an awaited one, at hold %d", holds)
+              .isFalse();
+          assertThat(frame.sentAt()).as("the time of an empty append").isLessThan(hold.atNanos);
+        }
+      }
+      round = append.round();
+      wasAwaited = append.isAwaited();
+    }
+    assertThat(holds).isEqualTo(answers.size());
   }
 
   @Test

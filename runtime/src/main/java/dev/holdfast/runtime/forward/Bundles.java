@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /**
  * Holds the frames between a crowded node and its gatherers for a moment, so that several share a
@@ -21,11 +22,12 @@ final class Bundles {
 
   private final Network network;
   private final Map<NodeId, Bundle> byNode = new LinkedHashMap<>();
+  private long alarmAtNanos;
 
   private static final class Bundle {
     final List<byte[]> frames = new ArrayList<>();
     int bytes;
-    long lastDueAtNanos;
+    long dueAtNanos;
     long wantedAtNanos;
   }
 
@@ -38,7 +40,7 @@ final class Bundles {
     Bundle bundle = byNode.get(to);
     if (bundle == null) {
       bundle = new Bundle();
-      bundle.lastDueAtNanos = nowNanos - NANOS_MAX;
+      bundle.dueAtNanos = nowNanos;
       byNode.put(to, bundle);
     }
     bundle.wantedAtNanos = nowNanos;
@@ -70,16 +72,33 @@ final class Bundles {
       int count = bundle.frames.size();
       if (count >= FRAMES_MAX
           || bundle.bytes >= BYTES_MAX
-          || (count > 0 && nowNanos - bundle.lastDueAtNanos >= NANOS_MAX)) {
+          || (count > 0 && nowNanos - bundle.dueAtNanos >= 0)) {
         bundle.frames.forEach(frame -> network.send(to, Network.Lane.LIVE, frame));
         bundle.frames.clear();
         bundle.bytes = 0;
-        // As a crowd ebbs, a bundle leaves only at a tick. The next must not wait for that delay.
-        long lateNanos =
-            Math.min(nowNanos - bundle.lastDueAtNanos - NANOS_MAX, nowNanos - bundle.wantedAtNanos);
-        bundle.lastDueAtNanos = nowNanos - Math.max(0, lateNanos);
+        // A loop that was held up sends late. The next bundle must not wait for that delay.
+        long lateNanos = Math.min(nowNanos - bundle.dueAtNanos, nowNanos - bundle.wantedAtNanos);
+        bundle.dueAtNanos = nowNanos - Math.max(0, lateNanos) + NANOS_MAX;
       }
     });
+  }
+
+  /**
+   * Has the loop woken once a bundle is a whole period overdue, unless it will be by then. While a
+   * crowd lasts, another frame comes sooner and shares the packet.
+   */
+  void setAlarm(long nowNanos, LongConsumer wakeAfterNanos) {
+    long waitNanos = Long.MAX_VALUE;
+    for (Bundle bundle : byNode.values()) {
+      if (!bundle.frames.isEmpty()) {
+        waitNanos = Math.min(waitNanos, Math.max(0, bundle.dueAtNanos + NANOS_MAX - nowNanos));
+      }
+    }
+    long alarmNanos = alarmAtNanos - nowNanos;
+    if (waitNanos != Long.MAX_VALUE && (alarmNanos <= 0 || alarmNanos > waitNanos)) {
+      alarmAtNanos = nowNanos + waitNanos;
+      wakeAfterNanos.accept(waitNanos);
+    }
   }
 
   /** Stops bundling for the nodes to which nothing has been added since then. */

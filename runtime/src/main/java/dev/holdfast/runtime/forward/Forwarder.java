@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +165,11 @@ public final class Forwarder {
     }
     channels.flush();
     gathering.flush();
+  }
+
+  /** Has the loop woken when frames that the last flush held back are overdue. */
+  public void setAlarm(LongConsumer wakeAfterNanos) {
+    gathering.setAlarm(wakeAfterNanos);
   }
 
   /** Returns whether an invocation or a frame is waiting for time to pass. */

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +145,12 @@ final class Gathering implements Network {
   void flush() {
     if (!bundles.isEmpty()) {
       bundles.flush(clock.nanos());
+    }
+  }
+
+  void setAlarm(LongConsumer wakeAfterNanos) {
+    if (!bundles.isEmpty()) {
+      bundles.setAlarm(clock.nanos(), wakeAfterNanos);
     }
   }
 

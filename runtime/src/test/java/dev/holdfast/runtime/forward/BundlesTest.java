@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Network;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class BundlesTest implements Network {
@@ -26,6 +27,22 @@ class BundlesTest implements Network {
 
     addAt(12);
     assertThat(sent).isEqualTo(3);
+  }
+
+  @Test
+  void theLoopIsWokenOnceWhenHeldFramesAreOverdue() {
+    var alarms = new ArrayList<Long>();
+    for (int millis = 0; millis < 3; millis++) {
+      addAt(millis);
+      bundles.setAlarm(MILLISECONDS.toNanos(millis), alarms::add);
+    }
+    assertThat(alarms).containsExactly(MILLISECONDS.toNanos(5));
+
+    bundles.flush(MILLISECONDS.toNanos(6));
+    bundles.setAlarm(MILLISECONDS.toNanos(6), alarms::add);
+
+    assertThat(sent).isEqualTo(3);
+    assertThat(alarms).hasSize(1);
   }
 
   private void addAt(int millis) {

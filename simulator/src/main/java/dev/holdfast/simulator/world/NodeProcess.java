@@ -94,7 +94,7 @@ public final class NodeProcess {
             runtimePorts(),
             cluster.layout.limits());
     reporter = new Reporter(cluster, node.replicator());
-    loop.afterEachBurst(node::flush, reporter::checkCommitted);
+    loop.afterEachBurst(this::flush, reporter::checkCommitted);
     if (registration.previousRun() > 0) {
       cluster.story.reach(Moment.RESTART, machine.id(), () -> "run " + registration.self().run());
     }
@@ -243,6 +243,11 @@ public final class NodeProcess {
               tickUnlessResting();
               scheduleTick();
             }));
+  }
+
+  private void flush() {
+    node.flush();
+    node.setAlarm(nanos -> loop.offLoop(nanos, () -> ticks.post(() -> {})));
   }
 
   /** As the server does, this keeps an idle node waiting for as long as it says that it can. */
