@@ -11,6 +11,7 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.simulator.check.Rest;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Scheduler;
@@ -79,6 +80,7 @@ final class LossSimulation {
     clients.leave();
     mail.setFailing("");
     awaitDelivery();
+    Rest.await(cluster);
   }
 
   /** Messages are parked for a while, and a node may be killed or paused. */

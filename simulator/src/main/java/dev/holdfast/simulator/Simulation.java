@@ -4,6 +4,7 @@ import static dev.holdfast.simulator.core.Promise.PROGRESS;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 
+import dev.holdfast.simulator.check.Rest;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.core.Scheduler;
@@ -12,6 +13,7 @@ import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
 import dev.holdfast.simulator.users.Guest;
+import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
@@ -106,6 +108,8 @@ final class Simulation {
     reckoning.audit();
     reckoning.awaitFullStrength();
     reckoning.awaitCommittedMarks();
+    world.watchers.forEach(Watcher::leave);
+    Rest.await(world.cluster);
   }
 
   private void open(BoxOffice office) {

@@ -17,6 +17,7 @@ import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.check.Oracle;
+import dev.holdfast.simulator.check.Rest;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.core.Scheduler;
@@ -113,6 +114,7 @@ final class ForumSimulation {
       dismissMembersOf(forum);
     }
     forums.forEach(this::audit);
+    Rest.await(cluster);
   }
 
   private void act() {

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.admission;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.port.Limits;
 
 /** The memory that a node's unfinished work may hold, which its shards share. For the loop only. */
@@ -43,6 +44,13 @@ public final class NodeRoom {
   /** Returns whether some object has lately turned requests away because it could not keep up. */
   public boolean hasOverloadedObject(long nowNanos) {
     return wasOverloaded && nowNanos - overloadedAtNanos < REPORTED_INTERVALS * limits.burstNanos();
+  }
+
+  /** At rest: checks that every budget is back at zero. */
+  public void checkAtRest() {
+    Invariant.check(arrivals.bytes() == 0, "arrivals hold " + arrivals.bytes());
+    Invariant.check(results.bytes() == 0, "results hold " + results.bytes());
+    Invariant.check(busyObjects.bytes() == 0, "busy objects hold " + busyObjects.bytes());
   }
 
   void onOverload(long nowNanos) {

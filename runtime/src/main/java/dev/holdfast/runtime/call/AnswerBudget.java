@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.call;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.HashMap;
@@ -31,6 +32,10 @@ final class AnswerBudget {
   /** Returns the room of one answer, which holds nothing yet. */
   Share shareFor(ObjectAddress caller) {
     return new Share(caller);
+  }
+
+  synchronized void checkAtRest() {
+    Invariant.check(bytesByCaller.isEmpty(), "answers hold room: " + bytesByCaller);
   }
 
   private synchronized boolean tryChange(ObjectAddress caller, long change) {

@@ -44,6 +44,11 @@ final class CallOutlets {
     return List.copyOf(shared.values()).stream().filter(it -> it.status() == Outlet.Status.UNKNOWN);
   }
 
+  synchronized void checkAtRest() {
+    ofKinds.values().forEach(Outlet::checkAtRest);
+    shared.values().forEach(Outlet::checkAtRest);
+  }
+
   private synchronized Outlet open(Kind kind) {
     String destination = LaneName.parse(kind.lane).destination();
     if (!ofKinds.containsKey(kind)

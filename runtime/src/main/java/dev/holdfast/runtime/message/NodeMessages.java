@@ -22,4 +22,9 @@ public final class NodeMessages {
     outlet = Outlet.of("#messages", Math.min(limits.windowBytes(), limits.nodeWindowBytes() / 4));
     pace = new Pace(QUIET_INTERVAL_NANOS, BURST, nowNanos);
   }
+
+  /** At rest: checks that no message has kept any room. */
+  public void checkAtRest() {
+    outlet.checkAtRest();
+  }
 }

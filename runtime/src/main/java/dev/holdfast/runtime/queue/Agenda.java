@@ -95,6 +95,12 @@ final class Agenda {
     return !asleep.isEmpty() || horizonMillis != Lane.NEVER;
   }
 
+  /** Returns a time by which the object will be woken, or else be looked for in the wake rows. */
+  long heededByMillis(ObjectAddress object) {
+    Alarm alarm = alarms.get(object);
+    return alarm == null ? horizonMillis : Math.min(alarm.millis, horizonMillis);
+  }
+
   Stream<ObjectAddress> objects() {
     return Stream.concat(awake.stream(), asleep.stream()).map(Alarm::object);
   }

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.queue;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -192,6 +193,12 @@ public final class Lane {
   /** Returns whether an earlier owner wrote the wake row from which it was loaded. */
   public boolean isInherited() {
     return inherited;
+  }
+
+  /** Returns whether one of an object's keys lies in a table of any lane. */
+  static boolean isInTable(Key key) {
+    int endTag = FIRST_TABLE_TAG + Kind.values().length * TABLES.length;
+    return key.isIn(Layout.WORK.tag(FIRST_TABLE_TAG), Layout.WORK.tag(endTag));
   }
 
   long id() {

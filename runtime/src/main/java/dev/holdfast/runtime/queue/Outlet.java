@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.replication.Invariant;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -81,6 +82,11 @@ public final class Outlet {
   /** Returns whether it holds so much that some object may soon be refused room. */
   public boolean isCrowded() {
     return bytes.get() >= bytesMax / CROWDED_PART;
+  }
+
+  /** At rest: checks that all its room has been given back. */
+  public void checkAtRest() {
+    Invariant.check(bytes.get() == 0, "the outlet to " + destination + " holds " + bytes);
   }
 
   /** Returns whether to wake one more object that waits for room, when so many are on their way. */

@@ -143,6 +143,11 @@ public final class Schedule {
     return place == null ? Lane.NEVER : timeOf(place);
   }
 
+  /** Returns the exact time of the earliest entry that waits, of which there must be one. */
+  long readFirstMillis() {
+    return timeOf(waiting.scan(Index.START, 1).getFirst().key());
+  }
+
   /** Returns how many entries a lane must have, since each has one place. */
   static long countPlaces(Lane lane) {
     return lane.sizeOf(Lane.Table.WAITING)

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
@@ -12,6 +13,7 @@ import dev.holdfast.runtime.turn.Turn;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -118,6 +120,30 @@ public final class ShardQueues implements Companion.Keeper {
   /** For the loop: returns objects that have work for an outlet, though maybe not all of them. */
   public Stream<ObjectAddress> waitingFor(Outlet outlet) {
     return waker.waitingFor(outlet);
+  }
+
+  /** At rest: checks the tallies and the alarms against the wake rows. */
+  public void checkAtRest(ShardStore store) {
+    var recounted = new TreeMap<String, Tally>();
+    tallies.keySet().forEach(destination -> recounted.put(destination, new Tally()));
+    WakeRows.forEach(
+        store,
+        ownership,
+        (object, lanes) -> {
+          for (Lane lane : lanes) {
+            Outlet outlet = factoryOf(lane.kind()).outletOf(object, lane);
+            waker.checkAlarm(object, lane, outlet);
+            recounted
+                .computeIfAbsent(outlet.destination(), _ -> new Tally())
+                .add(lane.backlog(), lane.inDoubt());
+          }
+        });
+    recounted.forEach((destination, stored) -> {
+      Tally kept = tallies.getOrDefault(destination, new Tally());
+      Invariant.check(
+          kept.backlog() == stored.backlog() && kept.inDoubt() == stored.inDoubt(),
+          "the tally of " + destination + " is " + kept + ", and the rows have " + stored);
+    });
   }
 
   /** On a worker: visits the lanes of the objects that are not in memory. */

@@ -20,6 +20,11 @@ public final class Tally {
     return inDoubt.get();
   }
 
+  @Override
+  public String toString() {
+    return backlog + " with " + inDoubt + " in doubt";
+  }
+
   void add(long moreBacklog, long moreInDoubt) {
     if (moreBacklog != 0) {
       backlog.addAndGet(moreBacklog);

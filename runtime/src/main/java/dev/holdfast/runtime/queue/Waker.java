@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.admission.AlarmRoom;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.ShardStore;
@@ -158,6 +159,20 @@ final class Waker {
       }
       agenda.add(object, Math.max(millis, nowMillis), false);
     });
+  }
+
+  /** At rest: the object has an alarm for its first timer's time, and one for any other work. */
+  void checkAlarm(ObjectAddress object, Lane lane, Outlet outlet) {
+    if (outlet.status() != Outlet.Status.OPEN || lane.dueMillis() == Lane.NEVER) {
+      return;
+    }
+    Line line = lines.get(outlet);
+    long alarmMillis = line == null ? Lane.NEVER : line.agenda.heededByMillis(object);
+    Invariant.check(alarmMillis != Lane.NEVER, object + " has no alarm for its " + lane.kind());
+    if (lane.kind() == Lane.Kind.TIMERS) {
+      long dueMillis = Math.max(lane.dueMillis(), new Schedule(lane).readFirstMillis());
+      Invariant.check(alarmMillis <= dueMillis, object + "'s alarm is later than its timer");
+    }
   }
 
   Stream<ObjectAddress> waitingFor(Outlet outlet) {

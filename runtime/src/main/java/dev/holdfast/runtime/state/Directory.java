@@ -88,7 +88,7 @@ final class Directory {
     return written.has(Layout.LIFE);
   }
 
-  private interface View {
+  interface View {
     Rows scan(Key from, Key to, int limit);
 
     default @Nullable Key first(Key from, Key to) {
@@ -102,6 +102,10 @@ final class Directory {
   }
 
   private @Nullable Key reasonIn(View view) {
+    return reasonIn(view, format);
+  }
+
+  static @Nullable Key reasonIn(View view, IntSupplier format) {
     for (StateName.Kind kind : List.of(StateName.Kind.CELL, StateName.Kind.MAP)) {
       Key part = kind.prefix();
       for (Key key = view.first(part, part.end()); key != null; ) {

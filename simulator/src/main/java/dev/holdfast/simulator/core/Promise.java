@@ -46,6 +46,10 @@ public enum Promise {
    * Every repeat gets one final reply, and a call that took effect is never said to have failed.
    */
   WAITING_REPLIES,
+  /** Wake rows and listings always agree with the rows that they describe. */
+  SUMMARIES_ARE_TRUE,
+  /** A cluster with nothing to do runs no turns, holds no room, and has an alarm for all work. */
+  COMES_TO_REST,
   /** No node fails a check of its own, throws, or breaks the contract of a port. */
   NODES_STAY_SOUND,
   /** Requests are answered during a fault that the promises say does not stop them. */

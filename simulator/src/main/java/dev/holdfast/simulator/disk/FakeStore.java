@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
+import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.core.Story;
@@ -24,6 +25,7 @@ public final class FakeStore implements Store {
     void stored(NodeId node, int shard, ShardState state);
   }
 
+  private final StoreReader reader = new Reader();
   private final NodeId node;
   private final DataFolder folder;
   private final Story story;
@@ -60,23 +62,23 @@ public final class FakeStore implements Store {
     return openExports;
   }
 
+  /** For looking at, between steps: its reads take no time, and draw no dice. */
+  public StoreReader reader() {
+    return reader;
+  }
+
   @Override
   public byte @Nullable [] get(int shard, byte[] key) {
     aroundReads.run();
-    byte[] value = values(shard).get(key);
+    byte[] value = reader.get(shard, key);
     aroundReads.run();
-    return value == null ? null : value.clone();
+    return value;
   }
 
   @Override
   public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
     aroundReads.run();
-    for (var entry : values(shard).tailMap(from, true).entrySet()) {
-      if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
-          || !cursor.visit(entry.getKey().clone(), entry.getValue().clone())) {
-        break;
-      }
-    }
+    reader.scan(shard, from, to, cursor);
     aroundReads.run();
   }
 
@@ -229,6 +231,24 @@ public final class FakeStore implements Store {
       NODES_STAY_SOUND.check(!closed, () -> node + " closed an export twice");
       closed = true;
       openExports--;
+    }
+  }
+
+  private final class Reader implements StoreReader {
+    @Override
+    public byte @Nullable [] get(int shard, byte[] key) {
+      byte[] value = values(shard).get(key);
+      return value == null ? null : value.clone();
+    }
+
+    @Override
+    public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
+      for (var entry : values(shard).tailMap(from, true).entrySet()) {
+        if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
+            || !cursor.visit(entry.getKey().clone(), entry.getValue().clone())) {
+          break;
+        }
+      }
     }
   }
 }

@@ -37,6 +37,7 @@ public final class Watcher {
   private @Nullable Connection connection;
   private @Nullable Machine onlyMachine;
   private double restlessness;
+  private boolean isLeaving;
 
   public Watcher(ShowHistory show, Internet internet, Story story, Dice dice) {
     this.show = show;
@@ -64,6 +65,12 @@ public final class Watcher {
     return this;
   }
 
+  /** Closes its connection when it next looks, and makes no other. */
+  public void leave() {
+    isLeaving = true;
+    restlessness = 1;
+  }
+
   /** The version of its map, or -1 if it has none. */
   public long version() {
     return connection == null ? -1 : connection.version;
@@ -74,7 +81,7 @@ public final class Watcher {
   }
 
   private void connect(Machine machine) {
-    connection = machine.node().map(Connection::new).orElse(null);
+    connection = machine.node().filter(_ -> !isLeaving).map(Connection::new).orElse(null);
   }
 
   /** Reads what has been pushed to it. By itself it may not do that for a second. */

@@ -17,6 +17,7 @@ import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
+import dev.holdfast.runtime.shard.Shards;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Moment;
@@ -165,6 +166,11 @@ public final class NodeProcess {
   /** For looking at, between steps. To act on it, {@link #post}. */
   public Replicator replicator() {
     return node.replicator();
+  }
+
+  /** For looking at, between steps. */
+  public Shards shards() {
+    return node.shards();
   }
 
   boolean isReady() {
