@@ -46,6 +46,10 @@ public enum Promise {
    * Every repeat gets one final reply, and a call that took effect is never said to have failed.
    */
   WAITING_REPLIES,
+  /** A turn reads what plain maps would hold, and is given only events that are still owed. */
+  TURNS_MATCH_THE_MODEL,
+  /** No attempt begins after a deadline or a cancellation, and "no effect" is true. */
+  CALLS_STOP_WHEN_TOLD,
   /** Wake rows and listings always agree with the rows that they describe. */
   SUMMARIES_ARE_TRUE,
   /** A cluster with nothing to do runs no turns, holds no room, and has an alarm for all work. */
