@@ -2,14 +2,13 @@
 
 **Found by** running the stories under other salts. `aPaymentThatNobodyIsWatchingRidesWithTheNextHold` failed under 31 of 200.
 
-**Cause.** The story was wrong. It demanded exactly 100 appends to one follower for 100 holds, and the design allows others:
+**Cause.** It demanded exactly 100 appends to one follower for 100 holds, among syncs and hops of random length. The design allows others:
 
 - The follower that no majority needs may get two holds at once.
-- A tick that finds a hold waiting flushes. That sends a payment which was logged behind the hold, and asks an unhurried follower to acknowledge.
-- An owner that has been idle may ask for a round for its first call (A6).
+- A tick that finds a hold waiting for a slow sync flushes. That sends a payment which was logged behind the hold, and asks an unhurried follower to acknowledge.
 
-The total also let one needless append hide behind one shared one.
+**Fix.** The story keeps its workload, and is told twice. With even syncs and hops, the follower that the majority needs must get exactly 100 appends, and the other no more.
+Then, and with uneven ones too, each append must bring a new hold or be such a tick's, and no entry may be sent twice. Both pass under 100 salts.
 
-**Fix.** With the same workload, the story judges each append. It must bring a new hold, or be one of those cases. No entry may be sent twice, and all 100 holds must arrive.
-
-**A wrong guess.** The first replacement did not know of the round, and failed under 72 of 200 salts.
+**What we undid.** The first replacement had no exact count, and a review called it looser. It also excused a round at an idle owner's first call, which was the system's waste:
+`Tenure` asked for it though a majority had just accepted an entry. An accepted question now puts off the next. Without that, the even story counts 101 under most salts.

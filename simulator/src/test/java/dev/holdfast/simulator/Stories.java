@@ -43,6 +43,7 @@ abstract class Stories {
   boolean omniscient = true;
   Settings settings = Settings.DEFAULTS;
   Limits limits = Limits.DEFAULTS;
+  Dice dice = new Dice(1);
   int shards = 1;
   long sessionNanos = Layout.LONG_SESSION_NANOS;
 
@@ -100,7 +101,7 @@ abstract class Stories {
             settings,
             limits,
             sessionNanos);
-    world = new World(layout, new Dice(1), new Options(omniscient, trace::add, false));
+    world = new World(layout, dice, new Options(omniscient, trace::add, false));
     world.cluster.network().intercept(frame -> withheld.stream().anyMatch(w -> w.takes(frame)));
     var machines = Stream.concat(machines().stream(), Stream.generate(() -> null)).iterator();
     a = machines.next();

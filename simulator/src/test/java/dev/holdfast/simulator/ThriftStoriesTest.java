@@ -46,8 +46,30 @@ class ThriftStoriesTest extends Stories {
 
   @Test
   void aPaymentThatNobodyIsWatchingRidesWithTheNextHold() {
+    dice = dice.steady();
+    givenReplicas(3);
+    List<Frame> toB = overhear(any(Message.Append.class).and(to(b)));
+    List<Frame> toC = overhear(any(Message.Append.class).and(to(c)));
+
+    List<Answered> answers = holdAHundredSeats();
+
+    // The follower that no majority needs may get two holds at once.
+    assertThat(Math.max(toB.size(), toC.size())).isEqualTo(100);
+    assertEachIsForAHold(toB, answers);
+    assertEachIsForAHold(toC, answers);
+    itEndsWell();
+  }
+
+  @Test
+  void aPaymentAlsoRidesWithAHoldWhenSyncsAndHopsAreUneven() {
     givenReplicas(3);
     List<Frame> appends = overhear(any(Message.Append.class).and(to(b)));
+
+    assertEachIsForAHold(appends, holdAHundredSeats());
+    itEndsWell();
+  }
+
+  private List<Answered> holdAHundredSeats() {
     var answers = new ArrayList<Answered>();
 
     for (int seat = 0; seat < 100; seat++) {
@@ -57,19 +79,16 @@ class ThriftStoriesTest extends Stories {
     }
 
     assertThat(status(a).end().position()).isGreaterThan(180);
-    assertEachIsForAHold(appends, answers);
-    itEndsWell();
+    return answers;
   }
 
   /**
-   * Each append must bring a new hold. One exception is the round that an idle owner may need for
-   * its first call (A6). The other is a tick that finds a hold waiting: it sends what has been
-   * logged behind that hold, and hurries a follower that was to take its time.
+   * Each append must bring a new hold, unless a tick finds a hold waiting. That sends what has been
+   * logged behind the hold, and hurries a follower that was to take its time.
    */
   private static void assertEachIsForAHold(List<Frame> appends, List<Answered> answers) {
     int holds = 0;
     long sent = 0;
-    long round = 0;
     boolean wasAwaited = true;
     for (Frame frame : appends) {
       var append = (Message.Append) MessageCodec.decode(frame.bytes());
@@ -82,15 +101,13 @@ class ThriftStoriesTest extends Stories {
       if (holds == holdsBefore) {
         Answered hold = answers.get(holds - 1);
         assertThat(sent).as("the end of an append with no hold").isLessThanOrEqualTo(hold.logEnd);
-        boolean confirmsOwner = holds == 1 && append.round() > round;
-        if (append.entries().isEmpty() && !confirmsOwner) {
+        if (append.entries().isEmpty()) {
           assertThat(wasAwaited)
               .as("an empty append follows an awaited one, at hold %d", holds)
               .isFalse();
           assertThat(frame.sentAt()).as("the time of an empty append").isLessThan(hold.atNanos);
         }
       }
-      round = append.round();
       wasAwaited = append.isAwaited();
     }
     assertThat(holds).isEqualTo(answers.size());

@@ -117,7 +117,11 @@ public final class Tenure {
 
   private void settle(ArrayDeque<Question> questions, long reached) {
     while (!questions.isEmpty() && questions.element().number <= reached) {
-      long leftMillis = LEASE_MILLIS - ranAt.millisSince(questions.remove().askedAt);
+      Reading questionAt = questions.remove().askedAt;
+      if (questionAt.nanos - askedAt.nanos > 0) {
+        askedAt = questionAt;
+      }
+      long leftMillis = LEASE_MILLIS - ranAt.millisSince(questionAt);
       Reading asOf = ranAt.minus(Math.max(0, VALID_MILLIS - leftMillis));
       Reading last = confirmedAt;
       if (last == null || ranAt.millisSince(asOf) <= ranAt.millisSince(last)) {

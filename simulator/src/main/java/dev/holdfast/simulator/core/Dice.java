@@ -14,18 +14,25 @@ public final class Dice {
   private static final String SALT = "holdfast.salt";
 
   private final SplittableRandom random;
+  private final boolean isSteady;
 
   public Dice(long seed) {
-    this(new SplittableRandom(seed + (Long.parseLong(System.getProperty(SALT, "0")) << 32)));
+    this(new SplittableRandom(seed + (Long.parseLong(System.getProperty(SALT, "0")) << 32)), false);
   }
 
-  private Dice(SplittableRandom random) {
+  private Dice(SplittableRandom random, boolean isSteady) {
     this.random = random;
+    this.isSteady = isSteady;
   }
 
   /** Dice for another part, so that its draws do not shift anyone else's. */
   public Dice fork() {
-    return new Dice(random.split());
+    return new Dice(random.split(), isSteady);
+  }
+
+  /** Dice by which everything takes just its typical time, so that a story can count exactly. */
+  public Dice steady() {
+    return new Dice(random.split(), true);
   }
 
   public boolean chance(double probability) {
@@ -48,11 +55,15 @@ public final class Dice {
 
   /** Each order of magnitude is as likely as any other, so that short and long both come up. */
   public long scaled(long least, long most) {
-    return (long) (least * StrictMath.pow((double) most / least, random.nextDouble()));
+    return (long)
+        (least * StrictMath.pow((double) most / least, isSteady ? 0.5 : random.nextDouble()));
   }
 
   /** From half of {@code typical} to twice as much, and once in a while ten times more. */
   public long around(long typical) {
+    if (isSteady) {
+      return typical;
+    }
     long drawn = between(typical / 2, typical * 2);
     return random.nextInt(64) == 0 ? drawn * 10 : drawn;
   }
