@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows that the checks can fail: each planted bug must be caught, and as a matter of safety. */
@@ -49,6 +50,17 @@ class PlantsTest {
   @Test
   void randomSeedsCatchATimerThatWaitsForAnotherHoldsCharge() throws Exception {
     assertThat(with("shared-doubt", "huntLateExpiry", true)).startsWith("seed ");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unconfirmed-attempt, known to be cancelled",
+    "distant-alarm, runs turns",
+    "lingering-archive, is called caught up",
+    "unseen-range, an empty object is listed"
+  })
+  void workshopsCatch(String plant, String complaint) throws Exception {
+    assertThat(with(plant, "huntInWorkshops", true)).contains(complaint);
   }
 
   @Test
@@ -91,10 +103,21 @@ class PlantsTest {
     return hunt(omniscient, Set.of(Promise.HOLDS_EXPIRE_ON_TIME));
   }
 
+  static String huntInWorkshops(boolean omniscient) throws InterruptedException {
+    var wanted =
+        Set.of(Promise.CALLS_STOP_WHEN_TOLD, Promise.COMES_TO_REST, Promise.SUMMARIES_ARE_TRUE);
+    return hunt(WorkshopSimulation::run, omniscient, wanted);
+  }
+
   private static String hunt(boolean omniscient, Set<Promise> wanted) throws InterruptedException {
+    return hunt(Simulation::run, omniscient, wanted);
+  }
+
+  private static String hunt(Sweep.Scenario scenario, boolean omniscient, Set<Promise> wanted)
+      throws InterruptedException {
     var options = new Options(omniscient, null, false);
     for (long from = 1; from <= SEEDS_MAX; from += SEEDS_AT_ONCE) {
-      var sweep = new Sweep(from, SEEDS_AT_ONCE, options, SEEDS_AT_ONCE);
+      var sweep = new Sweep(scenario, from, SEEDS_AT_ONCE, options, SEEDS_AT_ONCE);
       for (var failure : sweep.run(SimulatorTest.THREADS, _ -> {}).failures().entrySet()) {
         if (wanted.contains(failure.getValue().promise())) {
           return "seed " + failure.getKey() + " broke " + failure.getValue().getMessage();

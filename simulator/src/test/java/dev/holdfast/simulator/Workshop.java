@@ -50,6 +50,7 @@ final class Workshop {
   private final Calls<String> complaints;
   private final Sender<Note> notes;
   private final Sender<Note> questions;
+  private final Sender<Integer> windings;
   private WorkshopModel model = new WorkshopModel();
 
   Workshop(Context self, Workshops all) {
@@ -58,22 +59,23 @@ final class Workshop {
     dice = all.dice;
     version = self.cell("version", Integer.class);
     shelf = self.map("shelf", Long.class, String.class);
-    timers = self.timers("timers", name -> turn(() -> onTimer(name)));
+    timers = self.timers("timers", name -> turn(name, () -> onTimer(name)));
     supplier =
         self.httpCaller(
             "orders",
             Workshops.SUPPLIER,
             Order.class,
-            (order, result) -> turn(() -> onResult(order, result)));
+            (order, result) -> turn(order, () -> onResult(order, result)));
     complaints =
         self.calls("complaints", Workshops.COMPLAINTS, String.class, Long.class, (_, _) -> {});
     notes = self.sender(NOTE);
-    questions = self.asker("asked", ECHO, (note, echo) -> turn(() -> onEcho(note, echo)));
-    self.on(NOTE, note -> turn(() -> onNote(note)));
+    windings = self.sender(Workshops.WIND);
+    questions = self.asker("asked", ECHO, (note, echo) -> turn(echo, () -> onEcho(note, echo)));
+    self.on(NOTE, note -> turn(note, () -> onNote(note)));
     self.on(
         ECHO,
         note -> {
-          turn(() -> onNote(note));
+          turn(note, () -> onNote(note));
           return note.serial;
         });
   }
@@ -83,7 +85,7 @@ final class Workshop {
   }
 
   Reply work() {
-    turn(this::maybeDoSomethingLarge);
+    turn(all.nextSerial(), this::maybeDoSomethingLarge);
     if (!dice.chance(0.1)) {
       return version();
     }
@@ -94,10 +96,10 @@ final class Workshop {
     return reply;
   }
 
-  private void turn(Runnable event) {
+  private void turn(Object event, Runnable handler) {
     model = all.modelOf(version.get().orElse(0)).copy();
     version.set(all.addVersion(model));
-    event.run();
+    handler.run();
     List<Runnable> acts =
         List.of(
             this::put,
@@ -118,7 +120,7 @@ final class Workshop {
     if (all.isBusy && dice.chance(0.005)) {
       self.delete();
     }
-    if (all.isBusy && dice.chance(0.05)) {
+    if (all.isBusy && dice.chance(0.05) && all.mayThrowAgain(self.id() + " " + event)) {
       throw new IllegalStateException("a slip of the hand");
     }
   }
@@ -129,6 +131,8 @@ final class Workshop {
       case 0 -> repeat(dice.scaled(20, 2 * KEYS), () -> put(dice.between(0, KEYS)));
       case 1 -> repeat(dice.scaled(20, KEYS), this::removeFirst);
       case 2 -> repeat(dice.scaled(10, 60), this::setTimer);
+      case 3, 4 ->
+          windings.send("c" + dice.below(3), dice.chance(0.5) ? 0 : (int) dice.scaled(10, 100));
       default -> get();
     }
   }

@@ -19,6 +19,7 @@ import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.Answer;
 import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ final class WorkshopSimulation {
   private WorkshopSimulation(long seed, Options options) {
     dice = new Dice(seed);
     story = new Story(scheduler, options.trace(), options.frames());
-    Layout layout = Layout.draw(dice.fork());
+    Layout layout = drawLayout(dice.fork());
     story.tell("seed " + seed, layout::toString);
     workshops = new Workshops(dice.fork());
     supplier = new WorkshopSupplier(scheduler, dice.fork(), this::slowestClockMillis);
@@ -60,6 +61,14 @@ final class WorkshopSimulation {
   static Simulation.Outcome run(long seed, Options options) {
     var simulation = new WorkshopSimulation(seed, options);
     return Simulation.Outcome.of(seed, simulation.story, simulation.scheduler, simulation::play);
+  }
+
+  /** With a wide window, a follower can lack little, and yet need entries from the archive. */
+  private static Layout drawLayout(Dice dice) {
+    Layout layout = Layout.draw(dice);
+    var wide = Tuning.with(layout.settings(), "windowBytes", 1L << 20);
+    wide = Tuning.with(wide.withMemory(dice.scaled(2 << 10, 16 << 10)), "batchBytes", 512);
+    return dice.chance(0.7) ? layout : Tuning.with(layout, "settings", wide);
   }
 
   private void play() {
@@ -75,18 +84,67 @@ final class WorkshopSimulation {
     }
     storm.end();
     clocks.agree();
+    if (dice.chance(0.3)) {
+      isolateAnOwner();
+    }
     workshops.isBusy = false;
     long deadline = scheduler.now() + TIMEOUT;
     for (List<String> left = unfinished(); !left.isEmpty(); left = unfinished()) {
       PROGRESS.check(scheduler.now() < deadline, left::toString);
       scheduler.runFor(seconds(2));
     }
+    letANodeMissTheLastWrites();
     Rest.await(cluster);
+  }
+
+  /** For longer than a storm's faults, and than its lease, while many of its calls are open. */
+  private void isolateAnOwner() {
+    awaitFullStrength();
+    supplier.isDown = true;
+    scheduler.runFor(seconds(1));
+    Machine owner = cluster.candidateOf(0).orElseThrow();
+    cluster.coordinator().cutOff(owner.id());
+    for (Machine other : cluster.machines()) {
+      cluster.network().cut(owner.id(), other.id(), Cut.DROPS);
+      cluster.network().cut(other.id(), owner.id(), Cut.DROPS);
+    }
+    if (dice.chance(0.7)) {
+      scheduler.after(seconds(7), owner.pause());
+    }
+    scheduler.runFor(seconds(8));
+    cluster.network().healAll();
+    cluster.coordinator().reconnect(owner.id());
+    supplier.isDown = false;
+  }
+
+  /** It must then catch up on shards that have fallen quiet. */
+  private void letANodeMissTheLastWrites() {
+    awaitFullStrength();
+    Machine absent = dice.pick(cluster.machines());
+    absent.kill();
+    scheduler.runFor(seconds(1));
+    for (long left = dice.scaled(10, 300); left > 0; left--) {
+      workAnywhere();
+      scheduler.runFor(millis(5));
+    }
+    scheduler.runFor(seconds(1));
+    absent.start();
+    awaitFullStrength();
+  }
+
+  private void awaitFullStrength() {
+    PROGRESS.check(
+        scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT),
+        () -> "the cluster is not whole" + cluster.describe());
+  }
+
+  private void workAnywhere() {
+    work(dice.below(Workshop.COUNT), "k" + workshops.nextSerial(), new ArrayList<>());
   }
 
   private void act() {
     if (workshops.isBusy) {
-      work(dice.below(Workshop.COUNT), "k" + workshops.nextSerial(), new ArrayList<>());
+      workAnywhere();
       scheduler.after(dice.scaled(millis(1), millis(150)), this::act);
     }
   }

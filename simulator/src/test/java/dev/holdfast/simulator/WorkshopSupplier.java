@@ -27,6 +27,8 @@ import java.util.function.LongSupplier;
 final class WorkshopSupplier implements Outside {
   private static final byte[] NO_BODY = {};
 
+  boolean isDown;
+
   private final Scheduler scheduler;
   private final Dice dice;
   private final LongSupplier slowestClockMillis;
@@ -72,7 +74,9 @@ final class WorkshopSupplier implements Outside {
   }
 
   private Outcome treat(long serial, Attempt attempt) {
-    if (putsOff && dice.chance(0.03)) {
+    if (isDown) {
+      return new Failed(Failure.UNSENT, "down");
+    } else if (putsOff && dice.chance(0.03)) {
       putOff.add(serial);
       return comeBackAfter(3000);
     } else if (dice.chance(0.3)) {
