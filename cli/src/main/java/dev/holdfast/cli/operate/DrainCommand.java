@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "drain",
     description = {
-      "Move all of a node's replicas to other nodes, and wait until it can be switched off.",
+      "Move all of a node's replicas to other nodes, and wait for full strength without it.",
       "The cluster goes on with it if this command is interrupted. It lasts until it is undone."
     })
 public final class DrainCommand implements Callable<Integer> {
@@ -71,7 +71,10 @@ public final class DrainCommand implements Callable<Integer> {
         throw new IOException("someone has undone the draining of " + name);
       }
       begun = !active;
-      if (begun && node.replicas() == 0 && node.leftOut() == 0) {
+      if (begun
+          && node.replicas() == 0
+          && node.leftOut() == 0
+          && health.underReplicatedShards() == 0) {
         return;
       }
       String progress = progress(node, health);
@@ -84,7 +87,7 @@ public final class DrainCommand implements Callable<Integer> {
   }
 
   private static String progress(ClusterHealth.Node node, ClusterHealth health) {
-    return "  %d replicas left, of which it owns %d%s%s"
+    return "  %d replicas left, of which it owns %d%s%s%s"
         .formatted(
             node.replicas(),
             node.owned(),
@@ -92,6 +95,10 @@ public final class DrainCommand implements Callable<Integer> {
                 ? ""
                 : "; %d shards that a rebuild left shut may need its copies (see holdfast status)"
                     .formatted(node.leftOut()),
+            node.replicas() > 0 || health.underReplicatedShards() == 0
+                ? ""
+                : "; %d shards are not at full strength yet (see holdfast status)"
+                    .formatted(health.underReplicatedShards()),
             health.coordinatorUp() ? "" : "; waiting for the coordinator");
   }
 }

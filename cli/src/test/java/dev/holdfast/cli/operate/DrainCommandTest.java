@@ -2,6 +2,8 @@ package dev.holdfast.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.server.admin.ClusterHealth;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -10,11 +12,22 @@ import org.junit.jupiter.api.parallel.Resources;
 
 @ResourceLock(Resources.SYSTEM_OUT)
 class DrainCommandTest {
+  private static final ClusterHealth EMPTY = FakeAdminPort.health(true, "draining", 0, 0);
+
   private final AtomicInteger censuses = new AtomicInteger();
 
   @Test
   void aNodeIsNotEmptyWhileItKeepsACopyThatARebuildLeftOut() throws Exception {
-    try (var port = new FakeAdminPort(this::answer)) {
+    assertThatItWaitsOut(FakeAdminPort.health(true, "draining", 0, 1));
+  }
+
+  @Test
+  void norCanItBeSwitchedOffWhileAShardIsShort() throws Exception {
+    assertThatItWaitsOut(new ClusterHealth(EMPTY.nodes(), true, 1, 1, 0, List.of(), List.of()));
+  }
+
+  private void assertThatItWaitsOut(ClusterHealth first) throws Exception {
+    try (var port = new FakeAdminPort(path -> answer(path, first))) {
       var command = new DrainCommand();
       command.name = "n1";
       command.admin = port.admin();
@@ -25,11 +38,10 @@ class DrainCommandTest {
     assertThat(censuses).hasValue(2);
   }
 
-  private Optional<?> answer(String path) {
+  private Optional<?> answer(String path, ClusterHealth first) {
     if (!path.equals("/cluster")) {
       return Optional.of("done");
     }
-    int leftOut = censuses.incrementAndGet() == 1 ? 1 : 0;
-    return Optional.of(FakeAdminPort.health(true, "draining", 0, leftOut));
+    return Optional.of(censuses.incrementAndGet() == 1 ? first : EMPTY);
   }
 }
