@@ -57,7 +57,7 @@ public final class Replicator {
   private final Set<Integer> beingRead = new HashSet<>();
   private final Set<Integer> beingDropped = new HashSet<>();
 
-  /** Shards that a record left this node out of before it was ready. */
+  /** Shards that this node may have been given, or left out of, before it was ready. */
   private final Set<Integer> putOff = new TreeSet<>();
 
   private boolean ready;
@@ -90,7 +90,8 @@ public final class Replicator {
 
   /**
    * Saves the verdict on the disk (D3). Until that is done, the node answers no peer. Nor does it
-   * delete a copy, since a restart would still read the last run's log, which vouches for it.
+   * delete a copy, since a restart would still read the last run's log, which vouches for it. Nor
+   * does it start one, whose receipt would say that the disk has saved this run (D9).
    */
   public void start(Runnable started) {
     for (Replica replica : replicas.values()) {
@@ -150,7 +151,10 @@ public final class Replicator {
     }
     switch (message) {
       case Message.Heartbeat heartbeat -> onHeartbeat(from, heartbeat);
-      case Message.OnProbation word -> host.probation().onWord(from.node(), word.nanosLeft());
+      case Message.OnProbation word -> {
+        host.liveness().onSignOfLife(from.node());
+        host.probation().onWord(from.node(), word.nanosLeft());
+      }
       case Message.Load load -> balancer.onLoad(from.node(), load);
       case Message.Demand demand -> balancer.onDemand(from.node(), demand);
       case Message.AboutShard about -> onMessage(from, about);
@@ -305,17 +309,15 @@ public final class Replicator {
 
   private void onRecord(ShardMetadata record) {
     Replica replica = replicas.get(record.shard());
-    if (replica == null) {
-      if (isMember(record)) {
-        takeUp(record.shard());
-      }
-    } else if (isMember(record) || record.provisional()) {
+    if (replica != null && (isMember(record) || record.provisional())) {
       // R6: a copy that a rebuild left out may be the only one. It has no vote, and just waits.
       replica.onRecord(record);
-    } else if (ready) {
-      leave(replica, record);
-    } else {
+    } else if (!ready) {
       putOff.add(record.shard());
+    } else if (replica != null) {
+      leave(replica, record);
+    } else if (isMember(record)) {
+      takeUp(record.shard());
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.holdfast.simulator;
 
 import static dev.holdfast.simulator.core.Time.micros;
+import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +106,27 @@ class OldDiskStoriesTest extends Stories {
 
     itEndsWell();
     assertThat(holder(a, 14)).isEqualTo(hold);
+  }
+
+  @Test
+  void norIsOneThatWasGivenAnotherShardBeforeItsFirstCheckpoint() {
+    shards = 2;
+    givenReplicasAndSpares(3, 1);
+    move(a, b, d);
+    c.kill();
+    c.drive().stall();
+    c.start();
+    pass(millis(100));
+    beginMove(a, b, c);
+    pass(seconds(1));
+
+    c.cutPower();
+    c.drive().carryOn();
+    partition(c);
+    restart(c);
+
+    assertThat(c.status(1).orElseThrow().trust()).isEqualTo(Trust.UNPROVEN);
+    itEndsWell();
   }
 
   @Test

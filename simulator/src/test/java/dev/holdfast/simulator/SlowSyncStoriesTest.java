@@ -41,12 +41,27 @@ class SlowSyncStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("slow-syncs-end-no-takeover")
   void andTheOwnerIsOnlyPaused() {
     assertThatBusyFollowersTakeOverAfter(Machine::pause);
   }
 
+  @Test
+  void butAnOwnerThatIsOnlyAsSlowAsTheyAreKeepsItsShard() {
+    Machine first = keepSlowFollowersBusyThrough(it -> it.drive().slowSyncs(seconds(5)));
+
+    assertThat(owner()).isSameAs(first);
+    assertThat(record().epoch()).isOne();
+  }
+
   private void assertThatBusyFollowersTakeOverAfter(Consumer<Machine> fault) {
+    Machine dead = keepSlowFollowersBusyThrough(fault);
+
+    assertThat(owner()).isNotSameAs(dead);
+    assertThat(status(owner()).serving()).isTrue();
+  }
+
+  /** Returns the owner that the fault has struck. */
+  private Machine keepSlowFollowersBusyThrough(Consumer<Machine> fault) {
     shards = 3;
     givenNodes(3, 3, 0);
     List<BoxOffice> shows =
@@ -68,8 +83,6 @@ class SlowSyncStoriesTest extends Stories {
         fault.accept(dead);
       }
     }
-
-    assertThat(owner()).isIn(slow);
-    assertThat(status(owner()).serving()).isTrue();
+    return dead;
   }
 }

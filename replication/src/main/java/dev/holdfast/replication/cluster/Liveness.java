@@ -15,6 +15,7 @@ public final class Liveness {
   private final long silenceNanos;
   private final Map<NodeId, Long> newestRuns = new HashMap<>();
   private final Map<NodeId, Long> heartbeatTimes = new HashMap<>();
+  private final Map<NodeId, Long> signTimes = new HashMap<>();
   private final Map<NodeId, Word> words = new HashMap<>();
 
   /** What a run has said in its heartbeats. */
@@ -50,7 +51,18 @@ public final class Liveness {
 
   public void onHeartbeat(Peer from, long outOfMemoryRun) {
     heartbeatTimes.put(from.node(), clock.getAsLong());
+    onSignOfLife(from.node());
     words.put(from.node(), new Word(from.run(), outOfMemoryRun));
+  }
+
+  public void onSignOfLife(NodeId node) {
+    signTimes.put(node, clock.getAsLong());
+  }
+
+  /** Whether its process has been heard within that time, be its disk ever so slow. */
+  public boolean hasShownLife(NodeId node, long withinNanos) {
+    Long heardAt = signTimes.get(node);
+    return isLinked(node) && heardAt != null && clock.getAsLong() - heardAt < withinNanos;
   }
 
   /** Notes that an earlier run of this node ran out of heap. */

@@ -165,12 +165,13 @@ final class FailureDetector {
    */
   private boolean standsBack() {
     Peer owner = replica.record().owner();
+    long timeoutNanos = STALL_TIMEOUT * host.settings.silenceNanos();
     boolean isDead =
         owner == null
             || ownerIsGone()
-            || !(host.isSelf(owner.node()) || host.liveness.isLinked(owner.node()));
-    return host.isStalled()
-        && !(isDead && host.hasPassed(STALL_TIMEOUT * host.settings.silenceNanos(), heardAt));
+            || !(host.isSelf(owner.node())
+                || host.liveness.hasShownLife(owner.node(), timeoutNanos));
+    return host.isStalled() && !(isDead && host.hasPassed(timeoutNanos, heardAt));
   }
 
   private boolean ownerIsGone() {

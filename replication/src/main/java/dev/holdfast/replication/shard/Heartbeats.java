@@ -15,6 +15,7 @@ public final class Heartbeats {
   private final Collection<Replica> replicas;
   private long dueAt;
   private long periodsAtRest;
+  private long signedAt;
 
   /** {@code replicas} is a live view of the node's replicas. */
   public Heartbeats(Host host, Collection<Replica> replicas) {
@@ -27,11 +28,16 @@ public final class Heartbeats {
   }
 
   public void tick() {
-    if (nanosUntilDue() <= 0 && !host.isStalled()) {
+    if (nanosUntilDue() > 0) {
+      return;
+    }
+    if (!host.isStalled()) {
       dueAt = host.now() + host.settings.heartbeatNanos();
       if (!host.isAtRest() || ++periodsAtRest % periodsPerHeartbeatAtRest() == 0) {
         send();
       }
+    } else if (host.hasPassed(host.settings.silenceNanos(), signedAt)) {
+      sendSignsOfLife();
     }
   }
 
@@ -51,6 +57,14 @@ public final class Heartbeats {
       host.tellOfProbation(node); // First, or the heartbeat would make this node look fit.
       host.sendLingering(node, new Message.Heartbeat(serving, host.liveness.ownOutOfMemoryRun()));
     });
+  }
+
+  /** They tell a node whose disk has stalled from one that is paused, and vouch for no shard. */
+  private void sendSignsOfLife() {
+    signedAt = host.now();
+    host.sendToOthers(
+        replicas.stream().flatMap(it -> it.record().members().stream()).distinct().toList(),
+        new Message.OnProbation(host.probation.nanosLeft(host.self.node())));
   }
 
   /**
