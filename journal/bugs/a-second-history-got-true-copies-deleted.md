@@ -1,6 +1,6 @@
 # After a coordinator's rollback, a second history could still get the true copies deleted
 
-**Fixed, with one limit.**
+**Fixed.** The limit below was [mended later](a-lone-witness-lost-its-copy.md), which also did away with the note on the disk and with format 4 of the report.
 
 **How it showed.** A shard moved to other nodes, and then the coordinator and the earlier voters were put back to old copies. Their second history overtook the true one in epoch and version.
 The new voters deleted their copies if they had held them for under five seconds. If they did stop the cluster, the rebuild that they asked for chose the second history, and they deleted them then.

@@ -61,8 +61,8 @@ final class RebuildCoordinatorCommand implements Callable<Integer> {
       paramLabel = "NODE",
       showDefaultValue = Visibility.NEVER,
       description =
-          "Nodes that are back with their latest disks, though they were declared lost or other"
-              + " nodes remember other disks for them. Any bar is lifted.")
+          "Nodes that are back with their latest disks, though they were declared lost, or other"
+              + " nodes remember other disks or voters. Any bar is lifted.")
   List<String> found = new ArrayList<>();
 
   @Option(

@@ -1,5 +1,6 @@
 package dev.holdfast.coordinator;
 
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
  * @param shardsHeld the shards that its store holds
  * @param remembered the records on its disk (R1)
  * @param shardsBehind those whose copy holds nothing of its remembered record's epoch (D7)
+ * @param roster the nodes as its disk remembers them (R1)
  */
 public record Applicant(
     NodeId node,
@@ -26,7 +28,8 @@ public record Applicant(
     Addresses addresses,
     Set<Integer> shardsHeld,
     List<ShardMetadata> remembered,
-    Set<Integer> shardsBehind) {
+    Set<Integer> shardsBehind,
+    List<Member> roster) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   public Applicant {

@@ -22,7 +22,7 @@ final class ProgressNotes {
   private final RewindGuard rewinds;
   private final Semaphore writing = new Semaphore(1);
 
-  /** At most one for each shard. */
+  /** At most one for each shard, and one for each order of an operator. */
   private final BlockingQueue<Runnable> awaitingReceipt = new LinkedBlockingQueue<>();
 
   private volatile @Nullable Progress latest;

@@ -34,7 +34,7 @@ record RebuildMailbox(Znodes znodes) {
   private static final int PART_BYTES_MAX = 512 * 1024;
 
   /** Raise it with any change to a {@link NodeReport}: the command may be of another build. */
-  private static final int REPORT_FORMAT = 4;
+  private static final int REPORT_FORMAT = 3;
 
   /**
    * @param id tells this request's answers from those to any other

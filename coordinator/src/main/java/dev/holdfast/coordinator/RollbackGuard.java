@@ -1,8 +1,11 @@
 package dev.holdfast.coordinator;
 
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Rollback;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,16 +34,11 @@ final class RollbackGuard {
   private final AtomicLong receipt = new AtomicLong();
 
   private volatile @Nullable NodeId witness;
-  private volatile Runnable keepFinding = () -> {};
-  private volatile boolean areCopiesThreatened;
+  private volatile Collection<Member> members = List.of();
 
   RollbackGuard(Layout layout, RewindGuard rewinds) {
     this.rewinds = rewinds;
     this.layout = layout;
-  }
-
-  void onFinding(Runnable keep) {
-    keepFinding = keep;
   }
 
   /** Takes the count of its notes that the coordinator last confirmed to this node. */
@@ -80,6 +78,11 @@ final class RollbackGuard {
   /** Takes a record of this generation, which the coordinator must never fall behind. */
   void remember(ShardMetadata record) {
     seen.merge(record.shard(), record, (known, next) -> next.mayFollow(known) ? next : known);
+  }
+
+  /** Takes the nodes as this one last heard of them. */
+  void rememberOrders(Collection<Member> roster) {
+    members = roster;
   }
 
   /** The same for a hint, which may be of any shard in the cluster. */
@@ -130,9 +133,6 @@ final class RollbackGuard {
 
   /** Leaves the notice, unless there is one. Only emptying the coordinator removes it. */
   void report(Znodes znodes, Rollback rollback) throws KeeperException, InterruptedException {
-    if (areCopiesThreatened) {
-      keepFinding.run();
-    }
     znodes.commit(List.of(Znodes.create(layout.rollback(), out -> out.text(rollback.evidence()))));
   }
 
@@ -148,12 +148,16 @@ final class RollbackGuard {
       return Optional.of(new Rollback("it lacks a shard that node %s has seen".formatted(self)));
     }
     IntFunction<ShardMetadata> held = shard -> Objects.requireNonNull(fresh.get(shard));
-    areCopiesThreatened = Rollback.threatensCopies(self, known, held);
     long notes = owed == 0 ? 0 : ProgressNotes.count(znodes, layout, self);
     Optional<Rollback> found =
         Rollback.find(self, known, held)
             .or(() -> Rollback.findOvertaken(self, known, held, notes < owed))
             .or(() -> Rollback.findOvertakenCopy(self, behind, notes < owed));
+    if (found.isEmpty() && notes < owed) {
+      List<Member> registered =
+          new Registry(layout).readAll(znodes).stream().map(Registrant::member).toList();
+      found = Rollback.findLostOrder(self, members, Roster.of(registered));
+    }
     if (found.isEmpty() && notes < owed) {
       receipt.compareAndSet(owed, notes); // Nothing else was lost, so the records may change again.
     }

@@ -234,18 +234,11 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     progressNotes.onWritten(keep);
   }
 
-  /**
-   * D7: runs {@code keep}, off the loop, before this node reports a rollback that threatens its
-   * copies.
-   */
-  public void onFindingRollback(Runnable keep) {
-    guard.onFinding(keep);
-  }
-
   @Override
   public Registration join(Applicant applicant, LongConsumer beforeCounting)
       throws JoinRefusedException, InterruptedException {
     Rollback.writtenIn(generation(), applicant.remembered()).forEach(guard::remember);
+    guard.rememberOrders(applicant.roster());
     Optional<Rollback> found =
         connection.retry(znodes -> guard.check(znodes, applicant.node(), applicant.shardsBehind()));
     if (found.isPresent()) {
@@ -284,8 +277,16 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   public void follow(Consumer<ShardMetadata> onRecord, Consumer<Roster> onRoster) {
     NodeId node = Objects.requireNonNull(joined, "join comes first").node();
     Consumer<ShardMetadata> remember = record -> guard.rememberIfOf(node, record);
+    Consumer<Roster> rememberOrders = roster -> guard.rememberOrders(roster.members().values());
     var hints =
-        new Hints(layout, guard, subscriber, directory, loop, remember.andThen(onRecord), onRoster);
+        new Hints(
+            layout,
+            guard,
+            subscriber,
+            directory,
+            loop,
+            remember.andThen(onRecord),
+            rememberOrders.andThen(onRoster));
     hints.offer(List.copyOf(mapAtStart));
     mapAtStart.clear();
     connection.keep(hints::followBulletins);

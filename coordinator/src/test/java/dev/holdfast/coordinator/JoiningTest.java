@@ -365,7 +365,8 @@ class JoiningTest extends CoordinatorFixture {
             usual.addresses(),
             Set.of(0),
             List.of(heard),
-            Set.of(0));
+            Set.of(0),
+            List.of());
     assertThatThrownBy(() -> new TestNode(servers, again, receipt))
         .hasMessageContaining("copy holds nothing");
   }
@@ -450,6 +451,25 @@ class JoiningTest extends CoordinatorFixture {
   }
 
   @Test
+  void butNotIfABarWasLostWithThem() throws Exception {
+    NodeId barred = form(1, 3).getLast().id();
+    var receipt = new AtomicLong();
+    Applicant applicant = TestNode.applicant("n0", 1, Set.of());
+    try (var node = new TestNode(ensemble.connectString(), applicant, receipt)) {
+      var stopped = new CompletableFuture<Rollback>();
+      node.coordinator.onRollback(stopped::complete);
+      ensemble.backUp(1);
+      node.coordinator.setState(barred, Member.State.BARRED).get();
+      eventually().until(() -> node.roster.isBarred(barred));
+      noteProgress(node, receipt);
+
+      rollBack();
+
+      assertThat(stopped.get().evidence()).contains(barred + " was barred");
+    }
+  }
+
+  @Test
   void aRollbackThatHasLostOnlyNotesOfProgressStopsNobody() throws Exception {
     ShardMetadata first = form(1, 3).getFirst().firstRecord();
     String servers = ensemble.connectString();
@@ -507,7 +527,8 @@ class JoiningTest extends CoordinatorFixture {
             usual.addresses(),
             Set.of(),
             List.of(),
-            Set.of());
+            Set.of(),
+            List.of());
     try (TestNode node = join(ensemble.connectString(), applicant)) {
       return node.registration.markedRun();
     }

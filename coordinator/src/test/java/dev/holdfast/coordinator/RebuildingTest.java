@@ -211,7 +211,7 @@ class RebuildingTest extends CoordinatorFixture {
               promises.add(asked);
               eventually().until(() -> !slowToPromise || !slowNodes.contains(name));
             }
-            var disk = new DiskReport(self, promised, new Remembered(7, records, roster), false);
+            var disk = new DiskReport(self, promised, new Remembered(7, records, roster));
             return new NodeReport(
                 disk,
                 TestNode.applicant(name, 7, Set.of()).addresses(),

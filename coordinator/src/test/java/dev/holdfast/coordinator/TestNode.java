@@ -54,7 +54,8 @@ final class TestNode implements AutoCloseable {
         new Addresses(address, address, address),
         shardsHeld,
         List.of(remembered),
-        Set.of());
+        Set.of(),
+        List.of());
   }
 
   static Applicant onAnotherDisk(String name) {
@@ -69,7 +70,8 @@ final class TestNode implements AutoCloseable {
         usual.addresses(),
         Set.of(),
         List.of(),
-        Set.of());
+        Set.of(),
+        List.of());
   }
 
   NodeId id() {

@@ -5,6 +5,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.simulator.core.Moment;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The coordinator forgets, and so do the disks that would have told on it (D7, R7). */
 class LostWitnessStoriesTest extends Stories {
@@ -72,6 +75,34 @@ class LostWitnessStoriesTest extends Stories {
     overtake();
 
     assertThat(rebuild().obstacle()).get().asString().contains("two histories, one on [d, e]");
+  }
+
+  @Test
+  void norOverOneThatGoesStraightIntoTheRebuild() {
+    moveOnAndPutTheFirstVotersBack();
+    overtake();
+    e.wipeDisk();
+
+    assertThat(rebuild().obstacle()).get().asString().contains("two histories, one on [d]");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BARRED", "DRAINING"})
+  void aRollbackThatLosesOnlyAnOrderStopsAll(Member.State order) {
+    givenReplicasAndSpares(3, 1);
+    d.kill();
+    pass(seconds(4)); // Each node has just noted its progress.
+    Runnable rollBack = coordinator().snapshot();
+    coordinator().setState(d.id(), order);
+    pass(millis(500));
+    machines().forEach(Machine::cutPower);
+
+    rollBack.run();
+    coordinator().forgetOrderFor(d.id());
+    Stream.of(a, b, c).forEach(Machine::start);
+    pass(seconds(5));
+
+    assertThat(machines()).noneMatch(Machine::isRunning);
   }
 
   @Test

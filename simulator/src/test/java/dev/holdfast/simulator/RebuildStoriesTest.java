@@ -13,6 +13,7 @@ import dev.holdfast.simulator.world.FakeCoordinator;
 import dev.holdfast.simulator.world.Machine;
 import dev.holdfast.simulator.world.Rebuilder;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -136,7 +137,7 @@ class RebuildStoriesTest extends Stories {
     coordinator().lose();
     a.destroy();
 
-    rebuildWithout(a);
+    rebuildPastReplacedVotersWithout(a);
     reopenWith(a, d, e);
 
     assertThat(holder(b, 14)).isEqualTo(hold);
@@ -222,7 +223,7 @@ class RebuildStoriesTest extends Stories {
     String hold = givenARebuildThatMissedThePresentVoters();
 
     coordinator().lose();
-    rebuildWithout();
+    rebuildPastReplacedVotersWithout();
 
     assertThat(record().members()).containsExactly(a.id(), d.id(), e.id());
     reopenWith(a, d, e);
@@ -393,7 +394,7 @@ class RebuildStoriesTest extends Stories {
     List<DataFolder> unmounted = List.of(d.folder().image(), e.folder().image());
     Stream.of(d, e).forEach(Machine::wipeDisk);
 
-    rebuildWithout(a);
+    rebuildPastReplacedVotersWithout(a);
     assertThat(record().members()).doesNotContain(e.id());
     Stream.of(d, e).forEach(Machine::cutPower);
     d.restoreDisk(unmounted.getFirst());
@@ -415,7 +416,7 @@ class RebuildStoriesTest extends Stories {
     assertThat(d.folder().open().shardsHeld()).containsExactly(0);
     assertThat(machines()).noneMatch(Machine::isRunning);
     coordinator().lose();
-    rebuildWithout();
+    rebuildPastReplacedVotersWithout();
     assertThat(holder(b, 14)).isEqualTo(hold);
     itEndsWell();
   }
@@ -429,7 +430,7 @@ class RebuildStoriesTest extends Stories {
     pass(seconds(5));
 
     coordinator().lose();
-    rebuildWithout();
+    rebuildPastReplacedVotersWithout();
     reopenWith(a, d, e);
     assertThat(holder(d, 14)).isEqualTo(hold);
     itEndsWell();
@@ -448,7 +449,7 @@ class RebuildStoriesTest extends Stories {
 
     assertThat(machines()).noneMatch(Machine::isRunning);
     coordinator().lose();
-    rebuildWithout();
+    rebuildPastReplacedVotersWithout();
     assertThat(holder(b, 14)).isEqualTo(hold);
     itEndsWell();
   }
@@ -479,12 +480,30 @@ class RebuildStoriesTest extends Stories {
     return world.cluster.coordinator();
   }
 
-  /** Restarts all other nodes, and runs the command until the coordinator is back. */
   private void rebuildWithout(Machine... lost) {
+    rebuild(_ -> {}, lost);
+  }
+
+  /** Some voter never heard that it was replaced, so the operator must vouch for the disks. */
+  private void rebuildPastReplacedVotersWithout(Machine... lost) {
+    rebuild(
+        rebuild -> {
+          step(rebuild);
+          assertThat(rebuild.obstacle()).get().asString().contains("may have two histories");
+          machines().stream()
+              .filter(it -> it.isRunning() && !List.of(lost).contains(it))
+              .forEach(rebuild::vouchFor);
+        },
+        lost);
+  }
+
+  /** Restarts all other nodes, and runs the command until the coordinator is back. */
+  private void rebuild(Consumer<Rebuilder> first, Machine... lost) {
     List<Machine> living =
         machines().stream().filter(it -> !it.isDestroyed() && !List.of(lost).contains(it)).toList();
     living.forEach(this::restartToWait);
     var rebuild = new Rebuilder(world.cluster, List.of(lost)::contains);
+    first.accept(rebuild);
     step(rebuild);
     step(rebuild);
     assertThat(rebuild.obstacle()).isEmpty();

@@ -15,6 +15,7 @@ import java.util.zip.CRC32C;
  */
 record SyncedFile(Path path) {
   private static final int BYTES = 4 * Long.BYTES;
+  private static final int VERSION = 1;
 
   void write(Position position) throws IOException {
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -23,7 +24,7 @@ record SyncedFile(Path path) {
     }
   }
 
-  /** Empty if the file is missing or damaged. */
+  /** Empty if the file is missing, damaged or of another version. */
   Optional<Position> read() throws IOException {
     if (!Files.exists(path) || Files.size(path) != BYTES) {
       return Optional.empty();
@@ -38,9 +39,10 @@ record SyncedFile(Path path) {
     byte[] bytes = new byte[BYTES];
     var out = ByteBuffer.wrap(bytes);
     out.putLong(position.acceptedEpoch()).putLong(position.currentEpoch()).putLong(position.zxid());
+    out.putInt(VERSION);
     var checksum = new CRC32C();
     checksum.update(bytes, 0, out.position());
-    out.putLong(checksum.getValue());
+    out.putInt((int) checksum.getValue());
     return bytes;
   }
 }

@@ -18,7 +18,9 @@ import java.util.Properties;
  *     cluster has switched on, and reads every earlier one.
  */
 public record Build(String release, String commit, Versions links, Versions formats) {
-  private static final Versions LINKS = new Versions(8, 11);
+  /** Frames changed within versions 8 and 9, which no release has as its newest. */
+  private static final Versions LINKS = new Versions(10, 11);
+
   private static final Versions FORMATS = new Versions(6, 7);
 
   public static final Build CURRENT = current();

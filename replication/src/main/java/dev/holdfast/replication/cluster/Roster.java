@@ -3,6 +3,7 @@ package dev.holdfast.replication.cluster;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,8 +39,13 @@ public record Roster(SortedMap<NodeId, Member> members, Set<NodeId> absent) {
         .toList();
   }
 
+  /** Returns the first of {@code others} of which an operator wants something else here. */
+  public Optional<Member> firstInAnotherState(Collection<Member> others) {
+    return others.stream().filter(other -> !is(other.node(), other.state())).findFirst();
+  }
+
   private boolean is(NodeId node, Member.State state) {
     Member member = members.get(node);
-    return member != null && member.state() == state;
+    return state == (member == null ? Member.State.ACTIVE : member.state());
   }
 }

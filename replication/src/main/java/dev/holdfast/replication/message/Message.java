@@ -51,10 +51,7 @@ public sealed interface Message {
   record Load(List<ShardLoad> shards) implements Message {}
 
   /** The writes that enter at the sender for its busiest shards, for the balancer to add up. */
-  record Demand(List<ShardLoad> shards) implements Message {
-    /** The first that has this message. */
-    public static final int LINK_VERSION = 9;
-  }
+  record Demand(List<ShardLoad> shards) implements Message {}
 
   /** One line of a report of load. */
   record ShardLoad(int shard, long writesPerSecond) {}
@@ -128,9 +125,6 @@ public sealed interface Message {
    * already. With no donor, it only asks whether that is so.
    */
   record CopyFrom(@Nullable NodeId donor, Donate request) implements AboutShard {
-    /** The first that has this message, {@link Donate} and {@link CopyStatus}. */
-    public static final int LINK_VERSION = 10;
-
     @Override
     public int shard() {
       return request.shard();

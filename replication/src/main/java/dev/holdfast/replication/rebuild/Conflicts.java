@@ -5,9 +5,11 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMetadata;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,10 +26,16 @@ import java.util.stream.Stream;
 final class Conflicts {
   private final Map<NodeId, DiskReport> reports = new TreeMap<>();
   private final Map<Integer, ShardMetadata> newest = new TreeMap<>();
+  private final Map<ShardMetadata, List<NodeId>> holders = new LinkedHashMap<>();
 
   Conflicts(Collection<DiskReport> reports, Collection<ShardMetadata> newest) {
     reports.forEach(report -> this.reports.put(report.self().node(), report));
     newest.forEach(record -> this.newest.put(record.shard(), record));
+    this.reports.forEach((node, report) -> {
+      for (ShardMetadata record : report.remembered().records()) {
+        holders.computeIfAbsent(record, _ -> new ArrayList<>()).add(node);
+      }
+    });
   }
 
   /** R8: a node that was given up has reported, with a disk that some shard still counts on. */
@@ -78,16 +86,33 @@ final class Conflicts {
    * have the same voters, T3 finds the best log. If not, the higher epoch may name the wrong ones.
    */
   Optional<String> twoHistories() {
-    return reports.values().stream()
-        .flatMap(report -> report.remembered().records().stream())
+    return rememberedRecords()
         .filter(this::hasParted)
         .findFirst()
         .map(parted ->
             "shard %d has two histories, one on %s and one on %s, because nodes ran under a coordinator whose data had gone back in time. Move the data folders of one side away, and keep them"
                 .formatted(
                     parted.shard(),
-                    holdersOf(it -> it.shard() == parted.shard() && hasParted(it)),
-                    holdersOf(newestOf(parted)::equals)));
+                    rememberedRecords()
+                        .filter(it -> it.shard() == parted.shard() && hasParted(it))
+                        .flatMap(it -> holdersOf(it).stream())
+                        .sorted()
+                        .toList(),
+                    holdersOf(newestOf(parted))));
+  }
+
+  /**
+   * D7: a second history can pass the first in every number. To a voter that it leaves out, that
+   * looks like being replaced while it was away. But only old disks can have begun one.
+   */
+  Optional<String> unawareVoters(Predicate<NodeId> isVouchedFor) {
+    return rememberedRecords()
+        .filter(this::hasUnawareVoter)
+        .filter(record -> !holdersOf(newestOf(record)).stream().allMatch(isVouchedFor))
+        .findFirst()
+        .map(record ->
+            "shard %d may have two histories, one on %s and one on %s, which gives the other's copies up. If the coordinator and any of those disks were put back to old copies, move the data folders of one side away, and keep them. If not, a node was only replaced while it was away: name every node that has its latest disk with --found"
+                .formatted(record.shard(), holdersOf(record), holdersOf(newestOf(record))));
   }
 
   /**
@@ -111,37 +136,30 @@ final class Conflicts {
   private boolean hasParted(ShardMetadata record) {
     ShardMetadata latest = newestOf(record);
     return record.isOfGenerationOf(latest)
-        && (latest.mayFollow(record)
-            ? isOvertaken(record, latest)
-            : !record.voters().equals(latest.voters()));
+        && !latest.mayFollow(record)
+        && !record.voters().equals(latest.voters());
   }
 
-  /**
-   * A second history can pass the first in every number. It shows in the voters whose copies it
-   * would delete, and who never heard of that: one that has found a rollback, or most of them,
-   * which R2 rules out unless a loss was accepted.
-   */
-  private boolean isOvertaken(ShardMetadata record, ShardMetadata latest) {
+  /** Whether the newest record leaves out a voter of this one, which remembers nothing later. */
+  private boolean hasUnawareVoter(ShardMetadata record) {
+    ShardMetadata latest = newestOf(record);
     List<ReplicaId> voters = record.electorates().getLast();
-    List<DiskReport> unaware =
-        voters.stream()
-            .filter(voter -> !latest.members().contains(voter.node()))
-            .flatMap(voter -> Stream.ofNullable(reports.get(voter.node())))
-            .filter(report -> voters.contains(report.self().replica()))
-            .filter(report -> report.remembered().records().contains(record))
-            .toList();
-    return unaware.stream().anyMatch(DiskReport::hasFoundRollback)
-        || (unaware.size() > voters.size() / 2 && latest.lossEpoch() <= record.epoch());
+    return record.isOfGenerationOf(latest)
+        && holdersOf(record).stream()
+            .filter(node -> !latest.members().contains(node))
+            .map(node -> Objects.requireNonNull(reports.get(node)).self().replica())
+            .anyMatch(voters::contains);
+  }
+
+  private Stream<ShardMetadata> rememberedRecords() {
+    return holders.keySet().stream();
+  }
+
+  private List<NodeId> holdersOf(ShardMetadata record) {
+    return Objects.requireNonNull(holders.get(record));
   }
 
   private ShardMetadata newestOf(ShardMetadata record) {
     return Objects.requireNonNull(newest.get(record.shard()));
-  }
-
-  private List<NodeId> holdersOf(Predicate<ShardMetadata> which) {
-    return reports.values().stream()
-        .filter(report -> report.remembered().records().stream().anyMatch(which))
-        .map(report -> report.self().node())
-        .toList();
   }
 }

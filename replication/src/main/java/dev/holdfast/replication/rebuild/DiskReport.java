@@ -13,23 +13,16 @@ import dev.holdfast.replication.wire.Encoder;
  *
  * @param self the node, with the disk that it has now
  * @param promised the disk will never again join a generation before this one (R3)
- * @param hasFoundRollback the last coordinator that the node met had gone back, and would have
- *     taken a copy from it (D7)
  */
-public record DiskReport(
-    Member self, Generation promised, Remembered remembered, boolean hasFoundRollback) {
+public record DiskReport(Member self, Generation promised, Remembered remembered) {
   /**
    * Answers a rebuild that asks for a promise to {@code asked}. The caller must save the report's
    * promise on the disk before it sends the report.
    */
   public static DiskReport answering(
-      Generation asked,
-      Member self,
-      Generation promised,
-      FoundDisk disk,
-      boolean hasFoundRollback) {
+      Generation asked, Member self, Generation promised, FoundDisk disk) {
     boolean isNewer = asked.mayFollow(promised) && asked.floor() > disk.lastRun();
-    return new DiskReport(self, isNewer ? asked : promised, Remembered.on(disk), hasFoundRollback);
+    return new DiskReport(self, isNewer ? asked : promised, Remembered.on(disk));
   }
 
   /** The number of the newest generation that the disk has promised or run in. */
@@ -38,13 +31,12 @@ public record DiskReport(
   }
 
   public static DiskReport read(Decoder in) {
-    return new DiskReport(Member.read(in), Generation.read(in), Remembered.read(in), in.flag());
+    return new DiskReport(Member.read(in), Generation.read(in), Remembered.read(in));
   }
 
   public void write(Encoder out) {
     self.write(out);
     promised.write(out);
     remembered.write(out);
-    out.flag(hasFoundRollback);
   }
 }

@@ -104,7 +104,8 @@ public final class Rebuild {
         .barredHolders(this::isBarred)
         .or(() ->
             conflicts.replacedDisks(disk -> hasReported(disk) && !found.contains(disk.node())))
-        .or(conflicts::twoHistories);
+        .or(conflicts::twoHistories)
+        .or(() -> conflicts.unawareVoters(found::contains));
   }
 
   /**

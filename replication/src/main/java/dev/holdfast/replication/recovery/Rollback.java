@@ -1,10 +1,13 @@
 package dev.holdfast.replication.recovery;
 
 import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
@@ -60,8 +63,8 @@ public record Rollback(String evidence) {
         .map(known ->
             new Rollback(
                 ("it has forgotten what node %s last told it, and has shard %d at %s, where that"
-                        + " node has seen %s. These may be two histories,"
-                        + " so first copy that node's data folder")
+                        + " node has seen %s. These may be two histories, of which a rebuild would"
+                        + " keep the coordinator's, so first copy that node's data folder")
                     .formatted(
                         witness,
                         known.shard(),
@@ -83,23 +86,22 @@ public record Rollback(String evidence) {
         .map(shard ->
             new Rollback(
                 ("it has forgotten what node %s last told it, and has shard %d at an epoch of which"
-                        + " that node's copy holds nothing. These may be two histories, so first"
-                        + " copy that node's data folder")
+                        + " that node's copy holds nothing. These may be two histories, of which a"
+                        + " rebuild would keep the coordinator's, so first copy that node's data"
+                        + " folder")
                     .formatted(witness, shard)));
   }
 
-  /**
-   * Whether a coordinator that has gone back would take a copy from the witness, on a record that
-   * passes for news. The notice stops all nodes, so no second history can come to that later.
-   */
-  public static boolean threatensCopies(
-      NodeId witness, Collection<ShardMetadata> seen, IntFunction<ShardMetadata> fresh) {
-    return seen.stream()
-        .filter(known -> known.members().contains(witness))
-        .anyMatch(known -> {
-          ShardMetadata held = fresh.apply(known.shard());
-          return held.mayFollow(known) && !held.members().contains(witness);
-        });
+  /** Finds a bar or a drain that a coordinator has lost together with some of a node's notes. */
+  public static Optional<Rollback> findLostOrder(
+      NodeId witness, Collection<Member> seen, Roster fresh) {
+    return fresh
+        .firstInAnotherState(seen)
+        .map(known ->
+            new Rollback(
+                "it has forgotten what node %s last told it, and that %s was %s"
+                    .formatted(
+                        witness, known.node(), known.state().name().toLowerCase(Locale.ROOT))));
   }
 
   /** What happened, and what the operator must do. */

@@ -304,7 +304,7 @@ final class FollowerProgress {
       observeRecency();
       become(new Replicate(new AppendStream(replica, node, contact, this::isShardWaiting)));
       replica.flushSoon();
-    } else if (!contact.hasTriedDonor && host.speaks(node, Message.CopyFrom.LINK_VERSION)) {
+    } else if (!contact.hasTriedDonor) {
       delegate(contact);
     } else {
       beginSnapshot(contact);

@@ -175,8 +175,7 @@ final class ProgressTracker {
    */
   private Optional<NodeId> donor() {
     return byNode.sequencedKeySet().reversed().stream()
-        .filter(node -> isBusy && host.speaks(node, Message.CopyFrom.LINK_VERSION))
-        .filter(node -> hasCaughtUp(node) && !host.probation.includes(node))
+        .filter(node -> isBusy && hasCaughtUp(node) && !host.probation.includes(node))
         .filter(node -> host.capacityOf(node) >= host.capacityOf(host.self.node()))
         .flatMap(node -> Optional.ofNullable(trustedDisk(node)).stream())
         .filter(this::isInSync)

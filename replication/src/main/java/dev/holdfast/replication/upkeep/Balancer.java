@@ -176,9 +176,7 @@ public final class Balancer {
     if (host.isSelf(elected())) {
       onDemand(elected(), report);
     } else if (!report.shards().isEmpty()) {
-      // As a load it is not added up, but it opens a closed link, and the last release can read it.
-      boolean isRead = host.speaks(elected(), Message.Demand.LINK_VERSION);
-      host.send(elected(), isRead ? report : new Message.Load(report.shards()));
+      host.send(elected(), report);
     }
   }
 

@@ -74,7 +74,7 @@ class RebuildTest {
 
   @Test
   void everyNodeThatAnyDiskKnowsMustReportOrBeDeclaredLost() {
-    var knowsD = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), List.of(D)), false);
+    var knowsD = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), List.of(D)));
     var reports = List.of(knowsD, report(B));
 
     assertThat(obstacle(reports)).isEqualTo("there is no report from [c, d]");
@@ -87,7 +87,7 @@ class RebuildTest {
   @Test
   void anyDiskBarsANodeButADrainThatMayHaveBeenUndoneIsForgotten() {
     var roster = List.of(A.in(DRAINING), B.in(DRAINING), C.in(BARRED));
-    var knowing = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), roster), false);
+    var knowing = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), roster));
 
     assertThat(rebuild(knowing, report(B), report(C)).members())
         .containsExactly(A, B, C.in(BARRED));
@@ -98,8 +98,8 @@ class RebuildTest {
     var rival = new Generation(NEW.number(), 78);
     var checkpoint = new Store.Checkpoint(NEW.floor() + 1, 0);
     var hasRun = new FoundDisk(checkpoint, new TreeMap<>(), List.of(), 0, false);
-    DiskReport promised = DiskReport.answering(rival, A, NEW, FoundDisk.empty(), false);
-    DiskReport ran = DiskReport.answering(rival, B, Generation.FIRST, hasRun, false);
+    DiskReport promised = DiskReport.answering(rival, A, NEW, FoundDisk.empty());
+    DiskReport ran = DiskReport.answering(rival, B, Generation.FIRST, hasRun);
 
     for (DiskReport refusal : List.of(promised, ran)) {
       assertThat(rebuild(refusal).isPromised(rival)).isFalse();
@@ -122,7 +122,7 @@ class RebuildTest {
   @Test
   void aRosterThatHasOtherDisksForMostOfAShardStopsTheRebuild() {
     var roster = List.of(A, member("b", 8), member("c", 9), D);
-    var witness = new DiskReport(D, NEW, new Remembered(1, List.of(), roster), false);
+    var witness = new DiskReport(D, NEW, new Remembered(1, List.of(), roster));
     var reports = List.of(report(A, FIRST), report(B, FIRST), report(C, FIRST), witness);
 
     assertThat(obstacle(reports)).contains("other disks for [b, c]");
@@ -134,7 +134,7 @@ class RebuildTest {
   void foldersThatStoodInDuringAnEarlierRebuildDoNotSpeakAgainstTheVolumes() {
     var roster = List.of(A, member("b", 8), member("c", 9), D);
     long run = new Generation(1, 5).floor() + 1;
-    var witness = new DiskReport(D, NEW, new Remembered(run, List.of(), roster), false);
+    var witness = new DiskReport(D, NEW, new Remembered(run, List.of(), roster));
 
     assertThat(obstacle(List.of(report(A, FIRST), report(B, FIRST), report(C, FIRST), witness)))
         .isEmpty();
@@ -142,8 +142,7 @@ class RebuildTest {
 
   @Test
   void aBarIsLiftedOnlyForANodeThatIsNamedAndReports() {
-    var knowing =
-        new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), List.of(C.in(BARRED))), false);
+    var knowing = new DiskReport(A, NEW, new Remembered(1, List.of(FIRST), List.of(C.in(BARRED))));
     var reports = List.of(knowing, report(B), report(C));
     var found = Set.of(C.node());
 
@@ -164,7 +163,7 @@ class RebuildTest {
   }
 
   private static DiskReport report(Member self, ShardMetadata... records) {
-    return new DiskReport(self, NEW, new Remembered(1, List.of(records), List.of()), false);
+    return new DiskReport(self, NEW, new Remembered(1, List.of(records), List.of()));
   }
 
   private static List<ReplicaId> seats(Member... members) {

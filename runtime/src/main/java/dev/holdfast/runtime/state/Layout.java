@@ -168,6 +168,18 @@ public final class Layout {
     return space(first + Math.floorMod(generation, REQUEST_KEYS_END.kind() - first));
   }
 
+  /**
+   * Returns whether a key of the store lies where builds before the release of 0.1.0 kept the rows
+   * of the {@link #PREAMBLE}. They called their layout format 6 too, and nothing converts it.
+   */
+  public static boolean isOfAPreRelease(Key qualified) {
+    if (!qualified.startsWith(STATE)) {
+      return false;
+    }
+    Key key = unqualify(qualified);
+    return key.equals(PREAMBLE) || key.isIn(STATE.tag(2), STATE.tag(5));
+  }
+
   static boolean isRequestKey(Key key) {
     return key.kind() >= REQUEST_KEYS.kind() && key.kind() < REQUEST_KEYS_END.kind();
   }

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.CallTransport;
@@ -9,12 +8,9 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.ParkedEvent;
 import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Sample;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
@@ -28,18 +24,28 @@ import org.junit.jupiter.params.provider.ValueSource;
  * sample. For a new format, add its number here, and the test writes its sample.
  */
 class StoredFormatTest {
-  private static final HexFormat HEX = HexFormat.of();
+  /** Only these samples may be written anew, and only if values have changed and no encoding. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7})
+  void whatThisBuildWritesDoesNotChangeUnnoticed(int format) throws IOException {
+    Sample written = ofThisBuild(format);
+    String name = "written-in-format-" + format + ".txt";
+
+    assertThat(written.rows())
+        .as("New encodings need a new format. If only values differ, delete the sample " + name)
+        .containsExactlyElementsOf(Sample.pinned(name, () -> written).rows());
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5, 6})
   void aShardThatAnEarlierBuildStoredIsServed(int format) throws IOException {
-    List<String> sample = sample("shard-of-format-" + format + ".txt");
-    assertThat(sample.stream().map(row -> HexFormat.fromHexDigits(row, 0, 2)).distinct())
+    Sample sample = sample("shard-of-format-" + format + ".txt");
+    assertThat(sample.rows().stream().map(row -> HexFormat.fromHexDigits(row, 0, 2)).distinct())
         .as("kinds of row")
         .containsAll(format < 6 ? List.of(1, 2, 3, 4, 5, 6, 7) : List.of(8, 9, 10, 11, 12, 13, 16));
     var rig = new Rig();
     ObjectRequest keyed = keyedRequest(rig);
-    load(rig, sample);
+    sample.loadInto(rig);
     rig.service = call -> call.answer(200, "ok");
     rig.takeOver(rig.b);
     rig.passMillis(60_000);
@@ -60,7 +66,7 @@ class StoredFormatTest {
   @ValueSource(ints = {1, 2, 5, 6})
   void aStoredPlainTimerGuardsItsObjectsStoredCalls(int format) throws IOException {
     var rig = new Rig();
-    load(rig, sample("shard-of-format-" + format + ".txt"));
+    sample("shard-of-format-" + format + ".txt").loadInto(rig);
 
     takeOverInAnOutage(rig);
 
@@ -70,7 +76,7 @@ class StoredFormatTest {
   @Test
   void storedTimersThatAreWaitingFireAfterTheirCallsAnswer() throws IOException {
     var rig = new Rig();
-    load(rig, sample("shard-of-format-6.txt"));
+    sample("shard-of-format-6.txt").loadInto(rig);
 
     takeOverInAnOutage(rig);
 
@@ -80,7 +86,7 @@ class StoredFormatTest {
   @Test
   void workOfFormatFiveKeepsItsKeysItsDoubtsAndItsOrder() throws IOException {
     var rig = new Rig();
-    load(rig, sample("work-of-format-5.txt"));
+    sample("work-of-format-5.txt").loadInto(rig);
     var keys = new TreeMap<String, String>();
     rig.takeOver(rig.b);
     rig.retry("garbled");
@@ -110,7 +116,7 @@ class StoredFormatTest {
   void messagesOfFormatFiveArriveOnceAndAheadOfNewOnes() throws IOException {
     var rig = new Rig();
     rig.takeOver(rig.b);
-    load(rig, sample("messages-of-format-5.txt"));
+    sample("messages-of-format-5.txt").loadInto(rig);
     assertThat(rig.store.count(Index.START.tag(5))).isEqualTo(8);
 
     rig.beginTakeOver(rig.a);
@@ -142,25 +148,13 @@ class StoredFormatTest {
     rig.passMillis(5000);
   }
 
-  private static void load(Rig rig, List<String> sample) {
-    for (String row : sample) {
-      String[] parts = row.split(":", -1);
-      rig.store.put(HEX.parseHex(parts[0]), HEX.parseHex(parts[1]));
-    }
+  private static Sample sample(String name) throws IOException {
+    return Sample.pinned(name, () -> ofThisBuild(Integer.MAX_VALUE));
   }
 
-  private static List<String> sample(String name) throws IOException {
-    try (InputStream pinned = StoredFormatTest.class.getResourceAsStream(name)) {
-      if (pinned == null) {
-        Path written = Files.write(Path.of("target", name), rowsOfThisBuild());
-        throw new AssertionError("Move " + written + " to this test's resources");
-      }
-      return new String(pinned.readAllBytes(), UTF_8).lines().toList();
-    }
-  }
-
-  private static List<String> rowsOfThisBuild() {
+  private static Sample ofThisBuild(int format) {
     var rig = new Rig();
+    rig.format = format;
     rig.a.send(keyedRequest(rig));
     rig.poison.addAll(List.of("bad", "bad=ok"));
     rig.service = call -> call.answer(200, "ok");
@@ -193,13 +187,7 @@ class StoredFormatTest {
         });
     rig.passMillis(100);
 
-    var rows = new ArrayList<String>();
-    rig.store.scan(
-        0,
-        Layout.HEAD.bytes(),
-        Layout.END.bytes(),
-        (key, value) -> rows.add(HEX.formatHex(key) + ":" + HEX.formatHex(value)));
-    return rows;
+    return Sample.of(rig);
   }
 
   /** A rig numbers its requests' paths, so this must be its first. */

@@ -5,6 +5,7 @@ import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.shard.SealedShard;
 import dev.holdfast.runtime.shard.Shards;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.server.loop.Loop;
 import java.util.List;
@@ -123,6 +124,14 @@ public final class Imports {
     if (changes.length > Ownership.ENTRY_BYTES_MAX) {
       throw new MalformedException("more than an entry may hold");
     }
-    Puts.forEach(changes, (_, _) -> {});
+    Puts.forEach(
+        changes,
+        (key, _) -> {
+          if (Layout.isOfAPreRelease(key)) {
+            throw new MalformedException(
+                "rows of a build that called itself 0.1.0 before that was released, which only that"
+                    + " build reads");
+          }
+        });
   }
 }

@@ -49,7 +49,6 @@ public final class DataFolder implements AutoCloseable {
   private static final String RUN_NOTE = "last-run";
   private static final String SET_ASIDE = "set-aside";
   private static final int IDENTITY_BYTES_MAX = 4096;
-  private static final int FIRST_FORMAT_WITH_ROLLBACK_NOTE = 7;
   private static final long ROOMY_BYTES = 4L << 30;
 
   private final Path folder;
@@ -191,26 +190,6 @@ public final class DataFolder implements AutoCloseable {
     runNote.write(new Encoder().number(run).toBytes());
   }
 
-  /**
-   * D7: notes for a rebuild, until the next run, that the node has found the coordinator behind.
-   */
-  public void noteRollback() throws IOException {
-    if (format >= FIRST_FORMAT_WITH_ROLLBACK_NOTE) {
-      runNote.write(new Encoder().number(runNote().run()).flag(true).toBytes());
-    }
-  }
-
-  public boolean hasFoundRollback() throws IOException {
-    return runNote
-        .read()
-        .map(Decoder::new)
-        .filter(in -> {
-          var _ = in.number();
-          return in.hasMore() && in.flag();
-        })
-        .isPresent();
-  }
-
   /** What the folder held. It is handed over once, since its log is soon written over. */
   public FoundDisk takeFound() {
     FoundDisk taken = found;
@@ -219,6 +198,15 @@ public final class DataFolder implements AutoCloseable {
     }
     found = null;
     return taken;
+  }
+
+  /** Refuses rows that this build would misread. It blocks, and changes nothing. */
+  public void requireReleasedLayout(FoundDisk found) throws FolderRefusedException {
+    if (format == PreReleaseRows.FORMAT && PreReleaseRows.areOn(found, store)) {
+      throw new FolderRefusedException(
+          "the data folder %s was written by a build that called itself 0.1.0 before that was released, and no release reads its rows. They are unchanged: start that build on it again"
+              .formatted(folder));
+    }
   }
 
   /**

@@ -150,7 +150,9 @@ final class Assembly {
     var mark =
         MappedMarkFile.open(
             config.runFolder(), cluster, new ReplicaId(config.name(), folder.disk()));
-    FoundDisk read = folder.reapply(folder.takeFound());
+    FoundDisk unapplied = folder.takeFound();
+    folder.requireReleasedLayout(unapplied);
+    FoundDisk read = folder.reapply(unapplied);
     boolean isOldCopy = isOldCopy(folder, read, membership);
     FoundDisk found = isOldCopy ? read.rolledBack() : read;
     // D9. An old copy keeps its old note, so that it is known again if this run saves no verdict.
@@ -282,6 +284,7 @@ final class Assembly {
   }
 
   private Applicant applicant(long disk, FoundDisk found, long markedRun) {
+    Remembered remembered = Remembered.on(found);
     return new Applicant(
         config.name(),
         config.zone(),
@@ -291,8 +294,9 @@ final class Assembly {
         markedRun,
         config.addresses(),
         found.shardsHeld(),
-        Remembered.on(found).records(),
-        found.shardsBehindTheirRecords());
+        remembered.records(),
+        found.shardsBehindTheirRecords(),
+        remembered.members());
   }
 
   private RuntimePorts runtimePorts() {

@@ -29,7 +29,7 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
     if (cluster.isEmpty()) {
       log.warn("Telling a rebuild of the coordinator that {} holds no data", config.data());
       var nothing = Remembered.on(FoundDisk.empty());
-      var disk = new DiskReport(self(ReplicaId.NO_DISK), asked, nothing, false);
+      var disk = new DiskReport(self(ReplicaId.NO_DISK), asked, nothing);
       return new NodeReport(disk, config.addresses(), null, SchemaHistory.EMPTY, List.of());
     }
     // The folder's lock shows that no earlier run is still at work on it.
@@ -37,12 +37,7 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
         DataFolder.open(
             config.data(), cluster.get(), config.name(), Runnable::run, Assembly::diskFailed)) {
       var disk =
-          DiskReport.answering(
-              asked,
-              self(folder.disk()),
-              folder.promised(),
-              folder.takeFound(),
-              folder.hasFoundRollback());
+          DiskReport.answering(asked, self(folder.disk()), folder.promised(), folder.takeFound());
       folder.promise(disk.promised());
       log.info(
           "Telling a rebuild of the coordinator of {} shards, with a promise to generation {}",

@@ -12,14 +12,18 @@ import dev.holdfast.host.folder.Folders;
 import dev.holdfast.host.release.Build;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.replication.recovery.LogRecord;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,22 +53,30 @@ class DataFolderTest {
     assertSameDisk();
   }
 
-  @Test
-  void aRollbackIsNotedUntilTheNextRunOnceTheFormatAllowsIt() throws IOException {
-    try (var folder = DataFolder.open(data, Run.CLUSTER, Run.NODE, Runnable::run, _ -> {})) {
-      folder.noteRun(5);
-      folder.noteRollback();
-      assertThat(folder.hasFoundRollback()).isFalse();
+  /** The keys are those of one object's life, before the release of format 6 and in it. */
+  @ParameterizedTest(name = "only in the log: {0}")
+  @ValueSource(booleans = {false, true})
+  void rowsFromBeforeTheReleaseOfFormatSixAreRefused(boolean isOnlyLogged) throws IOException {
+    saveAndJudge("088f2b6ca319587b38057468696e6701780000", isOnlyLogged, 2);
 
-      folder.raiseFormat(7);
-      folder.noteRollback();
+    assertThatThrownBy(() -> saveAndJudge("088f2b6ca319587b38057468696e67017800", isOnlyLogged, 3))
+        .isInstanceOf(FolderRefusedException.class)
+        .hasMessageContaining("0.1.0 before that was released");
+  }
+
+  private void saveAndJudge(String key, boolean isOnlyLogged, long number) throws IOException {
+    Changes put = new Changes().put(HexFormat.of().parseHex(key), VALUE);
+    try (var run = new Run(data, number)) {
+      if (!isOnlyLogged) {
+        run.apply(3, put, 10 + number);
+      }
+      run.checkpoint();
+      if (isOnlyLogged) {
+        run.write(new LogRecord.Appended(3, 10, List.of(new Entry(1, put.toBytes()))).encode());
+      }
     }
-
     try (var folder = DataFolder.open(data, Run.CLUSTER, Run.NODE, Runnable::run, _ -> {})) {
-      assertThat(folder.hasFoundRollback()).isTrue();
-      assertThat(folder.runNote().run()).isEqualTo(5);
-      folder.noteRun(6);
-      assertThat(folder.hasFoundRollback()).isFalse();
+      folder.requireReleasedLayout(folder.takeFound());
     }
   }
 

@@ -20,7 +20,6 @@ public final class DataFolder {
   private StoreContents flushed = new StoreContents();
   private long flushedWrites;
   private long notedRun;
-  private boolean hasFoundRollback;
   private long receipt;
   private Generation receiptFrom = Generation.FIRST;
   private boolean unlucky;
@@ -49,15 +48,6 @@ public final class DataFolder {
 
   public void noteRun(long run) {
     notedRun = run;
-    hasFoundRollback = false;
-  }
-
-  public void noteRollback() {
-    hasFoundRollback = true;
-  }
-
-  public boolean hasFoundRollback() {
-    return hasFoundRollback;
   }
 
   /** D7: how many notes of the node's progress this generation is known to have taken. */
@@ -139,7 +129,6 @@ public final class DataFolder {
     var image = new DataFolder(id);
     image.promised = promised;
     image.notedRun = notedRun;
-    image.hasFoundRollback = hasFoundRollback;
     image.keepReceipt(receiptFrom, receipt);
     image.flushed = flushed.copy();
     image.unflushed.addAll(unflushed);

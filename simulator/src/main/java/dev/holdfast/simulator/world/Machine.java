@@ -114,9 +114,7 @@ public final class Machine {
       return Optional.empty();
     }
     var self = new Member(replica(), zone, Member.State.ACTIVE);
-    var report =
-        DiskReport.answering(
-            asked, self, folder().promised(), folder().open(), folder().hasFoundRollback());
+    var report = DiskReport.answering(asked, self, folder().promised(), folder().open());
     folder().promise(report.promised());
     return Optional.of(report);
   }
@@ -127,7 +125,7 @@ public final class Machine {
       tell("refuses a coordinator that has been replaced");
       kill();
     } else if (coordinator.isFoundRolledBack(
-        id, found, folder().receipt(coordinator.generation()), folder()::noteRollback)) {
+        id, found, folder().receipt(coordinator.generation()))) {
       tell("refuses a coordinator that has been rolled back");
       kill();
       cluster.machines().stream().filter(Machine::hasJoined).forEach(Machine::kill);
