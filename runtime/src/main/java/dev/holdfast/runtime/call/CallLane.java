@@ -244,12 +244,13 @@ final class CallLane implements Runner, Guarded {
     if (stored.sizeBytes() > BYTES_MAX) {
       throw new IllegalArgumentException("a call may take at most " + BYTES_MAX + " bytes");
     }
-    turn.state().beginChange();
-    // After an outage, a new hold would expire long before the backlog had been sent.
-    outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored.encode());
-    lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
-    doubts.onMade();
-    turn.state().endChange();
+    turn.state()
+        .runEngine(() -> {
+          // After an outage, a new hold would expire long before the backlog had been sent.
+          outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored.encode());
+          lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
+          doubts.onMade();
+        });
     if (handlePrefix == null) {
       String destination = caller.name().destination();
       handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.ownership());
@@ -297,7 +298,7 @@ final class CallLane implements Runner, Guarded {
       }
     }
     // After the handler, which has usually cancelled the timer that would otherwise be freed.
-    end(call);
+    turn.state().runEngine(() -> end(call));
   }
 
   /** Ends an unanswered call at its author's wish. */
@@ -306,11 +307,9 @@ final class CallLane implements Runner, Guarded {
       return Cancellation.TOO_LATE;
     }
     boolean mayHaveRun = awaits(call) || mayHaveRunBefore(call);
-    turn.state().beginChange();
     outbox.forgetAdded(call.number());
     end(call);
     turn.emit(call::withdraw);
-    turn.state().endChange();
     return mayHaveRun ? Cancellation.MAY_HAVE_TAKEN_EFFECT : Cancellation.NO_EFFECT;
   }
 

@@ -61,7 +61,7 @@ public final class ShardCalls implements Runner.Factory {
     CallLane get() {
       turn.state().requireWritable();
       if (lane == null) {
-        lane = CallLane.of(turn, name.text());
+        lane = turn.state().callEngine(() -> CallLane.of(turn, name.text()));
       }
       return lane;
     }
@@ -105,6 +105,10 @@ public final class ShardCalls implements Runner.Factory {
     CallId id =
         CallId.of(handle, turn.address())
             .orElseThrow(() -> new IllegalArgumentException("not a call: " + handle.id()));
+    return turn.state().callEngine(() -> cancel(turn, id));
+  }
+
+  private static Cancellation cancel(Turn turn, CallId id) {
     for (CallLane lane : ObjectQueues.of(turn).runners(CallLane.class)) {
       PendingCall call = lane.findUnanswered(id.number());
       if (call != null && call.stored().series() == id.series()) {

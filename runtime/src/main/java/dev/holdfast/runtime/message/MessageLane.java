@@ -73,15 +73,19 @@ final class MessageLane implements Runner {
   /** Adds a message from the object whose turn it is, and returns its number. */
   static ItemNumber send(
       Turn turn, ObjectAddress to, Envelope.Kind kind, String handler, byte[] payload) {
-    turn.state().beginChange();
-    var queues = ObjectQueues.of(turn);
-    var lane = (MessageLane) queues.runnerOf(queues.books().lane(Lane.Kind.MESSAGES, ""));
-    ItemNumber number = queues.nextNumber();
-    var message = new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace());
-    lane.outbox.add(new Outgoing(message, ItemNumber.NONE, false, false), Outgoing.encode(message));
-    lane.brake.onSent(message);
-    turn.state().endChange();
-    return number;
+    turn.state().requireWritable();
+    return turn.state()
+        .callEngine(() -> {
+          var queues = ObjectQueues.of(turn);
+          var lane = (MessageLane) queues.runnerOf(queues.books().lane(Lane.Kind.MESSAGES, ""));
+          ItemNumber number = queues.nextNumber();
+          var message =
+              new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace());
+          lane.outbox.add(
+              new Outgoing(message, ItemNumber.NONE, false, false), Outgoing.encode(message));
+          lane.brake.onSent(message);
+          return number;
+        });
   }
 
   /** Returns whether the object whose turn it is must take no message for now. */

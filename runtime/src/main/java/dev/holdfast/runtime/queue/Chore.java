@@ -13,7 +13,7 @@ public interface Chore extends Event {
   @Override
   default void failed(Turn turn, ApplicationException failure) {
     // An interrupt that was meant for a handler may have come late. Anything else throws again,
-    // and stops the node.
+    // and suspends the object.
     run(turn);
   }
 

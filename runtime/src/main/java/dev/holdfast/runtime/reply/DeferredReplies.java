@@ -96,10 +96,11 @@ public final class DeferredReplies {
 
   private Row settle(Turn turn, String id, Response response) {
     var row = new Row(true, 0, response);
-    turn.state().beginChange();
-    save(turn, id, row);
-    turn.emit(notifier.announcement(new ReplyId(turn.address(), id), response));
-    turn.state().endChange();
+    turn.state()
+        .runEngine(() -> {
+          save(turn, id, row);
+          turn.emit(notifier.announcement(new ReplyId(turn.address(), id), response));
+        });
     return row;
   }
 

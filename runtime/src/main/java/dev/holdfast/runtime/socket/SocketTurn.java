@@ -94,10 +94,11 @@ final class SocketTurn implements Participant {
     if (!rows.isOpen(socket)) {
       return false;
     }
-    turn.state().beginChange();
-    rows.setOpen(socket, false);
-    ShardTimers.family(turn, family()).set(socket.toSocket().id(), Duration.ZERO, List.of());
-    turn.state().endChange();
+    turn.state()
+        .runEngine(() -> {
+          rows.setOpen(socket, false);
+          ShardTimers.family(turn, family()).set(socket.toSocket().id(), Duration.ZERO, List.of());
+        });
     return true;
   }
 

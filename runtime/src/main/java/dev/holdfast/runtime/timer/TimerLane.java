@@ -147,31 +147,22 @@ final class TimerLane implements Runner, Guarded.Listener {
     if (named != null && !named.calls().isEmpty()) {
       queues.onTimeOutSet(dueMillis - turn.wallMillis());
     }
-    turn.state().beginChange();
     if (old != null) {
       remove(old);
     }
     schedule.add(new Schedule.Entry(name, dueMillis, 0, guards.encode()));
-    turn.state().endChange();
   }
 
   void cancel(Key name) {
     Schedule.Entry timer = schedule.find(name);
     if (timer != null) {
-      turn.state().beginChange();
       remove(timer);
-      turn.state().endChange();
     }
   }
 
   /** A2: the only way to a timer's handler. */
   void fireOrBlock(Schedule.Entry timer) {
-    schedule.remove(timer);
-    Guards guards = Guards.of(timer);
-    for (Guarded calls : queues.runners(Guarded.class)) {
-      guards.perhapsUnfinished(calls).forEach(calls::doubtIfUnfinished);
-    }
-    if (!blocked.addIfInDoubt(retries.asPromised(timer))) {
+    if (turn.state().callEngine(() -> takeUnlessInDoubt(timer))) {
       var id = TimerId.of(timer.name());
       queues.setCleaningUp(true);
       turn.instance().handler(TimerFamily.Handler.class, id.family()).body().accept(id.name());
@@ -218,6 +209,15 @@ final class TimerLane implements Runner, Guarded.Listener {
   private long restsUntil(long nowMillis) {
     long millis = lane.get(Lane.Figure.RESTS_UNTIL_MILLIS);
     return millis > nowMillis + ShardTimers.REST_MILLIS_MAX ? 0 : millis;
+  }
+
+  private boolean takeUnlessInDoubt(Schedule.Entry timer) {
+    schedule.remove(timer);
+    Guards guards = Guards.of(timer);
+    for (Guarded calls : queues.runners(Guarded.class)) {
+      guards.perhapsUnfinished(calls).forEach(calls::doubtIfUnfinished);
+    }
+    return !blocked.addIfInDoubt(retries.asPromised(timer));
   }
 
   private void readDue() {

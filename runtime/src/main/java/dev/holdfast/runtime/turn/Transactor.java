@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.turn;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.codec.SchemaConflictException;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.Guard;
@@ -56,14 +57,7 @@ final class Transactor {
     try {
       writtenBytes = Guard.call(() -> apply(letter.event, action));
     } catch (ApplicationException failure) {
-      try {
-        return recover(letter, failure);
-      } catch (IllegalStateException again) {
-        if (turn.state().hasOverflowed()) {
-          throw turn.state().fail(again); // It would stop each next owner too.
-        }
-        throw again;
-      }
+      return recover(letter, failure);
     }
     return commit(letter, writtenBytes, false);
   }
@@ -81,15 +75,26 @@ final class Transactor {
       return Result.SAVED_COPIES;
     }
     report(failure);
-    turn.undo();
-    SchemaConflictException conflict = turn.state().conflict();
-    if (conflict == null) {
-      letter.event.failed(turn, failure);
-    } else {
-      turn.emit(() -> host.waitingObjects().add(turn.address(), conflict));
-      letter.event.awaitAnotherJar(turn, failure);
+    return commit(letter, replaceTurnOf(letter.event, failure), true);
+  }
+
+  /** None of the application's code runs here, and what fails would fail at each next owner too. */
+  private int replaceTurnOf(Event event, ApplicationException failure) {
+    try {
+      turn.undo();
+      SchemaConflictException conflict = turn.state().conflict();
+      if (conflict == null) {
+        event.failed(turn, failure);
+      } else {
+        turn.emit(() -> host.waitingObjects().add(turn.address(), conflict));
+        event.awaitAnotherJar(turn, failure);
+      }
+      return prepare();
+    } catch (Invariant.Violation violation) {
+      throw violation;
+    } catch (RuntimeException again) {
+      throw turn.state().fail(again);
     }
-    return commit(letter, prepare(), true);
   }
 
   /** If the turn had no room for its {@link RetiredCopies}, saves some in its place. */
@@ -131,7 +136,7 @@ final class Transactor {
 
   /** Does all of a commit that can fail, and returns the most that it will add to the section. */
   private int prepare() {
-    turn.beforeCommit();
+    turn.state().runEngine(turn::beforeCommit);
     return turn.state().prepareCommit();
   }
 
