@@ -96,7 +96,7 @@ public final class ShardEngine {
             new Companions(),
             this::retryParked);
     parked = new ParkedEvents(objects, head, new AllKeepers());
-    keys = new RequestKeys(objects, head, node.keyAges());
+    keys = new RequestKeys(objects, head, node.keyAges(), node.refusalRoom());
     replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
     sockets =
         new ShardSockets(

@@ -28,6 +28,7 @@ import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.reply.ReplyNotifier;
 import dev.holdfast.runtime.reply.ReplyWaiters;
 import dev.holdfast.runtime.request.KeyAges;
+import dev.holdfast.runtime.request.RefusalRoom;
 import dev.holdfast.runtime.socket.SocketSessions;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.Activations;
@@ -62,6 +63,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final RuntimePorts ports;
   private final Activations activations;
   private final KeyAges keyAges = new KeyAges();
+  private final RefusalRoom refusalRoom;
   private final Forwarder forwarder;
   private final Dispatchers dispatchers;
   private final ReplyWaiters replyWaiters;
@@ -92,6 +94,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     activations = new Activations(limits);
+    refusalRoom = new RefusalRoom(limits.keyLifeNanos(), ports.clock().nanos());
     messages = new NodeMessages(limits, ports.clock().nanos());
     forwarder = new Forwarder(self, map, network, this, ports, limits);
     socketSessions = new SocketSessions(self.node(), map, forwarder, network, ports, limits);
@@ -174,6 +177,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   public void tick() {
     long now = ports.clock().nanos();
     forwarder.tick(now);
+    refusalRoom.tick(now);
     replyWaiters.tick(now);
     replyNotifier.tick(now);
     socketSessions.tick(now);
@@ -345,6 +349,11 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   /** Returns the objects that are in memory. */
   public Activations activations() {
     return activations;
+  }
+
+  /** Returns the room for the answers of requests that change nothing. */
+  public RefusalRoom refusalRoom() {
+    return refusalRoom;
   }
 
   KeyAges keyAges() {

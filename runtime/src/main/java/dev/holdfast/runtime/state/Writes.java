@@ -63,6 +63,10 @@ final class Writes {
     return rows.isEmpty() && logged.isEmpty() && cleared.isEmpty();
   }
 
+  long sizeBytes() {
+    return section.headerBytes() + bytes;
+  }
+
   /** Returns a view of the single writes from {@code from} up to but not {@code to}. */
   SortedMap<Key, byte @Nullable []> between(Key from, Key to) {
     return rows.sorted().subMap(from, to);
@@ -187,7 +191,7 @@ final class Writes {
    * @throws IllegalStateException if no entry has room for them
    */
   int requireFit(int moreBytes) {
-    long total = section.headerBytes() + bytes + moreBytes;
+    long total = sizeBytes() + moreBytes;
     if (total > Ownership.ENTRY_BYTES_MAX) {
       throw tooLarge(total);
     }

@@ -2,7 +2,6 @@ package dev.holdfast.runtime.containment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.api.Reply;
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
@@ -103,17 +102,6 @@ class UncontainedTest {
     assertThat(linesWhileSpinning).hasSizeGreaterThanOrEqualTo(spinners);
     assertThat(rig.diary("innocent")).as("once they have ended").containsExactly("quick");
     return linesWhileSpinning.contains("quick");
-  }
-
-  @Test
-  void whatTheRefusalsOfOneStrangerTakeOnDiskIsBounded() {
-    ObjectRequest refused = rig.post("x", _ -> Reply.notFound("a".repeat(2000)));
-    int requests = 10_000;
-    for (int i = 0; i < requests; i++) {
-      rig.a.send(refused.withKey("key" + i, true));
-    }
-
-    expectBug(rig.store.countRequestKeys() >= requests, "a-stranger-fills-the-disk");
   }
 
   /** A real overflow could strike a class of the JDK's, which the other tests need. */

@@ -85,7 +85,7 @@ public final class Headroom {
   }
 
   /** What is free beyond the room that the log and the store may need. Any thread may ask. */
-  long spareBytes() {
+  public long spareBytes() {
     return freeBytes.getAsLong() - wantedBytes();
   }
 
