@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 
@@ -18,10 +19,16 @@ final class ClientPort extends ChannelInboundHandlerAdapter {
   /** More than on the members' ports, since all nodes connect at once after an election. */
   static final int UNDER_WAY_MAX = 512;
 
-  private final UnderWay<Channel> underWay = new UnderWay<>(UNDER_WAY_MAX, Channel::close);
+  private final UnderWay<Channel> underWay;
+  private final Acquaintances known;
 
-  static void installIn(NettyServerCnxnFactory factory) {
-    var port = new ClientPort();
+  private ClientPort(Acquaintances known) {
+    this.known = known;
+    underWay = new UnderWay<>(UNDER_WAY_MAX, known, Channel::close);
+  }
+
+  static void installIn(NettyServerCnxnFactory factory, Acquaintances known) {
+    var port = new ClientPort(known);
     var bootstrap = (ServerBootstrap) Internals.read(factory, "bootstrap");
     bootstrap.handler(
         new ChannelInboundHandlerAdapter() {
@@ -36,12 +43,18 @@ final class ClientPort extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     Channel channel = context.channel();
-    underWay.enter(channel, ((InetSocketAddress) channel.remoteAddress()).getAddress());
+    InetAddress from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    underWay.enter(channel, from);
     channel
         .pipeline()
         .get(SslHandler.class)
         .handshakeFuture()
-        .addListener(_ -> underWay.leave(channel));
+        .addListener(handshake -> {
+          underWay.leave(channel);
+          if (handshake.isSuccess()) {
+            known.add(from);
+          }
+        });
     context.fireChannelActive();
   }
 }

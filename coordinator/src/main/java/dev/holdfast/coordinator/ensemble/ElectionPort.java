@@ -11,10 +11,10 @@ final class ElectionPort extends QuorumCnxManager {
   /** ZooKeeper's default. */
   private static final int DIALLING_THREADS = 20;
 
-  private final Handshakes handshakes = new Handshakes();
+  private final Handshakes handshakes;
   private final Object oneAtATime = new Object();
 
-  ElectionPort(QuorumPeer peer) {
+  ElectionPort(QuorumPeer peer, Acquaintances known) {
     super(
         peer,
         peer.getMyId(),
@@ -25,6 +25,7 @@ final class ElectionPort extends QuorumCnxManager {
         peer.getQuorumListenOnAllIPs(),
         DIALLING_THREADS,
         /* quorumSaslAuthEnabled= */ false);
+    handshakes = new Handshakes(known);
   }
 
   @Override

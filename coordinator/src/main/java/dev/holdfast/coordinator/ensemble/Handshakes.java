@@ -24,8 +24,13 @@ final class Handshakes {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
 
-  private final UnderWay<FutureTask<Void>> underWay =
-      new UnderWay<>(UNDER_WAY_MAX, it -> it.cancel(true));
+  private final Acquaintances known;
+  private final UnderWay<FutureTask<Void>> underWay;
+
+  Handshakes(Acquaintances known) {
+    this.known = known;
+    underWay = new UnderWay<>(UNDER_WAY_MAX, known, it -> it.cancel(true));
+  }
 
   /**
    * Returns at once. {@code onMember} runs on another thread, and otherwise the socket is closed.
@@ -43,6 +48,7 @@ final class Handshakes {
     underWay.enter(handshake, accepted.getInetAddress());
     Thread.startVirtualThread(() -> {
       if (succeeds(handshake)) {
+        known.add(accepted.getInetAddress());
         onMember.accept(accepted);
       } else {
         close(accepted);

@@ -29,6 +29,7 @@ final class MarkingPeer extends QuorumPeer {
   private final MemberData copy;
   private final PositionMark mark;
   private final MarkingLog log;
+  private final Acquaintances known;
   private Activity activity = new Activity();
 
   /** Sets what ZooKeeper keeps for a whole process. It must run before a server is made. */
@@ -48,6 +49,7 @@ final class MarkingPeer extends QuorumPeer {
   MarkingPeer(MemberConfig config, MemberData copy, PositionMark mark) throws IOException {
     this.copy = copy;
     this.mark = mark;
+    known = Acquaintances.of(config.ensemble());
     log = new MarkingLog(copy, mark);
     setTxnFactory(log);
     setZKDatabase(new ZKDatabase(log));
@@ -85,7 +87,7 @@ final class MarkingPeer extends QuorumPeer {
 
   @Override
   public QuorumCnxManager createCnxnManager() {
-    return isSslQuorum() ? new ElectionPort(this) : super.createCnxnManager();
+    return isSslQuorum() ? new ElectionPort(this, known) : super.createCnxnManager();
   }
 
   @Override
@@ -99,7 +101,7 @@ final class MarkingPeer extends QuorumPeer {
   protected Leader makeLeader(FileTxnSnapLog logFactory) throws IOException, X509Exception {
     Leader made = super.makeLeader(logFactory);
     if (isSslQuorum()) {
-      QuorumPort.installIn(made);
+      QuorumPort.installIn(made, known);
     }
     return made;
   }
@@ -170,12 +172,12 @@ final class MarkingPeer extends QuorumPeer {
   }
 
   /** Only ZooKeeper's Netty server speaks TLS, and only this property can ask for it. */
-  private static ServerCnxnFactory secureFactory() throws IOException {
+  private ServerCnxnFactory secureFactory() throws IOException {
     System.setProperty(
         ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
     try {
       var factory = (NettyServerCnxnFactory) ServerCnxnFactory.createFactory();
-      ClientPort.installIn(factory);
+      ClientPort.installIn(factory, known);
       return factory;
     } finally {
       System.clearProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY);

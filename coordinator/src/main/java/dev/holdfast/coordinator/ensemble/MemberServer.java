@@ -39,11 +39,13 @@ final class MemberServer implements AutoCloseable {
 
   private final ServerSocket listener;
   private final Pages pages;
-  private final Handshakes handshakes = new Handshakes();
+  private final Handshakes handshakes;
   private final Set<Thread> serving = new HashSet<>();
   private final Thread accepting;
 
-  MemberServer(InetSocketAddress address, Security security, Pages pages) throws IOException {
+  MemberServer(InetSocketAddress address, Security security, Acquaintances known, Pages pages)
+      throws IOException {
+    handshakes = new Handshakes(known);
     this.pages = pages;
     listener = security instanceof Security.On on ? forMembers(on) : new ServerSocket();
     try {

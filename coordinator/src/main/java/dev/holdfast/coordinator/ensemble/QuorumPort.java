@@ -17,23 +17,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuorumPort extends ServerSocket {
   private final ServerSocket listener;
-  private final Handshakes handshakes = new Handshakes();
+  private final Handshakes handshakes;
 
   /** Each of these is a member's, and the leader takes them as they come. */
   private final Queue<Socket> members = new ArrayDeque<>();
 
   private @Nullable IOException failure;
 
-  private QuorumPort(ServerSocket listener) throws IOException {
+  private QuorumPort(ServerSocket listener, Acquaintances known) throws IOException {
+    handshakes = new Handshakes(known);
     this.listener = listener;
   }
 
   /** Puts one in front of each listener of a new leader. */
   @SuppressWarnings("unchecked")
-  static void installIn(Leader leader) throws IOException {
+  static void installIn(Leader leader, Acquaintances known) throws IOException {
     var listeners = (List<ServerSocket>) Internals.read(leader, "serverSockets");
     for (int i = 0; i < listeners.size(); i++) {
-      var port = new QuorumPort(listeners.get(i));
+      var port = new QuorumPort(listeners.get(i), known);
       listeners.set(i, port);
       Thread.ofPlatform().name("quorum-port").daemon().start(port::listen);
     }

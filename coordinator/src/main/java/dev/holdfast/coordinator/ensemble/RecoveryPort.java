@@ -45,7 +45,11 @@ final class RecoveryPort implements AutoCloseable {
     this.activity = activity;
     try {
       server =
-          new MemberServer(ensemble.resolve(config.id(), Port.RECOVERY), security, this::answer);
+          new MemberServer(
+              ensemble.resolve(config.id(), Port.RECOVERY),
+              security,
+              Acquaintances.of(ensemble),
+              this::answer);
     } catch (BindException e) {
       String address = ensemble.authority(config.id(), Port.RECOVERY);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);

@@ -9,10 +9,12 @@ import java.util.function.Consumer;
 
 /**
  * The unfinished handshakes of one port. At the bound, the address that has most gives up its
- * oldest, so a flood pushes out its own and not a member's. Any thread may use it.
+ * oldest, so a flood pushes out its own and not a member's. Half of the places are safe for {@link
+ * Acquaintances}, however many addresses a flood has. Any thread may use it.
  */
 final class UnderWay<T> {
   private final int max;
+  private final Acquaintances known;
   private final Consumer<T> abort;
 
   /** The oldest first. */
@@ -20,7 +22,8 @@ final class UnderWay<T> {
 
   private final Map<InetAddress, Integer> counts = new HashMap<>();
 
-  UnderWay(int max, Consumer<T> abort) {
+  UnderWay(int max, Acquaintances known, Consumer<T> abort) {
+    this.known = known;
     this.max = max;
     this.abort = abort;
   }
@@ -43,9 +46,14 @@ final class UnderWay<T> {
   }
 
   private T oldestOfTheBusiest() {
-    Integer most = Collections.max(counts.values());
+    var liable = new HashMap<>(counts);
+    liable.keySet().removeIf(known::contains);
+    if (2 * liable.values().stream().mapToInt(it -> it).sum() < max) {
+      liable.putAll(counts);
+    }
+    Integer most = Collections.max(liable.values());
     return handshakes.entrySet().stream()
-        .filter(it -> most.equals(counts.get(it.getValue())))
+        .filter(it -> most.equals(liable.get(it.getValue())))
         .findFirst()
         .orElseThrow()
         .getKey();

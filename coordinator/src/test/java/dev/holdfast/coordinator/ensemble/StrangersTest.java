@@ -115,7 +115,7 @@ class StrangersTest {
         var stranger = new Socket(InetAddress.getLoopbackAddress(), listener.getLocalPort())) {
       listener.setNeedClientAuth(true);
       var admitted = new CompletableFuture<Socket>();
-      new Handshakes().begin(listener.accept(), admitted::complete);
+      new Handshakes(new Acquaintances()).begin(listener.accept(), admitted::complete);
       stranger.getOutputStream().write(CANCEL_AND_CLOSE);
       stranger.getInputStream().readAllBytes();
 

@@ -10,7 +10,30 @@ import org.junit.jupiter.api.Test;
 
 class UnderWayTest {
   private final List<String> aborted = new ArrayList<>();
-  private final UnderWay<String> underWay = new UnderWay<>(8, aborted::add);
+  private final Acquaintances known = Acquaintances.of(Ensemble.onLoopback(3, 7000));
+  private final UnderWay<String> underWay = new UnderWay<>(8, known, aborted::add);
+
+  @Test
+  void aFloodWithAnAddressForEachConnectionPushesOutNoMemberAndNoNodeThatHasBeenHere() {
+    known.add(host(1));
+    underWay.enter("member", InetAddress.ofLiteral("127.0.0.1"));
+    underWay.enter("node", host(1));
+    underWay.enter("its second", host(1));
+
+    IntStream.range(10, 250).forEach(i -> underWay.enter("stranger" + i, host(i)));
+
+    assertThat(aborted).hasSize(243 - 8).allMatch(it -> it.startsWith("stranger"));
+  }
+
+  @Test
+  void aFloodFromAKnownAddressDoesNotPushOutANewNode() {
+    known.add(host(1));
+    underWay.enter("new node", host(2));
+
+    IntStream.range(0, 100).forEach(i -> underWay.enter("stranger" + i, host(1)));
+
+    assertThat(aborted).doesNotContain("new node");
+  }
 
   @Test
   void aFloodFromAFewAddressesPushesOutOnlyItsOwnHandshakes() {
