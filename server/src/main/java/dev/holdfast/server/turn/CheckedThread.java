@@ -33,6 +33,8 @@ abstract class CheckedThread extends Thread {
   /** Why it was stopped, once it has been. */
   private @Nullable String stoppedFor;
 
+  private long uncheckedBytes;
+
   CheckedThread(Runnable work, String name) {
     super(work, name);
     setDaemon(true);
@@ -41,6 +43,16 @@ abstract class CheckedThread extends Thread {
   abstract void checkpoint();
 
   abstract void beforeAllocating(long bytes);
+
+  /** Counts what the JDK allocates here, and returns true once for each {@link #LARGE_BYTES}. */
+  final boolean addsUpToMuch(long bytes) {
+    uncheckedBytes += bytes;
+    if (uncheckedBytes < LARGE_BYTES) {
+      return false;
+    }
+    uncheckedBytes = 0;
+    return true;
+  }
 
   /** Called on this thread before it waits for a reload. */
   void beforeAwaitingReload() {}

@@ -12,8 +12,8 @@ import java.lang.StackWalker.Option;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassDefinition;
@@ -26,12 +26,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a checkpoint before each large array that the JDK makes for an application. A stranger may
- * name the size, and no list of the calls that take one is complete. But all of them end in one of
- * the few classes that allocate, so those are rewritten, as a Java agent may do.
+ * Puts checkpoints among the arrays and linked nodes that the JDK makes for an application. A
+ * stranger may name their size or number, and no list of the calls that take one is complete. But
+ * all of them end in one of the few classes that allocate, so those are rewritten, as a Java agent
+ * may do.
  *
  * <p>{@link Runtime} is rewritten too, so that a class from a loader of the application's own
  * cannot end the process.
@@ -62,6 +64,20 @@ public final class JdkCheckpoints {
           util.zip.InflaterInputStream util.zip.DeflaterOutputStream
           """
               .split("\\s"));
+
+  /** These grow without an array. */
+  private static final List<String> LINKING =
+      List.of(
+          """
+          util.LinkedList util.TreeMap util.concurrent.ConcurrentLinkedDeque
+          util.concurrent.ConcurrentLinkedQueue util.concurrent.ConcurrentSkipListMap
+          util.concurrent.LinkedBlockingDeque util.concurrent.LinkedBlockingQueue
+          util.concurrent.LinkedTransferQueue
+          """
+              .split("\\s"));
+
+  /** About what an array takes beyond its elements, and a node with a small value in all. */
+  private static final int OBJECT_BYTES = 48;
 
   /** The JDK's classes see only their own module, so this class is made there. */
   private static final ClassDesc BRIDGE = ClassDesc.of("jdk.internal.util.HoldfastArrays");
@@ -97,10 +113,14 @@ public final class JdkCheckpoints {
       Class<?> neighbour = Class.forName(BRIDGE.packageName() + ".ArraysSupport");
       Class<?> bridge =
           MethodHandles.privateLookupIn(neighbour, MethodHandles.lookup()).defineClass(bridge());
-      bridge.getField("listener").set(null, (LongConsumer) JdkCheckpoints::beforeLargeArray);
+      LongConsumer listener = JdkCheckpoints::beforeAllocating;
+      // Their first runs load classes, which takes arrays.
+      listener.accept(0);
+      var _ = isForApplication();
+      bridge.getField("listener").set(null, listener);
       bridge.getField("exits").set(null, (LongConsumer) JdkCheckpoints::beforeExit);
       var rewritten = new ArrayList<ClassDefinition>();
-      for (String name : ALLOCATING) {
+      for (String name : Stream.concat(ALLOCATING.stream(), LINKING.stream()).toList()) {
         try (var in = base.getResourceAsStream("java/" + name.replace('.', '/') + ".class")) {
           // A later JDK may do without one of its private classes.
           if (in != null) {
@@ -116,9 +136,11 @@ public final class JdkCheckpoints {
   }
 
   /** The node's own code bounds what it allocates, and must not be stopped half way. */
-  private static void beforeLargeArray(long bytes) {
-    if (Thread.currentThread() instanceof CheckedThread thread && isForApplication()) {
-      thread.beforeAllocating(bytes);
+  private static void beforeAllocating(long bytes) {
+    if (Thread.currentThread() instanceof CheckedThread thread
+        && thread.addsUpToMuch(OBJECT_BYTES + Math.max(0, bytes))
+        && isForApplication()) {
+      thread.beforeAllocating(Math.max(bytes, CheckedThread.LARGE_BYTES));
     }
   }
 
@@ -139,7 +161,7 @@ public final class JdkCheckpoints {
             .anyMatch(ApplicationLoader.class::isInstance));
   }
 
-  /** Its one method tells its listener of an array that is large, and returns the length. */
+  /** Its one method tells its listener of an array's size, and returns the length. */
   private static byte[] bridge() {
     return ClassFile.of()
         .build(
@@ -152,21 +174,19 @@ public final class JdkCheckpoints {
                         "before",
                         TAKES_LENGTH_AND_WIDTH,
                         ACC_PUBLIC | ACC_STATIC,
-                        JdkCheckpoints::tellIfLarge));
+                        JdkCheckpoints::tell));
   }
 
-  private static void tellIfLarge(CodeBuilder out) {
-    Label end = out.newLabel();
-    out.iload(0).i2l().iload(1).i2l().lmul().lstore(2);
-    out.lload(2).loadConstant(CheckedThread.LARGE_BYTES).lcmp().iflt(end);
-    out.getstatic(BRIDGE, "listener", LISTENER).lload(2);
+  private static void tell(CodeBuilder out) {
+    out.getstatic(BRIDGE, "listener", LISTENER).iload(0).i2l().iload(1).i2l().lmul();
     out.invokeinterface(LISTENER, "accept", MethodTypeDesc.of(CD_void, CD_long));
-    out.labelBinding(end).iload(0).ireturn();
+    out.iload(0).ireturn();
   }
 
   private static byte[] withCheckpoints(Class<?> type, byte[] classFile) {
+    boolean links = LINKING.contains(type.getName().substring("java.".length()));
     return new Rewriter(classFile)
-        .withEachBody((code, out) -> {
+        .withEachBody((code, out, _) -> {
           String method = code.parent().orElseThrow().methodName().stringValue();
           if (CancellationPoints.exits(type.getName(), method)) {
             out.getstatic(BRIDGE, "exits", LISTENER).iload(1).i2l();
@@ -179,6 +199,13 @@ public final class JdkCheckpoints {
               out.invokestatic(BRIDGE, "before", TAKES_LENGTH_AND_WIDTH);
             }
             out.with(element);
+            // Afterwards, since a stack map knows a new object by the label of its instruction.
+            if (links && element instanceof NewObjectInstruction) {
+              out.iconst_0()
+                  .iconst_0()
+                  .invokestatic(BRIDGE, "before", TAKES_LENGTH_AND_WIDTH)
+                  .pop();
+            }
           }
         });
   }

@@ -63,7 +63,11 @@ public final class Reloader implements AutoCloseable {
       ApplicationLoader loader,
       Application application,
       Blueprint blueprint,
-      Map<String, String> settings) {}
+      Map<String, String> settings) {
+    Load {
+      Overflows.introduceTo(loader);
+    }
+  }
 
   private final Finder finder;
   private final AtomicReference<@Nullable Map<String, String>> nextSettings =

@@ -27,7 +27,17 @@ final class SoundAuthenticator implements Authenticator {
   private final Supplier<Load> enterNewest;
 
   /** At most one for each thread. */
-  private final Set<Object> running = ConcurrentHashMap.newKeySet();
+  private final Set<Call> running = ConcurrentHashMap.newKeySet();
+
+  private static final class Call {
+    final Overflows overflows = Overflows.fromNowOn();
+    final ApplicationLoader loader;
+    volatile boolean isSlow;
+
+    Call(ApplicationLoader loader) {
+      this.loader = loader;
+    }
+  }
 
   SoundAuthenticator(Supplier<Load> enterNewest) {
     this.enterNewest = enterNewest;
@@ -41,7 +51,7 @@ final class SoundAuthenticator implements Authenticator {
         asked.loader().awaitRetirement();
         continue;
       }
-      var call = new Object();
+      var call = new Call(asked.loader());
       boolean admits = false;
       try {
         Optional<String> caller = ask(asked, call, knock);
@@ -64,7 +74,7 @@ final class SoundAuthenticator implements Authenticator {
     throw new IllegalStateException("the authenticator answered after it was given up");
   }
 
-  private Optional<String> ask(Load load, Object call, Knock knock) {
+  private Optional<String> ask(Load load, Call call, Knock knock) {
     ApplicationLoader loader = load.loader();
     running.add(call);
     StoppableThread.tellOfOverflows(loader, call);
@@ -85,22 +95,30 @@ final class SoundAuthenticator implements Authenticator {
   /**
    * An overflow releases its locks before it can be caught. So a call that ran beside this one may
    * have let it in, and have yet to say that it overflowed. One that is merely slow delays its
-   * neighbours only once.
+   * neighbours only once. After that, any overflow that has begun in its time may be its own.
    */
   private void awaitOtherCalls() {
     if (running.isEmpty()) {
       return;
     }
     int waits = -SPINS_MAX;
-    for (Object other : running.toArray()) {
-      for (; waits < WAITS_MAX && running.contains(other); waits++) {
+    for (Call other : running.toArray(Call[]::new)) {
+      for (; waits < WAITS_MAX && !other.isSlow && running.contains(other); waits++) {
         if (waits < 0) {
           Thread.onSpinWait();
         } else {
           LockSupport.parkNanos(WAIT_NANOS);
         }
       }
-      running.remove(other);
+      if (other.loader.isRetired()) {
+        running.remove(other);
+      } else if (running.contains(other)) {
+        other.isSlow = true;
+        if (other.overflows.seen) {
+          other.loader.spoil(this);
+          other.loader.askForRetirement();
+        }
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.holdfast.host.log.Halt;
+import dev.holdfast.runtime.port.TurnTask;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
@@ -12,6 +13,8 @@ import java.lang.foreign.ValueLayout;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -233,14 +236,7 @@ class ApplicationLoaderTest {
   @Test
   void aClassThatTheApplicationLoadsItselfCannotEndTheProcess(@TempDir Path folder)
       throws Exception {
-    var manifest = new Manifest();
-    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
-    manifest.getMainAttributes().putValue("Premain-Class", OwnLoader.class.getName());
-    manifest.getMainAttributes().putValue("Can-Redefine-Classes", "true");
-    Path agent = folder.resolve("agent.jar");
-    new JarOutputStream(Files.newOutputStream(agent), manifest).close();
-
-    Process process = java(OwnLoader.class, "-javaagent:" + agent).start();
+    Process process = java(OwnLoader.class, agentIn(folder)).start();
 
     try (var output = process.inputReader()) {
       assertThat(output.lines().filter(it -> it.contains("may not end"))).hasSize(2);
@@ -261,6 +257,50 @@ class ApplicationLoaderTest {
   }
 
   @Test
+  void smallObjectsThatTheJdkPilesUpMeetCheckpointsToo(@TempDir Path folder) throws Exception {
+    Process process =
+        java(Hoards.class, agentIn(folder), "-Xmx64m", "-XX:+UseZGC", "-XX:+ExitOnOutOfMemoryError")
+            .start();
+
+    try (var output = process.inputReader()) {
+      assertThat(output.lines())
+          .containsExactly(
+              "list: It is filling the heap.",
+              "tree: It is filling the heap.",
+              "queue: It is filling the heap.",
+              "texts: It is filling the heap.",
+              "a turn is found greedy");
+    }
+  }
+
+  /** Runs each {@link Hoarder} on a helper, and then one in a turn. */
+  static final class Hoards {
+    static void main() throws Exception {
+      Consumer<String> code = load(Hoarder.class);
+      for (String kind : List.of("list", "tree", "queue", "texts")) {
+        System.out.println(kind + ": " + failureOnAHelper(code, kind).getMessage());
+      }
+      var greedy = new CompletableFuture<String>();
+      InvocationHandler stopsForGood =
+          (_, method, _) -> {
+            greedy.complete(method.getName().equals("onGreedy") ? "found greedy" : "unsuspected");
+            return new CompletableFuture<>().join();
+          };
+      var task =
+          (TurnTask)
+              Proxy.newProxyInstance(
+                  TurnTask.class.getClassLoader(), new Class<?>[] {TurnTask.class}, stopsForGood);
+      Runnable turn =
+          () -> {
+            ((TurnThread) Thread.currentThread()).begin(task);
+            code.accept("list");
+          };
+      new TurnThread(turn, "turn").start();
+      System.out.println("a turn is " + greedy.get());
+    }
+  }
+
+  @Test
   void everyClassOfALargeLibraryStillPassesTheVerifier() throws Exception {
     var jar =
         (JarURLConnection) ObjectMapper.class.getResource("ObjectMapper.class").openConnection();
@@ -278,6 +318,16 @@ class ApplicationLoaderTest {
       }
       assertThat(loader.loadClass(names.getFirst()).getClassLoader()).isSameAs(loader);
     }
+  }
+
+  private static String agentIn(Path folder) throws IOException {
+    var manifest = new Manifest();
+    manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
+    manifest.getMainAttributes().putValue("Premain-Class", OwnLoader.class.getName());
+    manifest.getMainAttributes().putValue("Can-Redefine-Classes", "true");
+    Path agent = folder.resolve("agent.jar");
+    new JarOutputStream(Files.newOutputStream(agent), manifest).close();
+    return "-javaagent:" + agent;
   }
 
   private static ProcessBuilder java(Class<?> main, String... flags) {

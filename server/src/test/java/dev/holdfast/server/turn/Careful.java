@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,6 +35,8 @@ public final class Careful implements Consumer<String> {
   private final Lock lock = new ReentrantLock();
   private final AtomicBoolean busy = new AtomicBoolean();
   private final LongAdder running = new LongAdder();
+  private final Semaphore steps = new Semaphore(0);
+  private final LongAdder stepsReached = new LongAdder();
   private volatile boolean refilling;
   private int greed;
 
@@ -67,6 +70,14 @@ public final class Careful implements Consumer<String> {
       case "largeUnderACatch" -> tryTo("large");
       case "becomeGreedy" -> greed++;
       case "checkUnderALock" -> checkUnderALock();
+      case "overflowInAMethod" -> unwindSlowly(this::overflowInAMethod);
+      case "overflowInABlock" -> overflowInABlock();
+      case "overflowUnderALock" -> overflowUnderALock();
+      case "overflowUnderTheJdksLock" ->
+          unwindSlowly(() -> Collections.synchronizedList(List.of(1)).forEach(this::overflowLate));
+      case "goOn" -> steps.release();
+      case "checkAtFirstStep" -> assertThat(stepsReached.sum()).isOne();
+      case "checkAtSecondStep" -> assertThat(stepsReached.sum()).isEqualTo(2);
       case "waiting" -> refillAfterWaiting();
       case "checkIdle" -> assertThat(busy.get() || refilling).isFalse();
       case "checkStatic" -> assertThat(KNOWN.size()).isEqualTo(10_000);
@@ -113,6 +124,62 @@ public final class Careful implements Consumer<String> {
       throw new IllegalStateException(e);
     }
     fill();
+  }
+
+  private void unwindSlowly(Runnable work) {
+    // Through the JDK, so that no handler of this method's sees what is thrown.
+    var task = new FutureTask<>(work, null);
+    task.run();
+    awaitStep();
+  }
+
+  private synchronized void overflowInAMethod() {
+    overflowLate(0);
+  }
+
+  private void overflowInABlock() {
+    try {
+      synchronized (this) {
+        awaitStep();
+        revoked.clear();
+        var _ = endlessList().hashCode();
+      }
+    } finally {
+      awaitStep();
+    }
+  }
+
+  private void overflowUnderALock() {
+    lock.lock();
+    try {
+      awaitStep();
+      revoked.clear();
+      var _ = endlessList().hashCode();
+    } finally {
+      lock.unlock();
+      awaitStep();
+    }
+  }
+
+  private void overflowLate(int depth) {
+    if (depth <= 1) {
+      awaitStep();
+      revoked.clear();
+    }
+    if (revoked.isEmpty()) {
+      overflowLate(depth + 2);
+    }
+  }
+
+  private static List<Object> endlessList() {
+    var list = new ArrayList<Object>();
+    list.add(List.of(list));
+    return list;
+  }
+
+  private void awaitStep() {
+    stepsReached.increment();
+    steps.acquireUninterruptibly();
   }
 
   private synchronized void checkUnderALock() {

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The authenticator does the work of {@link Careful} that its path names, and 401 means harm. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -35,6 +36,7 @@ class ReloaderTest {
   private final List<Integer> closed = new CopyOnWriteArrayList<>();
   private volatile CompletableFuture<Boolean> mayLoad = CompletableFuture.completedFuture(true);
   private volatile int loadWithoutAuthenticator;
+  private volatile Consumer<String> newestCode;
   @AutoClose private Reloader reloader;
 
   @BeforeEach
@@ -133,6 +135,25 @@ class ReloaderTest {
     assertThat(status.join()).isEqualTo(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"InAMethod", "InABlock", "UnderALock", "UnderTheJdksLock"})
+  void nobodyIsJudgedByWhatASlowCallLeavesAsItOverflows(String where) {
+    Consumer<String> code = newestCode;
+    var slow = new Call("overflow" + where);
+    var _ = slow.start();
+    await().untilAsserted(() -> code.accept("checkAtFirstStep"));
+    assertThat(statusOf("check")).isEqualTo(200);
+    assertThat(loads).as("being slow costs no reload").hasValue(1);
+
+    code.accept("goOn");
+    await().untilAsserted(() -> code.accept("checkAtSecondStep"));
+
+    assertThat(statusOf("check")).isEqualTo(200);
+    slow.thread.markUnawaited();
+    code.accept("goOn");
+    assertThat(slow.status.join()).isEqualTo(500);
+  }
+
   @Test
   void manyStopsShareOneReloadAndOthersAreServedMeanwhile() {
     mayLoad = new CompletableFuture<>();
@@ -211,6 +232,7 @@ class ReloaderTest {
     @Override
     public void define(Definition app) {
       mayLoad.join();
+      newestCode = code;
       assertThat(app.setting("refused")).isEmpty();
       code.accept("unlocked");
       code.accept("static");
