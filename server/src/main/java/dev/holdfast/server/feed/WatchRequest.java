@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param headers each as "name:value" between line feeds, which takes far less memory than a map
  */
 public record WatchRequest(Routed.Upgrade feed, String target, String headers) {
-  private static final int ADDRESS_LENGTH_MAX = 64;
 
   /** Call it while the exchange is being served. */
   public static WatchRequest of(Routed.Upgrade feed, Exchange exchange) {
@@ -36,13 +35,6 @@ public record WatchRequest(Routed.Upgrade feed, String target, String headers) {
     return doorkeeper.admit(feed, HttpMethod.GET.name(), target, this::header);
   }
 
-  /** Returns the client that the nearest proxy names, or "". Earlier names may be forged. */
-  String forwardedFor() {
-    String names = Objects.toString(header("X-Forwarded-For"), "");
-    int start = Math.max(names.lastIndexOf(',') + 1, names.length() - ADDRESS_LENGTH_MAX);
-    return names.substring(start).strip();
-  }
-
   int weightBytes() {
     return target.length() + headers.length();
   }
@@ -57,7 +49,7 @@ public record WatchRequest(Routed.Upgrade feed, String target, String headers) {
     return route instanceof Routed.ToSocket socket ? socket.handshake().caller() : null;
   }
 
-  private @Nullable String header(String name) {
+  @Nullable String header(String name) {
     String start = "\n" + name.toLowerCase(Locale.ROOT) + ":";
     int at = headers.indexOf(start);
     return at < 0 ? null : headers.substring(at + start.length(), headers.indexOf('\n', at + 1));

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.feed.Joiner;
 import dev.holdfast.runtime.reply.WaitingPlaces;
 import dev.holdfast.server.http.Exchange;
+import dev.holdfast.server.http.Source;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
@@ -153,7 +154,7 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
   public boolean admit(Channel channel, Handshake handshake, WatchRequest request) {
     channel.pipeline().addLast(CloseOnError.INSTANCE);
     String peer = channel.remoteAddress() instanceof InetSocketAddress it ? it.getHostString() : "";
-    if (!claim(channel, new Tenants.Origin(peer, request.forwardedFor()))) {
+    if (!claim(channel, Source.of(peer, request.header(Source.HEADER)))) {
       pushers.forEach(Pusher::onCrowded);
       handshake.refuse(channel, Problems.OVERLOADED);
       return false;
@@ -166,7 +167,7 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
   }
 
   /** A leaver's place is the newcomer's at once, or its holder would be back for it first. */
-  private synchronized boolean claim(Channel channel, Tenants.Origin origin) {
+  private synchronized boolean claim(Channel channel, Source origin) {
     if (unclaimed() <= 0 || connected() >= watchersMax || !leavesRoomForCalls()) {
       Optional<Channel> leaver = tenants.makeWayFor(origin);
       if (leaver.isEmpty()) {

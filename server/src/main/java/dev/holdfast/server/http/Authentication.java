@@ -8,8 +8,7 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.turn.HelperThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 
@@ -38,12 +37,46 @@ final class Authentication {
 
   // Bounded by the server's budget, to which every exchange is charged until it is answered.
   private final Queue<Caller> waiting = new ArrayDeque<>();
-  private final Deque<Caller> aside = new ArrayDeque<>();
-
   private boolean scheduled;
-  private boolean isAtSideDoor;
 
-  private record Caller(Exchange exchange, Routed routed, long arrivedAtNanos) {
+  private final class Caller implements SideDoor.Visitor {
+    final Exchange exchange;
+    final Routed routed;
+    final Source source;
+    final long arrivedAtNanos = System.nanoTime();
+
+    Caller(Exchange exchange, Routed routed) {
+      this.exchange = exchange;
+      this.routed = routed;
+      source = exchange.source();
+    }
+
+    @Override
+    public Source source() {
+      return source;
+    }
+
+    @Override
+    public boolean leavesIfLate() {
+      boolean isLate = hasWaited(ASIDE_NANOS_MAX);
+      if (isLate) {
+        loop.execute(() -> exchange.respond(BUSY.response()));
+      }
+      return isLate || exchange.isAbandoned();
+    }
+
+    @Override
+    public Routed ask() {
+      return hasWaited(ASIDE_NANOS_MAX)
+          ? BUSY
+          : doorkeeper.admit(routed, exchange.method(), exchange.target(), exchange::joinedHeader);
+    }
+
+    @Override
+    public void conclude(Verdicts.Trip trip, int index) {
+      loop.execute(() -> take(trip, index, exchange));
+    }
+
     boolean hasWaited(long nanos) {
       return System.nanoTime() - arrivedAtNanos >= nanos;
     }
@@ -58,7 +91,7 @@ final class Authentication {
   }
 
   void add(Exchange exchange, Routed routed) {
-    waiting.add(new Caller(exchange, routed, System.nanoTime()));
+    waiting.add(new Caller(exchange, routed));
     schedule();
   }
 
@@ -70,70 +103,46 @@ final class Authentication {
   }
 
   private void runBatch() {
-    prune(waiting, WAIT_NANOS_MAX);
+    // Such an exchange has lost its method and headers, and must not be judged by what is left.
+    waiting.removeIf(caller -> caller.exchange.isAbandoned());
+    while (!waiting.isEmpty() && waiting.element().hasWaited(WAIT_NANOS_MAX)) {
+      waiting.remove().exchange.respond(BUSY.response());
+    }
     if (sideDoor.isInUse()) {
+      var aside = new ArrayList<Caller>();
       waiting.removeIf(caller -> !sideDoor.regulars.contains(caller.exchange) && aside.add(caller));
-      askAside();
+      sideDoor.addAll(aside);
     }
     if (!waiting.isEmpty()) {
-      conclude(tripFor(waiting), waiting);
+      askHere();
     }
     scheduled = false;
     schedule();
   }
 
-  private static void prune(Queue<Caller> callers, long waitNanosMax) {
-    // Such an exchange has lost its method and headers, and must not be judged by what is left.
-    callers.removeIf(caller -> caller.exchange.isAbandoned());
-    while (!callers.isEmpty() && callers.element().hasWaited(waitNanosMax)) {
-      callers.remove().exchange.respond(BUSY.response());
-    }
-  }
-
-  private void askAside() {
-    prune(aside, ASIDE_NANOS_MAX);
-    if (isAtSideDoor || aside.isEmpty()) {
-      return;
-    }
-    isAtSideDoor = true;
-    var party = new ArrayDeque<Caller>();
-    while (!aside.isEmpty() && party.size() < Verdicts.BATCH_MAX) {
-      party.add(aside.remove());
-    }
-    sideDoor.afterRest(() -> {
-      Verdicts.Trip trip = tripFor(party);
-      loop.execute(() -> {
-        conclude(trip, party);
-        party.reversed().forEach(aside::addFirst);
-        isAtSideDoor = false;
-        askAside();
-      });
-    });
-  }
-
-  private Verdicts.Trip tripFor(Queue<Caller> callers) {
-    Verdicts.Trip trip = Verdicts.tripFor(callers.stream(), this::ask);
-    if (trip.heldUpOthers()) {
-      sideDoor.onHeldUp();
-    }
-    return trip;
-  }
-
-  private void conclude(Verdicts.Trip trip, Queue<Caller> callers) {
-    for (Iterator<Routed> verdicts = trip.verdicts().iterator(); verdicts.hasNext(); ) {
-      Routed verdict = verdicts.next();
-      Exchange exchange = callers.remove().exchange;
-      if (!verdicts.hasNext() && trip.heldUpOthers()) {
-        sideDoor.regulars.remove(exchange);
-      } else if (!exchange.isAbandoned()
-          && !(verdict instanceof Routed.Refused || verdict instanceof Routed.Asset)) {
-        sideDoor.regulars.add(exchange);
+  private void askHere() {
+    Verdicts.Trip trip = Verdicts.tripFor(waiting.stream(), Caller::ask);
+    for (int i = 0; i < trip.verdicts().size(); i++) {
+      Caller caller = waiting.remove();
+      if (trip.endsWith(i) && trip.heldUpOthers()) {
+        sideDoor.onHeldUp(caller.source);
       }
-      if (verdicts.hasNext() || trip.settled().isDone()) {
-        passOn(exchange, verdict);
-      } else {
-        var _ = trip.settled().thenRunAsync(() -> passOn(exchange, verdict), loop);
-      }
+      take(trip, i, caller.exchange);
+    }
+  }
+
+  private void take(Verdicts.Trip trip, int index, Exchange exchange) {
+    Routed verdict = trip.verdicts().get(index);
+    if (trip.endsWith(index) && trip.heldUpOthers()) {
+      sideDoor.regulars.remove(exchange);
+    } else if (!exchange.isAbandoned()
+        && !(verdict instanceof Routed.Refused || verdict instanceof Routed.Asset)) {
+      sideDoor.regulars.add(exchange);
+    }
+    if (!trip.endsWith(index) || trip.settled().isDone()) {
+      passOn(exchange, verdict);
+    } else {
+      var _ = trip.settled().thenRunAsync(() -> passOn(exchange, verdict), loop);
     }
   }
 
@@ -143,14 +152,5 @@ final class Authentication {
     } else if (!exchange.isAbandoned()) {
       HttpThread.serve(it -> next.accept(it, verdict), exchange);
     }
-  }
-
-  private Routed ask(Caller caller) {
-    if (caller.hasWaited(ASIDE_NANOS_MAX)) {
-      return BUSY;
-    }
-    Exchange request = caller.exchange;
-    return doorkeeper.admit(
-        caller.routed, request.method(), request.target(), request::joinedHeader);
   }
 }

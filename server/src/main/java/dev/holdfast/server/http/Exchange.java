@@ -140,6 +140,10 @@ public final class Exchange implements RequestHead {
     }
   }
 
+  Source source() {
+    return Source.of(isAbandoned() ? "" : clientAddress(), joinedHeader(Source.HEADER));
+  }
+
   boolean isAbandoned() {
     return connection == null;
   }

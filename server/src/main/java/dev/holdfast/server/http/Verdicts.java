@@ -30,7 +30,11 @@ public final class Verdicts {
    * @param heldUpOthers whether the last of them had to be waited out, or to be followed by a
    *     reload
    */
-  record Trip(List<Routed> verdicts, CompletableFuture<Void> settled, boolean heldUpOthers) {}
+  record Trip(List<Routed> verdicts, CompletableFuture<Void> settled, boolean heldUpOthers) {
+    boolean endsWith(int index) {
+      return index == verdicts.size() - 1;
+    }
+  }
 
   private Verdicts() {}
 

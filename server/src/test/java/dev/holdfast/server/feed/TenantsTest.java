@@ -2,8 +2,10 @@ package dev.holdfast.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.server.feed.Tenants.Origin;
+import dev.holdfast.server.http.Source;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TenantsTest {
   private final Tenants<Integer> tenants = new Tenants<>();
@@ -11,34 +13,66 @@ class TenantsTest {
   @Test
   void aCrowdBehindOneProxyLosesNoPlaceToItsOwnNewcomers() {
     for (int i = 0; i < 10; i++) {
-      tenants.add(i, new Origin("proxy", "buyer" + i / 2));
+      tenants.add(i, new Source("proxy", "buyer" + i / 2));
     }
-    assertThat(tenants.makeWayFor(new Origin("proxy", "late"))).isEmpty();
+    assertThat(tenants.makeWayFor(new Source("proxy", "late"))).isEmpty();
   }
 
   @Test
   void aStrangerWhoForgesClientsKeepsOnlyTheOlderHalf() {
     for (int i = 0; i < 10; i++) {
-      tenants.add(i, new Origin("stranger", "forged" + i));
+      tenants.add(i, new Source("stranger", "forged" + i));
     }
     for (int i = 0; i < 5; i++) {
-      var buyer = new Origin("buyer" + i, "");
+      var buyer = new Source("buyer" + i, "");
       assertThat(tenants.makeWayFor(buyer)).contains(9 - i);
       tenants.add(10 + i, buyer);
     }
-    assertThat(tenants.makeWayFor(new Origin("late", ""))).isEmpty();
-    assertThat(tenants.makeWayFor(new Origin("stranger", "again"))).isEmpty();
+    assertThat(tenants.makeWayFor(new Source("late", ""))).isEmpty();
+    assertThat(tenants.makeWayFor(new Source("stranger", "again"))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 50})
+  void aStrangerWithSeveralAddressesKeepsOnlyTheOlderHalf(int addresses) {
+    for (int i = 0; i < 1000; i++) {
+      tenants.add(i, new Source("stranger" + i % addresses, "forged" + i));
+    }
+
+    for (int i = 0; i < 500; i++) {
+      var buyer = new Source("buyer" + i, "");
+      assertThat(tenants.makeWayFor(buyer).orElseThrow()).isBetween(500, 999);
+      tenants.add(1000 + i, buyer);
+    }
+
+    assertThat(tenants.makeWayFor(new Source("stranger0", "again"))).isEmpty();
+  }
+
+  @Test
+  void aStrangerWithAnAddressForEachConnectionLeavesAProxyHalf() {
+    for (int i = 0; i < 100; i++) {
+      tenants.add(i, new Source("proxy", "buyer" + i));
+    }
+
+    for (int i = 100; i < 300; i++) {
+      var stranger = new Source("stranger" + i, "");
+      if (tenants.makeWayFor(stranger).isPresent()) {
+        tenants.add(i, stranger);
+      }
+    }
+
+    assertThat(tenants.all()).filteredOn(it -> it < 100).hasSize(50);
   }
 
   @Test
   void aHolderWhoHasLeftIsNoLongerTheLargest() {
     for (int i = 0; i < 10; i++) {
-      tenants.add(i, new Origin("proxy", "first"));
+      tenants.add(i, new Source("proxy", "first"));
     }
     for (int i = 0; i < 10; i++) {
       tenants.remove(i);
-      tenants.add(10 + i, new Origin("proxy", "second"));
+      tenants.add(10 + i, new Source("proxy", "second"));
     }
-    assertThat(tenants.makeWayFor(new Origin("proxy", "first"))).contains(19);
+    assertThat(tenants.makeWayFor(new Source("proxy", "first"))).contains(19);
   }
 }

@@ -17,11 +17,13 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class AuthenticationTest {
@@ -136,6 +138,47 @@ class AuthenticationTest {
     } finally {
       release.complete(Optional.empty());
     }
+  }
+
+  @Test
+  void aNewCallerPassesTheQueueOfAnAddressWhoseCallHasHung() throws Exception {
+    assertThat(isNewCallerAskedBefore("192.0.2.1")).isTrue();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void andThatOfAStrangerWithAnAddressForEachToken() throws Exception {
+    assertThat(isNewCallerAskedBefore("192.0.2.2")).as("the known bug is gone").isFalse();
+    Assumptions.abort("known bug: journal/bugs/a-hoarding-authenticator-shut-clients-out.md");
+  }
+
+  private static boolean isNewCallerAskedBefore(String stranger) throws Exception {
+    var first = new CompletableFuture<Source>();
+    record Guest(Source source, CompletableFuture<Source> first) implements SideDoor.Visitor {
+      @Override
+      public boolean leavesIfLate() {
+        return false;
+      }
+
+      @Override
+      public Routed ask() {
+        first.complete(source);
+        return new Routed.ToAtlas();
+      }
+
+      @Override
+      public void conclude(Verdicts.Trip trip, int index) {
+        first.complete(source);
+      }
+    }
+    var door = new SideDoor();
+    var honest = new Source("proxy", "198.51.100.1");
+    door.onHeldUp(new Source("192.0.2.1", "forged"));
+
+    door.addAll(
+        List.of(new Guest(new Source(stranger, "forged anew"), first), new Guest(honest, first)));
+
+    return first.get().equals(honest);
   }
 
   @Test
