@@ -13,14 +13,18 @@ import java.util.concurrent.TimeUnit;
  * requests would never slow. For the object's worker only.
  *
  * <p>While its backlog is full it rests for each message that it adds. It is only slowed, since
- * objects that are stopped could wait for each other for ever. But one whose loop of messages to
- * itself has grown by half the bound is suspended: no crowd or slow receiver causes that.
+ * objects that are stopped could wait for each other for ever. The rest doubles as its own messages
+ * pile up further, so their number all but levels off. But one whose loop of messages to itself has
+ * grown by half the bound is suspended: no crowd or slow receiver causes that.
  */
 final class LoopBrake {
   private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** Shorter rests are saved up, since each refusal costs its sender a back-off. */
   private static final long REST_NANOS_MIN = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A rest is then some 17 minutes for each message. */
+  private static final int DOUBLINGS_MAX = 20;
 
   private final Turn turn;
   private final Books books;
@@ -46,11 +50,13 @@ final class LoopBrake {
     return isFull() && restsUntilNanos - shard.nanos() > REST_NANOS_MIN;
   }
 
-  void onSent(Envelope message) {
+  /** {@code open} is how many of the object's messages have yet to be accepted. */
+  void onSent(Envelope message, long open) {
     Growth growth = turn.countMessageTo(message.receiver());
-    if (growth != Growth.NONE && isFull()) {
+    if (growth != Growth.NONE) {
       long nowNanos = shard.nanos();
-      restsUntilNanos = nowNanos + Math.max(0, restsUntilNanos - nowNanos) + REST_NANOS;
+      long owedNanos = Math.max(0, restsUntilNanos - nowNanos) + restNanos(open);
+      restsUntilNanos = nowNanos + (isFull() ? owedNanos : 0);
     }
     if (isToItself(message)) {
       firstCounted = openToItself == 0 ? message.number() : firstCounted;
@@ -66,6 +72,10 @@ final class LoopBrake {
     if (openToItself > 0 && isToItself(message) && !firstCounted.isAfter(message.number())) {
       count(openToItself - 1, Math.min(loopGrowth, openToItself - 1));
     }
+  }
+
+  private long restNanos(long open) {
+    return REST_NANOS << Math.min(open / shard.backlog().bound() / 2, DOUBLINGS_MAX);
   }
 
   private void count(long open, long growth) {

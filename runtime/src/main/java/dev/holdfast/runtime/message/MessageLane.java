@@ -83,7 +83,7 @@ final class MessageLane implements Runner {
               new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace());
           lane.outbox.add(
               new Outgoing(message, ItemNumber.NONE, false, false), Outgoing.encode(message));
-          lane.brake.onSent(message);
+          lane.brake.onSent(message, lane.lane.items());
           return number;
         });
   }

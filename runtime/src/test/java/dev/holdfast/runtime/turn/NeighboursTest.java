@@ -52,22 +52,8 @@ class NeighboursTest {
 
   @Test
   void aLoopOfMessagesAmongSeveralObjectsIsSlowedAndItsNeighboursAreServed() {
-    var ping = new Message<>("thing", "ping", String.class);
-    var senders = new ArrayList<Sender<String>>();
-    int[] handled = {0};
-    rig.declarations =
-        self -> {
-          Sender<String> sender = self.sender(ping);
-          senders.add(sender);
-          self.on(
-              ping,
-              from -> {
-                handled[0]++;
-                IntStream.range(0, 50).forEach(_ -> sender.send(from, self.id()));
-              });
-        };
-    rig.log.syncs = false;
-    rig.turn("a", _ -> senders.getFirst().send("b", "a"));
+    int[] handled = startALoopOfTwo();
+
     syncForMillis(2000);
     assertThat(handled[0]).isBetween(10, 150);
 
@@ -76,6 +62,15 @@ class NeighboursTest {
     Rig.Answer read = rig.a.send(rig.get("z", z -> z.diary().size()));
     syncForMillis(10);
     assertThat(read.body).isEqualTo("1");
+  }
+
+  @Test
+  void itsBacklogAllButLevelsOff() {
+    int[] handled = startALoopOfTwo();
+
+    syncForMillis(60_000);
+
+    assertThat(handled[0] * 49).isLessThan(50 * BACKLOG);
   }
 
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
@@ -196,6 +191,27 @@ class NeighboursTest {
     rig.passMillis(20);
 
     assertThat(stopped()).isEmpty();
+  }
+
+  /** Returns how many of its messages have been handled, each of which makes 50. */
+  private int[] startALoopOfTwo() {
+    var ping = new Message<>("thing", "ping", String.class);
+    var senders = new ArrayList<Sender<String>>();
+    int[] handled = {0};
+    rig.declarations =
+        self -> {
+          Sender<String> sender = self.sender(ping);
+          senders.add(sender);
+          self.on(
+              ping,
+              from -> {
+                handled[0]++;
+                IntStream.range(0, 50).forEach(_ -> sender.send(from, self.id()));
+              });
+        };
+    rig.log.syncs = false;
+    rig.turn("a", _ -> senders.getFirst().send("b", "a"));
+    return handled;
   }
 
   private void syncForMillis(int millis) {
