@@ -27,6 +27,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Moving costs about as much as a request, so a connection must first show that it is reused. */
   private static final int ANSWERS_UNTIL_ESTABLISHED = 2;
 
+  /** After so many requests in a row, no more is read until its thread gives it a turn. */
+  private static final int REQUESTS_UNTIL_YIELD = 16;
+
   private final ClientSocket socket;
   private final Valve valve = new Valve(this);
   private final HttpLimits limits;
@@ -47,6 +50,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private boolean gone;
   private boolean touchedSinceTick;
+  private int requestsInARow;
   private long answers;
   private long waitedNanos;
 
@@ -72,6 +76,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     hold(weightBytes);
     var exchange = new Exchange(this, head, body, weightBytes);
     line.add(exchange);
+    if (++requestsInARow == REQUESTS_UNTIL_YIELD) {
+      thread.awaitTurn(this);
+    }
     if (!HttpUtil.isKeepAlive(head) || thread.isDraining()) {
       readNoMore();
     } else if (exchange.isHandshake()) {
@@ -92,7 +99,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Whether its thread has time for the bytes that have just come. */
   boolean mayRead() {
-    return !detached && thread.hasTimeToRead();
+    return !detached && (!awaitsTurn() || thread.isNextInTurn(this)) && thread.hasTimeToRead();
+  }
+
+  boolean awaitsTurn() {
+    return requestsInARow >= REQUESTS_UNTIL_YIELD;
+  }
+
+  void takeTurn() {
+    requestsInARow = 0;
+    if (!valve.isShut() || mayRead()) {
+      readOn();
+    }
+    flushLater();
   }
 
   boolean isDetached() {
@@ -158,6 +177,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       serveWaiting();
     }
     socket.flush();
+    if (line.isEmpty() && !awaitsTurn()) {
+      requestsInARow = 0;
+    }
     // The order of idleness need be no finer than a tick, and moving in it costs cache misses.
     if (!touchedSinceTick) {
       touchedSinceTick = true;
@@ -198,6 +220,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         && line.isEmpty()
         && heldBytes == 0
         && !awaitingFlush
+        && !awaitsTurn()
         && (!finished || valve.isShut());
   }
 
@@ -222,8 +245,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     detached = false;
     budget().take(chargedBytes());
     socket.joinThread(home.loop());
-    valve.open();
-    socket.setReading(!line.hasWaiting());
+    readOn();
     flushLater();
   }
 
@@ -236,13 +258,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   boolean isStalled() {
     return finished
         || !socket.isWritable()
-        || (line.isEmpty() && (heldBytes > 0 || (chargedBytes() > 0 && !valve.isShut())));
+        || (line.isEmpty() && (heldBytes > 0 || (chargedBytes() > 0 && !isLeftUnread())));
   }
 
   /** Whether it may be closed for a newcomer. A client between two requests gets a moment. */
   boolean isIdle() {
     return !detached
-        && ((line.isEmpty() && !valve.isShut()) || isStalled())
+        && ((line.isEmpty() && !isLeftUnread()) || isStalled())
         && (answers == 0 || waitedNanos > HttpThread.TICK_NANOS);
   }
 
@@ -260,7 +282,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (valve.isShut()) {
       resettleIfAtRest(); // No flush follows when a slow client takes the last of an answer.
     }
-    boolean waitsForUs = !line.isEmpty() || valve.isShut();
+    boolean waitsForUs = !line.isEmpty() || isLeftUnread();
     boolean owesUs = isStalled() || (!waitsForUs && reader.isMidRequest());
     if (!owesUs && waitsForUs) {
       return;
@@ -341,6 +363,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private boolean isLeftUnread() {
+    return valve.isShut() || awaitsTurn();
+  }
+
+  private void readOn() {
+    valve.open();
+    socket.setReading(!line.hasWaiting());
+  }
+
   private void renewReader() {
     if (reader.isWornOut() && !gone) {
       reader = reader.successor(limits);
@@ -358,7 +389,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!finished) {
       // Nothing is kept of what follows a handshake, and only reading shows that its client has
       // left.
-      socket.setReading((handshakeRead || !line.hasWaiting()) && !valve.isShut());
+      socket.setReading((handshakeRead || !line.hasWaiting()) && !isLeftUnread());
     }
   }
 

@@ -7,7 +7,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,10 @@ final class HttpThread {
   private final Service service;
   private final Connections connections = new Connections();
   private final Queue<HttpConnection> unflushed = new ArrayDeque<>();
+
+  /** Those that pipeline deeply. Each burst reads one, so all together delay others like one. */
+  private final SequencedSet<HttpConnection> awaitingTurns = new LinkedHashSet<>();
+
   private final LoadGauge gauge;
   private final Function<HttpConnection, HttpThread> homes;
   private int burstsSinceReport;
@@ -127,6 +133,15 @@ final class HttpThread {
 
   void forget(HttpConnection connection) {
     connections.remove(connection);
+    awaitingTurns.remove(connection);
+  }
+
+  boolean isNextInTurn(HttpConnection connection) {
+    return !awaitingTurns.isEmpty() && awaitingTurns.getFirst() == connection;
+  }
+
+  void awaitTurn(HttpConnection connection) {
+    awaitingTurns.add(connection);
   }
 
   void serve(Exchange exchange) {
@@ -174,6 +189,10 @@ final class HttpThread {
   }
 
   private void flush() {
+    if (!awaitingTurns.isEmpty()) {
+      awaitingTurns.removeFirst().takeTurn();
+      loop.flushAgainIfFlushing();
+    }
     for (HttpConnection next = unflushed.poll(); next != null; next = unflushed.poll()) {
       next.flush();
     }
