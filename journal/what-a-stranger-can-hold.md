@@ -82,7 +82,6 @@ every two seconds, and each left a spinning thread. A request that has waited a 
 leave at most 64 threads behind, and then refuses work until one ends. Stopping the node there would free them, but would
 let a stranger, or 64 objects with a bad feed, stop replicas too.
 
-## What is left
+## The processor, and the watchers' places
 
-The processor has no budget. With 3,000 connections that each pipelined 3,000 requests, the honest client timed out twice in three tries
-until the node had answered them. Watchers that do nothing look like honest ones, and can fill the watchers' places.
+Both came later: [pipelining connections take turns](bugs/pipelines-starved-other-clients.md), and [the places are shared](bugs/a-stranger-keeps-the-watchers-places.md).

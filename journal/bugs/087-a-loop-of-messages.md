@@ -13,7 +13,7 @@ A new owner charges inherited messages to their senders as it reads them.
 
 **Tests.** `NeighboursTest.aLoopOfMessagesAmongSeveralObjectsIsSlowedAndItsNeighboursAreServed` and `aNewOwnerChargesTheBacklogThatItInheritsToItsSender`.
 
-**Cost.** An honest fan-out waits too, but only while the backlog of a million is full. The loop's backlog still grows by about a thousand a second for each object, until an operator suspends one.
+**Cost.** An honest fan-out waits too, but only while the backlog of a million is full.
 
 **Not chosen.** Suspending the objects would also hit an honest fan-out. Refusing all their messages would deadlock two objects that each wait for the other to drain.
 
@@ -27,3 +27,6 @@ So a fix needs the chain in each message, and a queue on disk for each chain. Th
 
 **A timer that floods others** was not slowed at all, since only the turns of messages rested. Now any turn's second and later messages count, and timers wait out the rest too (`NeighboursTest.aTimerThatFloodsOthersIsSlowed`).
 The cost is that such an object's timers are late while its backlog is full.
+
+**The backlog of a slowed loop** still grew by a thousand a second for each object. The rest now doubles with each two million messages that the object has open, so by arithmetic it has under 30 million after a year (`NeighboursTest.itsBacklogAllButLevelsOff`).
+An honest object with that many rests longer too, until its backlog is no longer full. Doubling with each half million held a flooding timer back for longer than its test allows.

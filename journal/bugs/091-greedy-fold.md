@@ -1,6 +1,6 @@
 # A fold that exhausted the heap killed every relay, again and again
 
-**Fixed for the application's own loops and arrays, and for the JDK's arrays. It is open for a loop of the JDK's that makes only small objects.** A fold that is filling the heap is made to throw, its watchers are sent away, and the feed is barred on that node for half a minute.
+**Fixed for the application's own loops and arrays, and for the JDK's arrays and collections.** A fold that is filling the heap is made to throw, its watchers are sent away, and the feed is barred on that node for half a minute.
 
 **How it showed.** One object's fold allocated without end. Its watchers connected again, and killed each node each time it came back.
 
@@ -16,7 +16,7 @@ The JDK's calls that take a size meet the same checkpoint as an array: `ByteBuff
 `StringBuilder`, `StringBuffer` and `ByteArrayOutputStream` (`ApplicationLoaderTest.anArrayThatTheJdkIsAskedToMakeMeetsTheSameCheckpoint`).
 
 **What is left.** No such list is complete, and a method reference to one of those calls is not checked either. The only general cure is to go on after an `OutOfMemoryError`. We rejected that, because any thread may be the one that gets it,
-and one that swallows it may leave the log or the store half changed. So one `Collections.nCopies(n, x).toArray()` can still end the node, each time, as `faults/outside/open/one-call-exhausts-the-heap.py` shows. So can code [that is spared](stopped-half-way.md), as under a lock (though [no longer under a mere `finally`](a-catch-shielded-a-greedy-authenticator.md)), and a copy that keeps a little more in each of many calls and never shows it.
+and one that swallows it may leave the log or the store half changed. So one `Collections.nCopies(n, x).toArray()` could still end the node, each time. So could code [that is spared](stopped-half-way.md), as under a lock (though [no longer under a mere `finally`](a-catch-shielded-a-greedy-authenticator.md)), and a copy that keeps a little more in each of many calls and never shows it.
 Noting the running feed in a file and barring it after a restart would cover those, but would also bar whichever innocent feed was waiting for memory at that moment. We did not build that.
 
 **The tests.** `CheckpointsIT.aFeedThatWouldFillTheHeapLosesItsWatchersAndIsNamed`. `oneThatOnlyMakesMoreGarbageThanTheHeapHoldsIsLeftAlone` shows that garbage alone is not punished,
@@ -34,4 +34,9 @@ An array of over a 1,024th of the heap meets the same checkpoint, if the nearest
 - **Test.** `CheckpointsIT.soDoesOneThatHasTheJdkFillIt`. Each of its five cases ended a node before.
 - **Cost.** A comparison before each array in those classes, and their rewriting at each start, which took it from 6.5 to 9.9 s of CPU in one measurement. `holdfast dev` does without.
 - **Not built.** Going on after an `OutOfMemoryError` on a helper's thread: an array that just fits would still have another thread get the error.
-- **Left.** A loop of the JDK's that keeps small objects, makes no large array and calls no lambda, such as a stream of numbers that is collected into a `LinkedList`. The open script now makes that call, since the one that it made passes.
+
+That left a loop of the JDK's that keeps small objects, such as a stream that is collected into a `LinkedList`. Now those classes count every array, and the linked collections every node, and a checkpoint comes whenever a thread's sum reaches a 1,024th of the heap.
+A turn that does this is therefore found greedy too, and quarantined after two deaths, not four.
+
+- **Test.** `ApplicationLoaderTest.smallObjectsThatTheJdkPilesUpMeetCheckpointsToo`.
+- **Cost.** A call and a test of the thread's class before each such array, on every thread, which we did not time.

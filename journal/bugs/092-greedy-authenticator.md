@@ -12,4 +12,4 @@
 
 **The test.** `CheckpointsIT.anAuthenticatorThatWouldFillTheHeapFailsItsRequest`, for a hoard, one huge array, one huge buffer and a builder that doubles. The cost is that of the checkpoints.
 
-**Review.** The outside script passes. What [091](091-greedy-fold.md) says holds here too, and `faults/outside/open/one-call-exhausts-the-heap.py` shows what is open.
+**Review.** The outside script passes. What [091](091-greedy-fold.md) says holds here too.

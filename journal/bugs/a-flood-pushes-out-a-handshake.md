@@ -1,6 +1,6 @@
 # A flood of connections pushes out a member's handshake
 
-**Fixed for a flood from a few addresses. It is open for one from hundreds, or from a member's own.** A stranger who reaches a port of the coordinator's, and opens 256 connections there in the time of one handshake, had a member's connection closed. On the port that nodes use it takes 512.
+**Fixed, but for a flood from a member's own address.** A stranger who reaches a port of the coordinator's, and opens 256 connections there in the time of one handshake, had a member's connection closed. On the port that nodes use it takes 512.
 While that pace lasts, elections and sessions can stall. Nothing is lost. A review of [the bound on handshakes](076-stranger-stops-elections.md) found it.
 
 **Cause.** The oldest unfinished handshake made way. Until it has finished, a member's looks like any other but for its address.
@@ -14,3 +14,8 @@ While that pace lasts, elections and sessions can stall. Nothing is lost. A revi
 **Cost.** At the bound, each new connection looks through up to 512 others. Against a stranger with an address for each connection, a host with two handshakes under way now loses one sooner.
 
 **A tester's attack on the latest fix.** On three ports of a real member with TLS, a waiting handshake survived 800 connections from one other address, and from twenty. From its own address it was pushed out, as is recorded.
+
+**A flood from many addresses** now pushes out only strangers, while those have half of the places. Known are the members' addresses, and those from which a handshake has succeeded (`Acquaintances`).
+`UnderWayTest` has both halves. A node is a stranger until its first handshake with that run of the member. A member now resolves the others' names as it opens its ports.
+
+From a member's own address, a stranger can send just what the member has sent so far, so no choice of whom to close can favour the member.

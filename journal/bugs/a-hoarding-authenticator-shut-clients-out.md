@@ -1,6 +1,6 @@
 # A stranger who made the authenticator hoard shut a node's clients out
 
-**Fixed for callers whom the node has lately admitted. It is open for new ones.**
+**Fixed, but for new callers beside a stranger who has many addresses.**
 
 **How it showed.** Four such tokens a second left 5 writes of about 1,600.
 
@@ -22,7 +22,10 @@ A node with 256 MB, on busy cores, got four tokens a second for 12 s. Four known
 
 **Cost.** Half a megabyte, and a hash for each request. While the side door is in use, a pipelined request can pass an earlier one.
 
-**What is left.** An honest new token and a harmful one look alike until they have run, so they share one queue. No test shows that.
+**New callers.** An honest new token and a harmful one look alike until they have run. So the side door now has one queue for the node, and serves first the addresses that have sent the fewest harmful ones (`Suspects`).
+A new caller then waits for at most one harmful call and its rest. We rejected refusing a suspect address, since one slow answer of a token service would shut out all behind a proxy.
+
+**What is left.** A stranger with a fresh address for each token, or behind a proxy that does not name its clients, still shares the honest queue. `AuthenticationTest.andThatOfAStrangerWithAnAddressForEachToken` is expected to fail.
 A call that sticks in the JDK still costs a thread, and 64 of them a restart.
 
-**Test.** `AuthenticationTest.aRegularIsServedWhileAStrangersCallHangsAgain`.
+**Tests.** `AuthenticationTest.aRegularIsServedWhileAStrangersCallHangsAgain` and `aNewCallerPassesTheQueueOfAnAddressWhoseCallHasHung`.

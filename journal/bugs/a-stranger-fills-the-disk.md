@@ -1,6 +1,6 @@
 # A stranger can fill the disk with refusals
 
-**Nodes now refuse writes before their disks are full, stay up, and take writes again by themselves. That a stranger can bring this about is open.** No saved write was ever affected. There is no limit for each caller, so [one belongs in front](../../docs/security.md).
+**Fixed.** Refusals are kept only within the spare room of their owner's disk, and nodes refuse writes before their disks are full. No saved write was ever affected.
 
 **How it showed.** A review suspected it, and tried it on three real nodes with 60 MB to spare. A stranger sent requests under new keys, whose handler repeated 14 kB of the query in a 404. Such a refusal is kept for an hour.
 After 3,717 of them, all three nodes stopped with "its disk has failed", since every copy fills at once. Started again on the full disks, they stopped again. Once room was made they came back, with every acknowledged write.
@@ -22,5 +22,14 @@ Writes went on once room was made, and all 298 of an honest client's were there,
 
 **The cost.** The link's version is now 5. Up to 2.3 GB of each disk is no longer available to clients' writes, and that includes requests that would delete. A node that is short also spends disk time on compactions, and may be slow to stop during one.
 
-**What is left.** Everybody's writes are refused, and not only the stranger's. `UncontainedTest.whatTheRefusalsOfOneStrangerTakeOnDiskIsBounded` is expected to fail.
-Timers, messages, a repair or another program can still fill a disk, and its node then stops as before.
+## A room for refusals
+
+That left everybody's writes refused, and not only the stranger's. Now a node counts what it keeps for requests that changed nothing (`RefusalRoom`). All of it may be as large as what its disk still has to spare, so it never uses that up.
+One holder may take as much as it leaves free. A holder is the caller, or without an authenticator the object, and all objects that do not exist are one.
+Beyond that, the turn is undone and its request gets 429, which promises nothing and so need not be kept. Requests that change something go on.
+
+We rejected a fixed bound. By arithmetic, a sold-out show's own refusals come to over 10 GB in two hours at 20,000 a second.
+
+- **Test.** `RefusalRoomTest`.
+- **Cost.** A lock for each kept refusal. A holder whose refusals have taken a third of the spare disk gets 429 in their place, for up to 2.7 hours. Without an authenticator, that includes the honest clients of an object that a stranger aims at.
+- **Limits.** The owner knows only its own disk, so followers with far smaller ones can still run short. A restart forgets the count. A route that lets strangers write is the application's to guard.

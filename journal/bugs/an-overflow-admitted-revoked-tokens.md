@@ -13,6 +13,15 @@ The JVM releases an overflow's locks before anything can catch it. So an answer 
 
 **Cost.** Calls on different threads wait for each other's ends. A token that overflows the stack now holds up other callers for a reload. Like a stop, it counts towards the restart of a node whose application's threads keep 256 loads.
 
-**What is left.** That wait ends after about a fifth of a second, or one hanging call would stop all threads. So a call that is slower than that and then overflows can let another in while it unwinds. No test reaches that moment.
+**Slow calls.** That wait ends after about a fifth of a second, or one hanging call would stop all threads. So a slower call that then overflowed could let another in for as long as it unwound.
+The application's code now notes an overflow before each `finally`, before it leaves a `synchronized` block, and as it leaves each method (`OverflowNotes`). That takes no call, so it needs no stack.
+If any overflow has been noted since a slow call began, its neighbour takes the load for spoiled.
 
-**Test.** `CheckpointsIT.noCallerIsJudgedByWhatAnOverflowLeftHalfChanged`.
+We rejected a reload for every slow call, since a slow token service would then never be waited for. A call in the `finally` itself could overflow again.
+
+That costs a handler in most methods, which we did not time. A note does not name its thread, so a handler's overflow beside a slow call also brings a reload.
+
+**What is left,** by reading. An overflow that has no frame of the application's inside its lock, as within one call of a synchronized collection, is noted only at the next such frame.
+No test can hold a thread between the two.
+
+**Tests.** `CheckpointsIT.noCallerIsJudgedByWhatAnOverflowLeftHalfChanged` and `ReloaderTest.nobodyIsJudgedByWhatASlowCallLeavesAsItOverflows`.

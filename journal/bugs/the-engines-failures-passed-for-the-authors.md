@@ -1,6 +1,6 @@
 # The engine's failures passed for the author's
 
-**Fixed for reads of state.** No known input makes them fail, so the test injects the failure.
+**Fixed.** No known input makes them fail, so the test injects the failure.
 
 **How it showed.** An exception within an object's tables gave its client a 500, which was kept under its key, and the tables went on serving.
 A handler that caught everything answered without the value instead, also when the store could not be read.
@@ -15,7 +15,10 @@ A handler that caught everything answered without the value instead, also when t
 
 **Cost.** The object answers 503 for those seconds.
 
-**What is left,** by reading. An exception in the code of timers, calls and messages, outside a read, still fails its turn as a handler's would.
-Those calls also throw for an author's bad arguments, which must not suspend an object, and nothing tells the two apart yet.
+**Timers, calls, messages and writes** were left at first, since they also throw for an author's bad arguments. Each now checks those, and then runs within `ObjectState.callEngine`.
+So do kept replies, and the last steps before a commit. Only a turn that is too large, or needs another jar, may fail there without suspending its object. A broken invariant stops the node, caught or not.
+An event whose replacement turn throws, as a chore's does, used to stop each owner in turn. It too suspends only its object.
 
-**Test.** `EngineFailuresTest`.
+That takes a lambda for each such step, which we did not time. The codecs and the feeds stay outside, since they run the author's code.
+
+**Test.** `EngineFailuresTest`, in which `anAuthorsBadArgumentsSuspendNothing` is the other side.
