@@ -83,3 +83,9 @@ At 96563515 the whole run took 559 s, where it had taken 389.
 
 - `BenchIT` left buyers unanswered, because [its cluster was cold](a-cold-cluster-on-two-cores.md). The launcher was changed. The first change was too small, and 206ce93e failed in the same way. Its two longest tests are now jobs of their own, on two cores each as before.
 - `LossAfterRestoreIT` found tickets that it had meant to lose. It chose an account whose replicas were all on three victims, but the first placement of 24 shards on six nodes is uneven. The balancer evened it out 20 s after the founding, a second before the kill, and so a copy survived. The test now waits for an even spread before it chooses. Its assertions are the same.
+
+## Two failed runs after 0.1.0
+
+- At a52e3ee6, `GreyFailureIT` met [a bug of the census](bugs/a-census-mixed-two-moments.md).
+- At 10fb071, `DataFolderTest` damaged a table while the store's first scan was still to read it. The node stopped, as it should, but before the compaction that the test is about. The test now waits for that scan.
+  `RebuildingTest` met a new refusal of the rebuild's. And we stopped `RunningIT` after 14 minutes: its two cores also carried a long sale.

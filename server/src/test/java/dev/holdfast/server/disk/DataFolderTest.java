@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -188,6 +189,7 @@ class DataFolderTest {
   @Test
   void corruptionMetByAReadStopsTheNodeAndTheNextStartIsANewDisk() throws Exception {
     try (var run = new Run(data, 2)) {
+      awaitFirstScan(run);
       run.apply(4, new Changes().put(KEY, VALUE), 1);
       run.checkpoint();
       Path table = newestTable();
@@ -206,6 +208,7 @@ class DataFolderTest {
   @Test
   void corruptionMetByACompactionStopsEvenAnIdleNode() throws Exception {
     try (var run = new Run(data, 2)) {
+      awaitFirstScan(run);
       Damage.flip(newestTable(), 2_000, 0);
       for (int table = 1; table <= 3; table++) {
         run.apply(3, new Changes().put(KEY, VALUE), 10 + table);
@@ -237,6 +240,16 @@ class DataFolderTest {
 
   private void open(String cluster, NodeId node) throws IOException {
     DataFolder.open(data, cluster, node, Runnable::run, _ -> {}).close();
+  }
+
+  /** A store reads its tables as it starts, and must not be the one to meet a test's damage. */
+  private static void awaitFirstScan(Run run) {
+    Awaitility.await()
+        .atMost(60, SECONDS)
+        .untilAsserted(() ->
+            assertThat(run.folder.store())
+                .extracting("database.prefixes.isComplete")
+                .isEqualTo(true));
   }
 
   private Path newestTable() throws IOException {
