@@ -10,6 +10,7 @@ from time import time as now
 
 from aiohttp import web
 
+import senders
 from history import Attempt, History, Order
 
 TOKEN_PREFIX = "bank-secret-"
@@ -39,9 +40,10 @@ def seconds_unread(request: web.BaseRequest) -> float:
 class Bank:
     def __init__(self, history: History, dice: random.Random) -> None:
         self.history, self.dice, self.receipts = history, dice, itertools.count()
+        self.nodes: dict[object, str | None] = {}
 
     async def serve(self, port: int) -> None:
-        await asyncio.get_running_loop().create_server(web.Server(self.handle), "127.0.0.1", port, backlog=4096)
+        await asyncio.get_running_loop().create_server(web.Server(self.handle), sock=senders.listen(port), backlog=4096)
 
     async def rotate_token(self, file: Path) -> None:
         """Replaces the token every few seconds, and now and then leaves none for a while."""
@@ -64,6 +66,9 @@ class Bank:
         )
         attempt.trace = header("traceparent", "")
         attempt.received = now() - seconds_unread(request)
+        if (link := request.transport) and link not in self.nodes:
+            self.nodes[link] = senders.node_of(link.get_extra_info("socket"))
+        attempt.node = self.nodes.get(link)
         order.attempts.append(attempt)
         await asyncio.sleep(self.dice.choice([0, 0.02, 0.1, 0.3, 0.6]))
         response = web.json_response({"id": attempt.receipt}, status=self.status_for(order))

@@ -25,17 +25,18 @@ from time import time as now
 from types import SimpleNamespace
 from typing import Any
 
-from backups import Operator
-from bank import TOKEN_PREFIX, Bank
-from crowd import PASS_PREFIX, Crowd
-from history import Fault, History, Line
-from judge import ENDS, Judge
+sys.path.append(str(Path(__file__).resolve().parent.parent))
+
+from backups import Operator  # noqa: E402
+from bank import TOKEN_PREFIX, Bank  # noqa: E402
+from crowd import PASS_PREFIX, Crowd  # noqa: E402
+from history import Fault, History, Line  # noqa: E402
+from judge import ENDS, Judge  # noqa: E402
 
 HERE = Path(__file__).resolve().parent
-sys.path.append(str(HERE.parent))
 rig = importlib.import_module("promise-check")
 LARKFIELDS_EPISODES = ("provider", "backlog", "rush")
-SHOWS = {show: share or 1 for show, (_, _, share, _) in rig.SHOWS.items()}
+SHOWS = {show: share or 1 for show, (_, _, share, _) in rig.SHOWS.items() if show not in rig.UNREAD}
 
 
 def build_application(folder: Path) -> Path:
@@ -114,8 +115,10 @@ async def record(cluster: Any, folder: Path, options: argparse.Namespace) -> His
     for show in SHOWS:
         history.takeovers[show] = takeovers(folder, cluster.insist("GET", f"/objects/show/{show}", admin=True)["shard"])
     history.faults = [
-        Fault(it.kind, it.began, it.healed, it.touched, it.about.get("provider", False)) for it in nemesis.faults
+        Fault(it.kind, it.began, it.healed, it.touched, it.about.get("provider", False), "dead" in it.about)
+        for it in nemesis.faults
     ]
+    history.nodes, history.clocks = set(cluster.nodes), nemesis.hardships.clocks
     history.troubles += [text for _, text in nemesis.troubles]
     return history
 
@@ -151,6 +154,7 @@ def main() -> int:
     parser.add_argument("--server", default="./holdfast", help="a planted server's script, say")
     parser.add_argument("--keep", type=Path, help="a new folder for the logs and the record")
     parser.add_argument("--judge", type=Path, help="judge a kept folder again")
+    rig.add_cluster_flags(parser)
     parser.set_defaults(replicas=3, tls=False)
     options = parser.parse_args()
     if options.judge:

@@ -13,6 +13,7 @@ import aiohttp
 
 from bank import TREATMENTS
 from history import Deletion, Exchange, Guest, History, Line, Listing, Order, Terms, Watch, trace_of
+from pace import Pace
 
 FAILURES = (aiohttp.ClientError, OSError, asyncio.TimeoutError)
 RETRYABLE = (0, 429, 503)
@@ -34,10 +35,11 @@ class Crowd:
         self.is_closing, self.is_over = False, False
 
     async def run(self, rate: int) -> None:
-        """Acts so many times a second, whatever the answers, until `is_closing`. Returns once every buyer has an answer."""
+        """Acts about so many times a second, whatever the answers, until `is_closing`. Returns once every buyer has an answer."""
+        pace = Pace(self.dice)
         async with asyncio.TaskGroup() as group:
             while not self.is_closing:
-                for _ in range(rate // 20):
+                for _ in range(pace.actions(rate / 20)):
                     group.create_task(self.any_action())
                 await asyncio.sleep(0.05)
 

@@ -1,10 +1,12 @@
-"""What was sent and seen in one run. Times are seconds since 1970, on the clock that the nodes use too.
+"""What was sent and seen in one run. Times are seconds since 1970, by the true clock. Only a line has its owner's.
 
 A sending is dated before it happens and a sighting after, so a recorder that is short of CPU can
 only make something seem late.
 """
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from clocks import Clocks
 
 
 class Line(NamedTuple):
@@ -61,6 +63,7 @@ class Attempt:
     answered: float = 0
     trace: str = ""
     received: float = 0  # By the kernel. `arrived` is when the bank got round to it.
+    node: str | None = None
 
 
 @dataclass
@@ -74,6 +77,10 @@ class Order:
     cancels: list[Exchange] = field(default_factory=list)
     attempts: list[Attempt] = field(default_factory=list)
     by_other_callers: list[Exchange] = field(default_factory=list)
+
+    @property
+    def asked(self) -> float:
+        return min(it.sent for it in self.waits)
 
 
 def trace_of(name: str) -> str:
@@ -140,10 +147,13 @@ class Fault(NamedTuple):
     healed: float
     touched: set[str]
     cuts_bank: bool
+    kills: bool
 
 
 @dataclass
 class History:
+    nodes: set[str] = field(default_factory=set)
+    clocks: Clocks = field(default_factory=Clocks)
     orders: dict[str, Order] = field(default_factory=dict)
     guests: list[Guest] = field(default_factory=list)
     reads: list[tuple[str, Exchange]] = field(default_factory=list)

@@ -6,7 +6,7 @@ import json
 import math
 
 from crowd import RETRYABLE
-from history import Attempt, Cut, Deletion, Exchange, Guest, History, Line, Listing, Order, Watch, trace_of
+from history import Attempt, Cut, Deletion, Exchange, Fault, Guest, History, Line, Listing, Order, Watch, trace_of
 
 SAFETY = {
     "F1": "Whatever a buyer, a reader, a watcher, a socket or the bank saw is in the final log, which outlasts a restart of all",
@@ -20,9 +20,9 @@ SAFETY = {
     "F9": "Every attempt has a token from the file, and no credential is in a data folder, a log or a backup",
     "F10": "A timer fires once and never early, unless it was cancelled, and then never",
     "F11": "A timer never passes an answer that came in time to a call that it guards",
-    "F12": "No request passes a timer that guards nothing and is a second late",
+    "F12": "No request passes a timer that is a second late, unless a call that it guards is in doubt",
     "F13": "A socket hears the log from its opening on, once and in order, and to the end if it stays",
-    "F14": "What a socket says is handled once and in order, and its close once and last",
+    "F14": "What a socket says is handled once and in order, after one opening and before one close",
     "F15": "A socket that the object closes hears all until then. One whose handler throws is closed, and its turn undone",
     "F16": "A deletion leaves nothing, runs no handler, and gives a waiting buyer the deadline's reply",
     "F17": "An account gets each ticket once and in order",
@@ -37,13 +37,16 @@ SAFETY = {
 }
 TIMELINESS = {
     "L1": "No node ends by itself, full strength returns within a minute, and all work ends",
-    "L2": "Away from faults, no attempt arrives over a second after its call's deadline or cancellation",
-    "L3": "Away from faults, no repeat comes before its Retry-After",
-    "L4": "Away from faults, a token is not used three seconds after it was replaced",
+    "L2": "No attempt begins after its call's deadline, or once its cancellation has been seen",
+    "L3": "No repeat comes before its Retry-After, unless the refusal was lost with an owner",
+    "L4": "A token is not used three seconds after it was replaced",
     "L5": "A socket ends only as its guest or its object asks, and with that code, unless its node or the majority is hurt",
     "L6": "A socket's close is handled within 20 s in which no fault begins or ends",
+    "L7": "A socket's close is handled within 20 s of its node's death, if a majority is there",
+    "L8": "A node that gets SIGTERM answers the clients who wait at it",
 }
-IN_GOOD_TIME = 0.5
+ROUNDING, KERNEL_TICK, ON_ITS_WAY = 0.003, 0.01, 0.25
+IN_GOOD_TIME = 3.5  # The box office gives up an attempt after four seconds.
 SETTLING = 8  # For so many seconds after a fault has been healed, shards may still change hands.
 ENDS = ("answered", "expired", "cancelled")
 
@@ -55,6 +58,7 @@ class Judge:
         self.cover: collections.Counter[str] = collections.Counter()
         self.breaches: dict[str, list[str]] = collections.defaultdict(list)
         self.sightings: dict[str, list[tuple[float, int]]] = collections.defaultdict(list)
+        self.first_seen: dict[tuple[str, int], float] = {}
         self.keys: dict[str, str] = {}
         self.lines: dict[str, list[Line]] = collections.defaultdict(list)
         for line in itertools.chain(*history.logs.values()):
@@ -72,16 +76,39 @@ class Judge:
         near = [it for it in self.history.faults if it.began <= ended and began <= it.healed + SETTLING]
         return not any(not node or node in it.touched or it.kind == "no majority" for it in near if it.kind != "calm")
 
-    def lacked_majority(self, guest: Guest) -> bool:
-        """Returns whether it was sent away after a silence that began while two nodes were hurt."""
-        silent_from = guest.heard[-1][0] if guest.heard else guest.began
-        near = [it for it in self.history.faults if it.began - 1 <= silent_from <= it.healed + 1]
-        hurt = {name for it in near for name in it.touched if name.startswith("n") and it.kind != "partial"}
-        return guest.code == 1013 and len(hurt) > 1 and guest.ended > silent_from + 17
+    def faults(self, began: float, ended: float) -> list[Fault]:
+        """Those that may have hurt the links between nodes then."""
+        near = [it for it in self.history.faults if it.began <= ended and began <= it.healed]
+        return [it for it in near if it.kind not in ("calm", "lossy provider")]
+
+    def hurt(self, began: float, ended: float) -> set[str]:
+        return {name for it in self.faults(began, ended) for name in it.touched} & self.history.nodes
+
+    def is_delayed(self, node: str | None, began: float, ended: float) -> bool:
+        """Whether bytes between a node and the bank may have been held back. TCP backs off for as long as a cut lasted."""
+        cuts = [it for it in self.history.faults if it.cuts_bank and (not node or node in it.touched)]
+        return any(it.began <= ended and began <= 2 * it.healed - it.began + 1 for it in cuts)
+
+    def errors(self, began: float, ended: float, node: str | None = None) -> tuple[float, float]:
+        return self.history.clocks.errors([node] if node else self.history.nodes, began, ended)
+
+    def has_true_clocks(self, began: float = 0, ended: float = math.inf) -> bool:
+        return self.errors(began, ended) == (0, 0)
+
+    def may_be_sent_away(self, guest: Guest) -> bool:
+        """Whether its node was hurt or cut off, or it had a long silence that began while two nodes were hurt."""
+        hurt, silent_from = (
+            self.hurt(guest.ended - SETTLING, guest.ended),
+            guest.heard[-1][0] if guest.heard else guest.began,
+        )
+        was_cut_off = guest.code == 1001 and 2 * len(hurt) >= len(self.history.nodes)
+        lacked_majority = guest.code == 1013 and len(self.hurt(silent_from - 1, silent_from + 3)) > 1
+        return guest.node in hurt or was_cut_off or (lacked_majority and guest.ended > silent_from + 17)
 
     def saw(self, show: str, at: float, line: Line) -> None:
         self.expect("F1", self.history.logs[show][line.number - 1 : line.number] == [line], show, at, line)
         self.sightings[show].append((at, line.number))
+        self.first_seen[show, line.number] = min(at, self.first_seen.get((show, line.number), math.inf))
 
     def seen_by(self, show: str, moment: float) -> int:
         return max((number for at, number in self.sightings[show] if at < moment), default=0)
@@ -109,6 +136,9 @@ class Judge:
             self.judge_first_views(show)
             for cut in history.cuts:
                 self.judge_cut(show, cut)
+        for order in history.orders.values():  # Only now is it known when each line was first seen.
+            for made, end in zip(self.lines_of(order.name, "ordered"), self.lines_of(order.name, *ENDS)):
+                self.judge_times_of_attempts(order, made, end)
         self.cover["backups and exports that met a fault"] = sum(
             not self.is_calm(it.began + SETTLING, it.ended) for it in history.cuts
         )
@@ -126,6 +156,9 @@ class Judge:
         self.expect("F3", len(made) <= may_run, order, made)
         for wait in order.waits:
             self.judge_status(wait, *[500] if order.terms.fails else [200, 202], *[404] * (wait.method == "GET"))
+            for stop in self.faults(wait.sent, wait.ended):
+                if stop.kind == "term" and wait.node in stop.touched and wait.sent + 1 < stop.began:
+                    self.expect("L8", wait.status, wait, stop)
         for cancel in order.cancels:
             self.judge_status(cancel, 200)
         for exchange in order.waits + order.cancels:
@@ -158,14 +191,12 @@ class Judge:
                     "F4", is_right and wait.headers.get("Order") == order.name, wait, order, self.lines[order.name]
                 )
             if wait.status == 202:
-                self.expect("F5", wait.ended * 1000 >= deadline, wait, order, made)
+                ahead = self.errors(order.asked, wait.ended)[1]
+                self.expect("F5", (wait.ended + ahead) * 1000 >= deadline, wait, order, made)
             if wait.status == 404:
                 self.expect("F2", all(wait.sent <= it.arrived for it in order.attempts), wait, order)
 
     def judge_attempts(self, order: Order, made: Line, end: Line) -> None:
-        last_start = made.at + (order.terms.callMillis or math.inf) / 1000
-        if end.kind == "cancelled":
-            last_start = min([last_start] + [it.ended for it in order.waits if it.status == 200])
         for attempt in order.attempts:
             self.sightings[order.show].append((attempt.arrived, made.number))
             is_own_key = (
@@ -179,19 +210,30 @@ class Judge:
             )
             self.expect("F9", attempt.token in self.history.tokens_withdrawn, attempt)
             self.expect("F25", attempt.trace.startswith(f"00-{trace_of(order.name)}-"), attempt, order)
-            if self.is_calm(attempt.arrived, attempt.arrived):
-                self.expect("L2", attempt.received < last_start + 1, attempt.received - last_start, order, made, end)
-                self.expect("L4", attempt.arrived < self.history.tokens_withdrawn.get(attempt.token, 0) + 3, attempt)
+
+    def judge_times_of_attempts(self, order: Order, made: Line, end: Line) -> None:
+        deadline = made.at + (order.terms.callMillis or math.inf) / 1000
+        cancelled = self.first_seen.get((order.show, end.number), math.inf) if end.kind == "cancelled" else math.inf
+        for it in order.attempts:
+            if not self.is_delayed(it.node, it.received, it.received):
+                ahead = self.errors(it.received - ON_ITS_WAY, it.received, it.node)[0]
+                late = it.received - min(deadline - ahead, cancelled)
+                self.expect("L2", late < ON_ITS_WAY, late, it, self.faults(it.received - 3, it.received), made, end)
+                self.expect("L4", it.received < self.history.tokens_withdrawn.get(it.token, 0) + 3, it)
         for earlier, later in itertools.pairwise(order.attempts):
-            if earlier.status == 429 and self.is_calm(earlier.arrived, later.arrived):
+            if earlier.status == 429 and earlier.answered < min(later.received, earlier.received + IN_GOOD_TIME):
                 self.judge_repeat(order.show, earlier, later)
 
     def judge_repeat(self, show: str, refused: Attempt, repeat: Attempt) -> None:
-        """A takeover may be logged half a second late. One that meets the refusal may lose it, which is a known issue."""
-        moves = [it for it in self.history.takeovers[show] if refused.arrived - 0.5 < it < repeat.arrived + 0.5]
-        if all(it > refused.answered + 1 for it in moves):
-            earliest = refused.answering + refused.retry_after
-            self.expect("L3", repeat.arrived >= earliest, refused, repeat, moves)
+        """A takeover may be logged half a second late. No successor can know of a refusal that was not saved."""
+        span = refused.received, repeat.received
+        moves = [it for it in self.history.takeovers[show] if span[0] - 0.5 < it < span[1] + 0.5]
+        was_hurt = refused.node in (hurt := self.hurt(refused.received, refused.answered + 1)) or len(hurt) > 1
+        if any(was_hurt or it < refused.answered + 1 for it in moves):
+            self.cover["refusals that may have been lost with an owner"] += 1
+        elif self.has_true_clocks(*span) and not self.is_delayed(None, *span):
+            early = refused.answering + refused.retry_after - repeat.received
+            self.expect("L3", early < KERNEL_TICK, early, refused, repeat, moves)
 
     def judge_end(self, order: Order, made: Line, end: Line) -> None:
         effect, _, answer = end.detail.partition(" ")
@@ -219,9 +261,9 @@ class Judge:
             it
             for it in order.attempts
             if it.status in (200, 402)
-            and it.answered < due / 1000 - IN_GOOD_TIME
+            and it.answered + self.errors(order.asked, it.answered)[1] < due / 1000 - ROUNDING
             and not any(
-                cut.cuts_bank and cut.began <= due / 1000 and it.arrived <= cut.healed for cut in self.history.faults
+                cut.cuts_bank and cut.began <= it.answered and it.received <= cut.healed for cut in self.history.faults
             )
         ]
         if in_time and order.terms.guards != "none":
@@ -241,6 +283,7 @@ class Judge:
         self.expect(
             "F14", sorted(it.detail for it in opened) == sorted(it.detail for it in closed), guest, opened, closed
         )
+        self.expect("F14", len(opened) <= 1, guest, opened)
         self.expect("F1", opened or not guest.opened, guest)
         if not (guest.opened and closed):
             return
@@ -252,13 +295,21 @@ class Judge:
         if guest.ending in ("kick", "throw"):
             is_whole = guest.code != 4000 or (handled[-1:] == ["kick"] and heard[-1:] == said[-1:])
             self.expect("F15", is_whole and not {"throw", "too late"} & set(handled), guest, said[-2:], heard[-2:])
-        if self.is_calm(guest.began, guest.ended, guest.node) and not self.lacked_majority(guest):
+        if not self.may_be_sent_away(guest):
             self.expect("L5", guest.left or guest.code == {"kick": 4000, "throw": 1011}.get(guest.ending), guest)
             self.cover["sockets that outlived a fault elsewhere"] += not self.is_calm(
                 guest.began + SETTLING, guest.ended
             )
-        since = max([guest.ended] + [it.healed for it in self.history.faults if it.began < closed[-1].at])
-        self.expect("L6", closed[-1].at < since + 20, guest, closed)
+        if self.has_true_clocks(guest.ended - 20, guest.ended + 60):
+            self.judge_time_of_close(guest, closed[-1])
+
+    def judge_time_of_close(self, guest: Guest, closed: Line) -> None:
+        since = max([guest.ended] + [it.healed for it in self.history.faults if it.began < closed.at])
+        self.expect("L6", closed.at < since + 20, guest, closed)
+        for death in self.faults(guest.ended, guest.ended):
+            has_majority = all(len(it.touched & self.history.nodes) < 2 for it in self.faults(death.began, closed.at))
+            if death.kills and death.touched == {guest.node} and has_majority:
+                self.expect("L7", closed.at < death.began + 20, closed.at - death.began, guest, death)
 
     def judge_deletion(self, deletion: Deletion) -> None:
         order, guest, done = deletion.order, deletion.guest, deletion.request[-1]
@@ -298,7 +349,8 @@ class Judge:
 
     def judge_cut(self, show: str, cut: Cut) -> None:
         log, known = cut.logs.get(show, []), self.seen_by(show, cut.began)
-        is_saved = log == self.history.logs[show][: len(log)] and all(it.at <= cut.ended + 0.001 for it in log[-1:])
+        ended = cut.ended + self.errors(0, cut.ended)[1]
+        is_saved = log == self.history.logs[show][: len(log)] and all(it.at <= ended + 0.001 for it in log[-1:])
         self.expect("F22", is_saved and len(log) >= known, show, cut[:2], log[-1:], f"line {known} had been seen")
         if cut.tickets is not None:
             tickets, answered = cut.tickets.get(show, []), {it.name for it in log if it.kind == "answered"}
@@ -319,16 +371,19 @@ class Judge:
         latest_request = 0.0
         for line in log:
             if line.kind == "ordered":
-                latest_request = max(latest_request, min(it.sent for it in self.history.orders[line.name].waits))
-            if line.kind == "fired" and (terms := self.history.orders[line.name].terms).guards == "none":
-                due = self.lines_of(line.name, "ordered")[0].at + terms.timerMillis / 1000
-                self.expect(
-                    "F12",
-                    latest_request <= due + 1,
-                    show,
-                    line,
-                    f"was passed {latest_request - due:.3f} s after its time",
-                )
+                latest_request = max(latest_request, self.history.orders[line.name].asked)
+            if line.kind == "fired" and self.is_in_no_doubt(order := self.history.orders[line.name]):
+                late = latest_request - self.lines_of(line.name, "ordered")[0].at - order.terms.timerMillis / 1000
+                if self.has_true_clocks(order.asked, max(latest_request, *(it.ended for it in order.waits))):
+                    self.expect("F12", late <= 1, show, line, f"was passed {late:.3f} s after its time", order)
+
+    def is_in_no_doubt(self, order: Order) -> bool:
+        """Whether its timer guards nothing, or only a call that nothing disturbed."""
+        if order.terms.guards != "own" or order.treatment in ("drop", "cut"):
+            return order.terms.guards == "none"
+        until = self.lines_of(order.name, "ordered")[0].at + order.terms.timerMillis / 1000 + 2
+        has_moved = any(order.asked - 1 < it < until for it in self.history.takeovers[order.show])
+        return self.is_calm(order.asked, until) and not has_moved
 
     def judge_reads(self, show: str, reads: list[Exchange]) -> None:
         for read in reads:
