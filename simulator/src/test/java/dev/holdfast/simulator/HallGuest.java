@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
 import dev.holdfast.simulator.world.NodeProcess;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,9 @@ final class HallGuest implements SocketClient {
   int closeCode;
 
   private final Consumer<Consumer<Node>> connection;
+  private final ArrayDeque<String> unsent = new ArrayDeque<>();
   private @Nullable EntrySocket socket;
+  private boolean isHeld;
 
   HallGuest(NodeProcess process, Routed.ToSocket route) {
     connection = process.connect();
@@ -32,7 +35,16 @@ final class HallGuest implements SocketClient {
   }
 
   void say(String text) {
-    connection.accept(_ -> Objects.requireNonNull(socket).receive(true, text.getBytes(UTF_8)));
+    connection.accept(_ -> {
+      unsent.add(text);
+      passOn();
+    });
+  }
+
+  private void passOn() {
+    while (!isHeld && !unsent.isEmpty()) {
+      Objects.requireNonNull(socket).receive(true, unsent.remove().getBytes(UTF_8));
+    }
   }
 
   void leave() {
@@ -61,4 +73,10 @@ final class HallGuest implements SocketClient {
 
   @Override
   public void handled(int payloadBytes) {}
+
+  @Override
+  public void setHeld(boolean isHeld) {
+    this.isHeld = isHeld;
+    connection.accept(_ -> passOn());
+  }
 }

@@ -53,6 +53,7 @@ final class EntrySession {
   private long round;
 
   private boolean owesBatch;
+  private boolean isHeld;
   private boolean hasEnded;
   private long retryNanos;
   private long pausedUntilNanos;
@@ -83,11 +84,19 @@ final class EntrySession {
   }
 
   void receive(EntrySocket socket, Input.Data data) {
-    if (node.hasRoomFor(this)) {
+    if (node.hasReserve()) {
       var _ = add(data, socket);
     } else {
       onClientClosed(socket);
       socket.client.close(TRY_AGAIN_LATER, "The object is too far behind.");
+    }
+  }
+
+  /** Holds all of its clients back while it has no room, and lets them go on once it has. */
+  void reviewRoom() {
+    if (isHeld == node.hasRoomFor(this)) {
+      isHeld = !isHeld;
+      sockets.values().forEach(it -> it.client.setHeld(isHeld));
     }
   }
 
@@ -127,6 +136,7 @@ final class EntrySession {
   }
 
   void tick(long nowNanos) {
+    reviewRoom();
     refuseOverdueHandshakes(nowNanos);
     if (!sockets.isEmpty() || !handshakes.isEmpty() || !inputs.isEmpty()) {
       usedAtNanos = nowNanos;
@@ -175,9 +185,11 @@ final class EntrySession {
   }
 
   private long add(Input input, @Nullable EntrySocket sender) {
+    long number = inputs.add(input, sender);
     node.charge(input.weightBytes());
     node.flushSoon(this);
-    return inputs.add(input, sender);
+    reviewRoom();
+    return number;
   }
 
   private void onOutcome(InputBatch batch, long sentInRound, Outcome outcome) {
@@ -216,6 +228,7 @@ final class EntrySession {
       long bytesBefore = inputs.bytes();
       inputs.acknowledge(receipt.handled());
       node.charge(inputs.bytes() - bytesBefore);
+      reviewRoom();
       retryNanos = 0;
     }
     if (receipt.next().equals(StreamPosition.NONE)) {
@@ -278,6 +291,9 @@ final class EntrySession {
     if (socket != null && !socket.hasEnded) {
       socket.number = accept.socket();
       sockets.put(socket.number, socket);
+      if (isHeld) {
+        socket.client.setHeld(true);
+      }
       socket.client.accepted(accept.headers());
     } else if (!hasEnded) {
       var _ = add(new Input.Close(accept.socket()), null);

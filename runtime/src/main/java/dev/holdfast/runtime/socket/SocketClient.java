@@ -22,4 +22,10 @@ public interface SocketClient {
 
   /** The node has finished with the oldest of this client's messages, which had this size. */
   void handled(int payloadBytes);
+
+  /**
+   * While the node has no room for this object's messages, pass on no more. A client that goes on
+   * regardless is closed in the end.
+   */
+  default void setHeld(boolean isHeld) {}
 }

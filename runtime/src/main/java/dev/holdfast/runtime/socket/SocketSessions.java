@@ -39,6 +39,7 @@ public final class SocketSessions implements FrameSender {
   private final ArrayDeque<EntrySession> toFlush = new ArrayDeque<>();
   private final ArrayDeque<EntrySession> paused = new ArrayDeque<>();
   private final List<EntrySession> silent = new ArrayList<>();
+  private final long reserveBytes;
   private long freeBytes;
   private long tickedAtNanos;
 
@@ -57,6 +58,7 @@ public final class SocketSessions implements FrameSender {
     this.ports = ports;
     handshakeNanosMax = limits.deadlineNanos();
     freeBytes = limits.nodeWaitingBytes() / 2;
+    reserveBytes = freeBytes + EntrySocket.MESSAGE_BYTES_MAX;
     tickedAtNanos = nanos();
     map.onChange(record -> {
       for (EntrySession session : byObject.values()) {
@@ -154,8 +156,17 @@ public final class SocketSessions implements FrameSender {
     return session.inputs.bytes() < freeBytes;
   }
 
+  /** The reserve is for messages that were decoded before their clients could be held back. */
+  boolean hasReserve() {
+    return freeBytes > -reserveBytes;
+  }
+
   void charge(long bytes) {
+    boolean wasFull = freeBytes <= 0;
     freeBytes -= bytes;
+    if (!wasFull && freeBytes <= 0) {
+      byObject.values().forEach(EntrySession::reviewRoom);
+    }
   }
 
   void flushSoon(EntrySession session) {

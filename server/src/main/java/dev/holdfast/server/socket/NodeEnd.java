@@ -63,4 +63,12 @@ final class NodeEnd implements SocketClient {
       thread.fromNode(connection::resume);
     }
   }
+
+  @Override
+  public void setHeld(boolean isHeld) {
+    connection.window().setHeld(isHeld);
+    if (!isHeld) {
+      thread.fromNode(connection::resume);
+    }
+  }
 }

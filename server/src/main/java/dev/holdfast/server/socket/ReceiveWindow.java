@@ -8,6 +8,7 @@ final class ReceiveWindow {
   private static final int MESSAGE_BYTES = 128;
 
   private final AtomicLong bytes = new AtomicLong();
+  private volatile boolean isHeld;
 
   static int weightOf(int payloadBytes) {
     return MESSAGE_BYTES + payloadBytes;
@@ -23,7 +24,12 @@ final class ReceiveWindow {
     return before >= BYTES_MAX && before - weightOf(payloadBytes) < BYTES_MAX;
   }
 
+  /** A window that is held counts as full. */
+  void setHeld(boolean is) {
+    isHeld = is;
+  }
+
   boolean isFull() {
-    return bytes.get() >= BYTES_MAX;
+    return isHeld || bytes.get() >= BYTES_MAX;
   }
 }

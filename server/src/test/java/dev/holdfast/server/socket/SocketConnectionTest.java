@@ -122,6 +122,10 @@ class SocketConnectionTest {
     for (Guest guest : guests.reversed()) {
       assertThat(guest.read(Frames.BINARY).length).isEqualTo(picture.length);
     }
+    node.execute(() -> guests.forEach(it -> it.beSent(1, new byte[] {7})));
+    for (Guest guest : guests) {
+      assertThat(guest.read(Frames.BINARY)).as("what follows it").containsExactly(7);
+    }
   }
 
   @Test
@@ -169,6 +173,20 @@ class SocketConnectionTest {
         node.execute(() -> guest.client.join().handled(0));
       }
     }
+  }
+
+  @Test
+  void aClientThatIsHeldBackIsNeitherDecodedNorDroppedUntilItIsLetGo() throws IOException {
+    var guest = new Guest();
+    guest.client.join().setHeld(true);
+
+    guest.socket.getOutputStream().write(emptyMessages(5));
+    await().until(() -> !guest.channel().config().isAutoRead());
+    guest.letSecondsPass(120);
+    assertThat(guest.received).hasValue(0);
+
+    node.execute(() -> guest.client.join().setHeld(false));
+    await().until(() -> guest.received.get() == 5);
   }
 
   @Test
