@@ -25,6 +25,9 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,8 +45,11 @@ final class WorkshopSimulation {
   private final Workshops workshops;
   private final WorkshopSupplier supplier;
   private final Blueprint application;
-  private final Cluster cluster;
-  private final Clocks clocks;
+  private Cluster cluster;
+
+  // A restore may undo what was answered between these times.
+  private long undoneFrom;
+  private long undoneUntil;
 
   private WorkshopSimulation(long seed, Options options) {
     dice = new Dice(seed);
@@ -53,14 +59,25 @@ final class WorkshopSimulation {
     workshops = new Workshops(dice.fork());
     supplier = new WorkshopSupplier(scheduler, dice.fork(), this::slowestClockMillis);
     application = Blueprint.of(workshops, Map.of());
-    cluster = new Cluster(layout, scheduler, dice.fork(), story, application, supplier);
-    cluster.admit(new Oracle(cluster));
-    clocks = new Clocks(cluster);
+    cluster = newCluster(layout);
+  }
+
+  private Cluster newCluster(Layout layout) {
+    var made = new Cluster(layout, scheduler, dice.fork(), story, application, supplier);
+    made.admit(new Oracle(made));
+    return made;
   }
 
   static Simulation.Outcome run(long seed, Options options) {
     var simulation = new WorkshopSimulation(seed, options);
     return Simulation.Outcome.of(seed, simulation.story, simulation.scheduler, simulation::play);
+  }
+
+  /** A backup is taken in one storm, and restored in another. Its workshops then carry on. */
+  static Simulation.Outcome runWithRestore(long seed, Options options) {
+    var simulation = new WorkshopSimulation(seed, options);
+    return Simulation.Outcome.of(
+        seed, simulation.story, simulation.scheduler, simulation::playWithRestore);
   }
 
   /** With a wide window, a follower can lack little, and yet need entries from the archive. */
@@ -72,29 +89,80 @@ final class WorkshopSimulation {
   }
 
   private void play() {
+    weatherAStorm(this::act, () -> {});
+    if (dice.chance(0.3)) {
+      isolateAnOwner();
+    }
+    finishAllWork();
+    letANodeMissTheLastWrites();
+    Rest.await(cluster);
+  }
+
+  private void playWithRestore() {
+    var backups = new ArrayList<SimulatedBackup>();
+    Runnable tryBackup = () -> SimulatedBackup.take(cluster).ifPresent(backups::add);
+    weatherAStorm(
+        this::act,
+        () -> {
+          if (dice.chance(0.2)) {
+            tryBackup.run();
+          }
+        });
+    repeat(tryBackup, () -> !backups.isEmpty(), "no backup succeeds");
+    SimulatedBackup backup = dice.pick(backups);
+    long wallMillis = slowestClockMillis();
+    cluster.machines().forEach(Machine::destroy);
+    undoneFrom = backup.beganAt;
+    undoneUntil = scheduler.now() + 1;
+    supplier.forgetWhatWasShown();
+
+    cluster = newCluster(cluster.layout());
+    cluster.requireRestore(backup, wallMillis);
+    Runnable load = () -> backup.loadSomeInto(cluster);
+    weatherAStorm(() -> {}, load);
+    repeat(load, this::servesEveryShard, "the restore does not end");
+    finishAllWork();
+    Rest.await(cluster);
+  }
+
+  private boolean servesEveryShard() {
+    var served = cluster.nodes().stream().flatMap(it -> it.shards().served().stream());
+    return served.distinct().count() == cluster.layout().shards();
+  }
+
+  private void repeat(Runnable step, BooleanSupplier isDone, String otherwise) {
+    long deadline = scheduler.now() + TIMEOUT;
+    while (!isDone.getAsBoolean()) {
+      PROGRESS.check(scheduler.now() < deadline, () -> otherwise + cluster.describe());
+      step.run();
+      scheduler.runFor(millis(20));
+    }
+  }
+
+  private void weatherAStorm(Runnable first, Runnable meanwhile) {
     cluster.machines().forEach(Machine::start);
+    var clocks = new Clocks(cluster);
     var provider = new Provider(scheduler, dice.fork(), story, Map.of());
     var storm = new Storm(cluster, provider, clocks, dice.fork());
-    act();
+    first.run();
     scheduler.runFor(seconds(1));
     storm.begin();
     for (int left = dice.between(16, 48); left > 0; left--) {
       scheduler.runFor(millis(250));
+      meanwhile.run();
       Rest.checkRows(cluster);
     }
     storm.end();
     clocks.agree();
-    if (dice.chance(0.3)) {
-      isolateAnOwner();
-    }
+  }
+
+  private void finishAllWork() {
     workshops.isBusy = false;
     long deadline = scheduler.now() + TIMEOUT;
     for (List<String> left = unfinished(); !left.isEmpty(); left = unfinished()) {
       PROGRESS.check(scheduler.now() < deadline, left::toString);
       scheduler.runFor(seconds(2));
     }
-    letANodeMissTheLastWrites();
-    Rest.await(cluster);
   }
 
   /** For longer than a storm's faults, and than its lease, while many of its calls are open. */
@@ -139,7 +207,7 @@ final class WorkshopSimulation {
   }
 
   private void workAnywhere() {
-    work(dice.below(Workshop.COUNT), "k" + workshops.nextSerial(), new ArrayList<>());
+    work(dice.below(Workshop.COUNT), "k" + workshops.nextSerial(), new TreeMap<>());
   }
 
   private void act() {
@@ -149,14 +217,17 @@ final class WorkshopSimulation {
     }
   }
 
-  private void work(int workshop, String key, List<Answer> answers) {
+  private void work(int workshop, String key, SortedMap<Long, Answer> answers) {
     send(
         "POST",
         workshop,
         key,
         answer -> {
-          answers.add(answer);
-          IDEMPOTENCY.check(answer.equals(answers.getFirst()), () -> key + " got " + answers);
+          answers.subMap(undoneFrom, undoneUntil).clear();
+          IDEMPOTENCY.check(
+              answers.values().stream().allMatch(answer::equals),
+              () -> key + " got " + answers + ", and then " + answer);
+          answers.put(scheduler.now(), answer);
         });
     if (workshops.isBusy && dice.chance(0.3)) {
       scheduler.after(dice.scaled(millis(1), seconds(3)), () -> work(workshop, key, answers));

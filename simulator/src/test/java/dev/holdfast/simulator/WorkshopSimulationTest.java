@@ -8,9 +8,18 @@ import org.junit.jupiter.api.Test;
 class WorkshopSimulationTest {
   @Test
   void objectsThatUseTheirContextAtRandomMatchAModelThroughAStorm() throws InterruptedException {
+    sweep(WorkshopSimulation::run, 40);
+  }
+
+  @Test
+  void andThroughABackupInOneStormAndItsRestoreInAnother() throws InterruptedException {
+    sweep(WorkshopSimulation::runWithRestore, 20);
+  }
+
+  private static void sweep(Sweep.Scenario scenario, long usualSeeds) throws InterruptedException {
     long from = Long.getLong("workshop.from", 1);
-    long seeds = Long.getLong("workshop.seeds", 40);
-    var sweep = new Sweep(WorkshopSimulation::run, from, seeds, new Options(true, null, false), 5);
+    long seeds = Long.getLong("workshop.seeds", usualSeeds);
+    var sweep = new Sweep(scenario, from, seeds, new Options(true, null, false), 5);
 
     assertThat(sweep.run(2, _ -> {}).failures()).isEmpty();
   }

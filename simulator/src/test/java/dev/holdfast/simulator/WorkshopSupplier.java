@@ -52,6 +52,12 @@ final class WorkshopSupplier implements Outside {
     model.denied.forEach(this::checkDenial);
   }
 
+  /** A restore undoes what came after its backup, but not what this service has done since. */
+  void forgetWhatWasShown() {
+    cancelledAt.clear();
+    denied.clear();
+  }
+
   /** Whether a call has been told to wait for longer than any seed lasts. */
   boolean hasPutOff(long serial) {
     return putOff.contains(serial);

@@ -11,7 +11,6 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.shard.EngineAudit;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.NodeProcess;
-import java.util.List;
 
 /** What must hold of a cluster whose faults have ended, and whose clients have left. */
 public final class Rest {
@@ -32,7 +31,7 @@ public final class Rest {
       checkRows(cluster);
       try {
         requireNoTurns(cluster);
-        for (NodeProcess node : nodesOf(cluster)) {
+        for (NodeProcess node : cluster.nodes()) {
           EngineAudit.checkAtRest(node.shards(), node.store().reader());
           node.replicator().status().forEach(owner -> requireCaughtUp(cluster, owner));
         }
@@ -48,7 +47,7 @@ public final class Rest {
   /** Checks what needs no rest, and so may be asked between any two steps. */
   public static void checkRows(Cluster cluster) {
     try {
-      nodesOf(cluster).forEach(node -> EngineAudit.checkRows(node.shards(), node.store().reader()));
+      cluster.nodes().forEach(node -> EngineAudit.checkRows(node.shards(), node.store().reader()));
     } catch (Invariant.Violation untrue) {
       throw SUMMARIES_ARE_TRUE.broken(untrue.toString(), untrue);
     }
@@ -56,7 +55,7 @@ public final class Rest {
 
   private static void requireNoTurns(Cluster cluster) {
     var watches =
-        nodesOf(cluster).stream()
+        cluster.nodes().stream()
             .map(node -> node.shards().activations().watchLatest(Integer.MAX_VALUE))
             .toList();
     cluster.scheduler().runFor(QUIET);
@@ -76,9 +75,5 @@ public final class Rest {
               .isPresent(),
           voter + " is called caught up, and lacks the last entry of shard " + shard);
     }
-  }
-
-  private static List<NodeProcess> nodesOf(Cluster cluster) {
-    return cluster.machines().stream().flatMap(machine -> machine.node().stream()).toList();
   }
 }

@@ -94,6 +94,7 @@ public final class NodeProcess {
             cluster.application,
             runtimePorts(),
             cluster.layout.limits());
+    cluster.restore.ifPresent(node.shards()::requireRestore);
     reporter = new Reporter(cluster, node.replicator());
     loop.afterEachBurst(this::flush, reporter::checkCommitted);
     if (registration.previousRun() > 0) {
