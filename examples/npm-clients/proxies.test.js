@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { WebSocket } from "ws";
@@ -23,10 +24,10 @@ const proxies = [
 const missing = proxies.find(({ name }) => !existsSync(`/usr/sbin/${name}`));
 let cluster;
 
-async function start(proxy, port) {
+async function start(proxy, port, nodes) {
   const settings = readFileSync(join(import.meta.dirname, "../../deploy/proxies", proxy.file), "utf8")
-    .replace(/host(\d):7000/g, (_, n) => new URL(cluster.nodes[n - 1].http).host)
-    .replace(/(server n(\d) .*)port 7001/g, (_, line, n) => `${line}port ${new URL(cluster.nodes[n - 1].admin).port}`)
+    .replace(/host(\d):7000/g, (_, n) => new URL(nodes[n - 1].http).host)
+    .replace(/(server n(\d) .*)port 7001/g, (_, line, n) => `${line}port ${new URL(nodes[n - 1].admin).port}`)
     .replace("*:8080", `127.0.0.1:${port}`);
   writeFileSync(join(folder, proxy.file), proxy.wrap(settings));
   proxy.address = `127.0.0.1:${port}`;
@@ -50,7 +51,7 @@ const linesOf = (guest) => guest.heard.filter((it) => it.text).map((it) => it.te
 describe("behind a proxy", { skip: missing && `${missing.name} is not installed` }, () => {
   before(async () => {
     cluster = await startCluster("chat", folder);
-    await Promise.all(proxies.map((proxy, i) => start(proxy, cluster.sparePorts[i])));
+    await Promise.all(proxies.map((proxy, i) => start(proxy, cluster.sparePorts[i], cluster.nodes)));
   });
   after(() => (proxies.forEach((it) => it.process?.kill()), cluster?.stop()));
 
@@ -103,4 +104,25 @@ describe("behind a proxy", { skip: missing && `${missing.name} is not installed`
       assert.deepEqual(goneFor(stayer).sort(), lost.map((it) => it.name).sort());
     }
   });
+
+  // The chat sends no long heads, so these come last, and put a stand-in behind the proxy.
+  for (const [i, proxy] of proxies.entries()) {
+    test(`${proxy.name} carries a reply's longest head, and shuts nobody out after failed requests`, async (t) => {
+      const filler = "x".repeat(15_000);
+      const standIn = createServer((request, response) => (request.url === "/fail" ? request.socket.destroy() : response.writeHead(200, { filler }).end()));
+      await once(standIn.listen(0, "127.0.0.1"), "listening");
+      t.after(() => (standIn.close(), standIn.closeAllConnections()));
+      const url = `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (standIn.address()).port}`;
+      proxy.process.kill();
+      await once(proxy.process, "exit");
+      await start(proxy, cluster.sparePorts[i], Array(3).fill({ http: url, admin: url }));
+
+      for (let round = 0; round < 4; round++) {
+        // HAProxy passes the hang-up on, and nginx answers 502.
+        assert.ok(!(await fetch(`http://${proxy.address}/fail`).catch(() => null))?.ok);
+        const answer = await fetch(`http://${proxy.address}/long`);
+        assert.deepEqual([answer.status, answer.headers.get("filler")], [200, filler]);
+      }
+    });
+  }
 });

@@ -30,7 +30,7 @@ async function node(context, ...answers) {
 
 /** Answers the greeting, so that `fetch` sees only attempts. */
 const greeted = (fetch) => async (url, init) => (url.pathname.endsWith(GREETING) ? new Response(null, { status: 412 }) : fetch(url, init));
-const clientOf = ({ url }, options) => new Holdfast({ nodes: [url], ...options, fetch: greeted(options?.fetch ?? fetch) });
+const clientOf = ({ url }, options) => new Holdfast({ nodes: [url], ...options, ...(options?.fetch && { fetch: greeted(options.fetch) }) });
 const keyTimesAt = ({ seen }) => seen.map((it) => Number(it["holdfast-key-time"]));
 
 test("every attempt has the same key", async (t) => {
@@ -50,7 +50,7 @@ test("calls and watches keep the path of their node's address", async (t) => {
     assert.equal(await clientOf({ url: address }, { fetch }).post("/a:b?c=d", {}), "https://proxy/staging/a:b?c=d");
 
     const watched = await new Promise((resolve) => {
-      t.after(clientOf({ url: address }, { openSocket: (url) => (resolve(url), { close() {} }) }).watch("/w", {}));
+      t.after(clientOf({ url: address }, { fetch: assert.fail, openSocket: (url) => (resolve(url), { close() {} }) }).watch("/w", {}));
     });
     assert.equal(watched, "wss://proxy/staging/w?heartbeat=true");
   }
@@ -419,7 +419,7 @@ test("a listener that throws is given a whole view, and not the changes that fol
   const add = (sum, more) => (more < 0 ? assert.fail("a bug in the page") : sum + more);
   const seen = [];
   const first = nextSocket();
-  const holdfast = clientOf({ url: "http://node" }, { openSocket });
+  const holdfast = clientOf({ url: "http://node" }, { openSocket, fetch: assert.fail });
   const stop = holdfast.watchView("/w", add, (view) => seen.push(view), () => seen.push("lost"));
   try {
     await first;

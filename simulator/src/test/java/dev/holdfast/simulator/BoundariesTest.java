@@ -7,6 +7,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.holdfast.runtime.guard.ContextLoader;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +85,9 @@ class BoundariesTest {
                 "it makes a thread or waits for one",
                 call ->
                     call.getTargetOwner().getName().matches(threads)
-                        && !call.getName().matches("currentThread|[gs]etContextClassLoader")))
+                        && !call.getName().equals("currentThread")
+                        && !(call.getOriginOwner().isEquivalentTo(ContextLoader.class)
+                            && call.getName().endsWith("etContextClassLoader"))))
         .check(CODE);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.FakeArchive;
+import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
 import java.nio.ByteBuffer;
@@ -135,12 +136,19 @@ class CatchUpStoriesTest extends Stories {
     restart(c);
     c.drive().slowDown(slowdown);
 
+    var errands = new ArrayList<Errand>();
     for (int seat = holds.size(); seat < 900 && !status(a).inSync().contains(c.id()); seat++) {
-      ask(a, seat);
+      errands.add(ask(a, seat));
       pass(millis(5));
     }
 
     assertThat(status(a).inSync()).contains(c.id());
+    assertThat(errands).as("holds beside the copy").anyMatch(it -> it.outcome().isPresent());
+    for (Errand errand : errands) {
+      await(() -> errand.latest().isPresent());
+      assertThat(errand.latest().orElseThrow().status()).isIn(201, 429);
+      holds.add(answer(errand.persist()).json().required("hold").stringValue());
+    }
     cHasEveryHold();
   }
 

@@ -39,6 +39,23 @@ class LogStoriesTest extends Stories {
   }
 
   @Test
+  void norDoKillsJustAfterBurstsWhoseEntriesTheNextStartCopies() {
+    givenReplicas(3);
+    long afterOneRun = 0;
+    for (int run = 0; run < 12; run++) {
+      IntStream.range(50 * run, 50 * run + 50).forEach(seat -> hold(a, seat));
+      pass(seconds(1));
+      afterOneRun = run == 0 ? logBytes(b) : afterOneRun;
+      assertThat(logBytes(b)).as("one burst more").isLessThan(afterOneRun * 3 / 2 + afterOneRun);
+
+      machines().forEach(Machine::kill);
+      machines().forEach(Machine::start);
+      await(() -> world.cluster.service(0).isPresent() && a.node().isPresent());
+    }
+    itEndsWell();
+  }
+
+  @Test
   void aNodeWhoseCheckpointNeverEndsStopsWritingAndMakesWay() {
     settings = Tuning.with(settings, "checkpointBytes", 4096L);
     givenReplicas(3);

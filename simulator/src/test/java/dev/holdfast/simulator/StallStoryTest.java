@@ -14,13 +14,21 @@ import org.junit.jupiter.api.Test;
 class StallStoryTest extends Stories {
   @Test
   void aReadThatWaitedThroughItDoesNotFindAnOverdueHold() {
+    assertThat(holderAfterAStall(false)).isNull();
+  }
+
+  @Test
+  void unlessAnAttemptMetTheStallAndPutItsChargeInDoubt() {
+    assertThat(holderAfterAStall(true)).isNotNull();
+  }
+
+  private String holderAfterAStall(boolean meetsAnAttempt) {
     givenReplicas(3);
     show = world.addShow("quick", 10, 0, 1500);
     answer(show.create(() -> {}).persist());
     answer(show.hold(Provider.UNDECIDED + "ann", List.of(1), null, true).sendTo(a));
     pass(millis(300));
-    // An attempt that met the stall would put the charge in doubt, and rightly keep the hold.
-    await(() -> !a.node().orElseThrow().hasAttemptUnderWay());
+    await(() -> a.node().orElseThrow().hasAttemptUnderWay() == meetsAnAttempt);
     machines().forEach(Machine::pause);
     pass(seconds(3));
     Errand read = read(a, 1);
@@ -28,6 +36,6 @@ class StallStoryTest extends Stories {
 
     machines().forEach(Machine::resume);
 
-    assertThat(answer(read).json().required("hold").stringValue(null)).isNull();
+    return answer(read).json().required("hold").stringValue(null);
   }
 }

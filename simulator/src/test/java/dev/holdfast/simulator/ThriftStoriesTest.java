@@ -129,8 +129,21 @@ class ThriftStoriesTest extends Stories {
 
   @Test
   void aWriteWaitsAtMostATickForTheFollowerThatHasStopped() {
+    dice = dice.steady();
+
+    assertThat(judgeWritesBesideStoppedFollowers()).isLessThan(Settings.TICK_NANOS + millis(5));
+  }
+
+  @Test
+  void andAmongUnevenSyncsOnlyTheOtherFollowersSyncAddsToThat() {
+    judgeWritesBesideStoppedFollowers();
+  }
+
+  /** Returns the longest wait. */
+  private long judgeWritesBesideStoppedFollowers() {
     givenReplicas(3);
     int seat = 0;
+    long longestNanos = 0;
 
     for (Machine follower : List.of(b, c, b)) {
       follower.pause();
@@ -146,9 +159,11 @@ class ThriftStoriesTest extends Stories {
       assertThat(world.scheduler.now() - began - syncNanos)
           .as("the wait, but for the other follower's sync")
           .isLessThan(Settings.TICK_NANOS + millis(4));
+      longestNanos = Math.max(longestNanos, world.scheduler.now() - began);
       follower.resume();
       pass(millis(300));
     }
+    return longestNanos;
   }
 
   @Test

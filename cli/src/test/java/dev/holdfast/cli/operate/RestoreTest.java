@@ -37,6 +37,7 @@ class RestoreTest {
   private final AtomicInteger requests = new AtomicInteger();
   private final AtomicInteger loaded = new AtomicInteger();
   private volatile boolean losesEveryOther;
+  private volatile boolean forgetsOnFailure;
   private volatile int forgetsAt = -1;
   private volatile boolean isShortOfDisk;
   private volatile boolean open;
@@ -52,8 +53,10 @@ class RestoreTest {
     port.close();
   }
 
-  @Test
-  void aShardThatTakesMinutesToLoadIsSentAgainWhenItsOwnerFails() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShardThatTakesMinutesToLoadIsSentAgainWhenItsOwnerFails(boolean forgets) throws Exception {
+    forgetsOnFailure = forgets;
     failuresLeft.set(2);
 
     assertThat(restore()).isTrue();
@@ -81,8 +84,10 @@ class RestoreTest {
     assertThatIOException().isThrownBy(this::restore).withMessageContaining("short of room");
   }
 
-  @Test
-  void aShardThatFailsHalfwayEveryTimeIsGivenUp() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShardThatFailsHalfwayEveryTimeIsGivenUp(boolean forgets) {
+    forgetsOnFailure = forgets;
     failuresLeft.set(100);
 
     assertThatIOException().isThrownBy(this::restore).withMessageContaining("not open yet");
@@ -145,7 +150,9 @@ class RestoreTest {
   private Optional<?> load(String path) {
     nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
     if (path.endsWith("/after/" + (CHUNKS - 1)) && failuresLeft.getAndDecrement() > 0) {
-      loaded.set(0);
+      if (forgetsOnFailure) {
+        loaded.set(0);
+      }
       return Optional.empty();
     }
     if (loaded.compareAndSet(forgetsAt, 0)) {

@@ -31,6 +31,7 @@ public final class Guarded implements Application {
             .map(it -> it.substring(prefix.length())));
     app.destination(Destination.at("provider", URI.create("http://127.0.0.1:1")));
     app.type("show", Show::new)
+        .list("/shows")
         .get("/shows/{id}", Show::read)
         .post("/shows/{id}/add", Show::add)
         .watch("/shows/{id}/watch", FEED);

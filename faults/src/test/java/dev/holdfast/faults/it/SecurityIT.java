@@ -116,7 +116,14 @@ class SecurityIT {
     "POST, /calls/show/a/retry",
     "POST, /calls/show/a/end",
     "PUT, /nodes/n2/drain",
-    "POST, /accept-loss"
+    "POST, /accept-loss",
+    "PUT, /backups/b",
+    "POST, /backups/b/pin",
+    "POST, /backups/b/confirm",
+    "POST, /backups/b/shards/0",
+    "DELETE, /backups/b",
+    "GET, /restore",
+    "POST, /restore/c/shards/0/after/0"
   })
   void anAdminCallWithoutTheTokenIsRefused(String method, String path) {
     Client operator = node(0).admin();
@@ -179,7 +186,9 @@ class SecurityIT {
     for (int index = 0; index < 3; index++) {
       Site.expectProblem(401, "unauthorized", node(index).ask(Call.of("POST", "/shows/a/add", "")));
       Site.expectProblem(401, "unauthorized", node(index).ask(Call.get("/shows/a/watch")));
+      Site.expectProblem(401, "unauthorized", node(index).ask(Call.get("/shows")));
       try (var ann = as("ann", index)) {
+        expect(200, ann.ask(Call.get("/shows")));
         Answer answer = expect(200, ann.ask(Call.of("POST", "/shows/a/add", "")));
         assertThat(answer.text("caller")).isEqualTo("ann");
         assertThat(answer.integer("count")).isEqualTo(index + 1);

@@ -6,8 +6,10 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,6 +156,26 @@ class ManyTimersTest {
     rig.passMillis(1100);
 
     assertThat(fired).hasSize(5000);
+  }
+
+  @Test
+  void timersKeepTheirOrderWhenTheNodesMemoryForThemIsFull() {
+    var delays = new ArrayList<>(IntStream.range(1000, 1040).boxed().toList());
+    var random = new Random(1);
+    for (int object = 0; object < 200; object++) {
+      Collections.shuffle(delays, random);
+      rig.turn(
+          "x" + object, it -> delays.forEach(ms -> it.timers.set("t" + ms, Duration.ofMillis(ms))));
+    }
+    rig.takeOver(rig.b);
+    rig.log.syncs = false;
+    rig.passMillis(1020);
+    rig.log.syncs = true;
+    rig.passMillis(3000);
+
+    for (int object = 0; object < 200; object++) {
+      assertThat(rig.diary("x" + object)).hasSize(40).doesNotHaveDuplicates().isSorted();
+    }
   }
 
   @Test

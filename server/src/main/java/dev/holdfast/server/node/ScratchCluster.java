@@ -66,12 +66,17 @@ final class ScratchCluster {
   private final Path folder;
   private final Path runFolder;
   private final ScratchCoordinator coordinator = new ScratchCoordinator(NODES);
-  private final SocketBudget sockets = sharedSockets();
+  private final SocketBudget sockets;
   private final List<Assembly> nodes = new ArrayList<>();
   private final Map<Assembly, Engine> engines = new ConcurrentHashMap<>();
 
   /** Of the real node's configuration it takes only timings, bounds and credentials. */
   ScratchCluster(NodeConfig real, Path folder, boolean cramped) {
+    this(real, folder, cramped, sharedSockets());
+  }
+
+  ScratchCluster(NodeConfig real, Path folder, boolean cramped, SocketBudget sockets) {
+    this.sockets = sockets;
     scale = cramped ? 1 : ROOMY_SCALE;
     this.real = real;
     this.folder = folder;

@@ -1,8 +1,8 @@
 package dev.holdfast.server.socket;
 
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.socket.EntrySocket;
 import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.SocketInlet;
 import dev.holdfast.server.feed.Handshake;
 import dev.holdfast.server.feed.WatchRequest;
 import dev.holdfast.server.feed.Watchers;
@@ -20,7 +20,7 @@ public final class SocketServer implements AutoCloseable {
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
   private final Loop nodeLoop;
-  private final BiFunction<Routed.ToSocket, SocketClient, EntrySocket> node;
+  private final BiFunction<Routed.ToSocket, SocketClient, SocketInlet> node;
   private final Watchers watchers;
   private final long threadBytesMax;
 
@@ -35,7 +35,7 @@ public final class SocketServer implements AutoCloseable {
    */
   public SocketServer(
       Loop nodeLoop,
-      BiFunction<Routed.ToSocket, SocketClient, EntrySocket> node,
+      BiFunction<Routed.ToSocket, SocketClient, SocketInlet> node,
       Watchers watchers,
       HeapBudget heap) {
     this.nodeLoop = nodeLoop;

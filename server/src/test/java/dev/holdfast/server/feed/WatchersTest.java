@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.holdfast.api.Application;
 import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
+import dev.holdfast.api.Headers;
 import dev.holdfast.api.OrderedMap;
 import dev.holdfast.host.security.Tls;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.codec.Codec;
@@ -22,12 +25,16 @@ import dev.holdfast.runtime.feed.RecentChanges.Run;
 import dev.holdfast.runtime.feed.ViewSource;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.socket.SocketInlet;
 import dev.holdfast.runtime.state.SchemaNumber;
 import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.SocketBudget;
+import dev.holdfast.server.socket.SocketServer;
 import dev.holdfast.server.turn.FeedTimeLimit;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -103,6 +110,21 @@ class WatchersTest {
     write("news");
     assertThat(ann.read(Frames.TEXT)).contains("news");
     await().until(() -> watchers.connected() == 1);
+  }
+
+  @Test
+  void aRevokedTokenLosesItsTwoWaySocketToo() throws Exception {
+    var valid = new CopyOnWriteArraySet<>(List.of("bob"));
+    doorkeeper = Optional.of(new Doorkeeper(it -> it.header("token").filter(valid::contains)));
+    start();
+    var bob = new Client("/rooms/r", UPGRADE + "Token: bob\r\n");
+    assertThat(bob.head).contains(" 101 ");
+
+    valid.remove("bob");
+
+    assertThat(bob.in.readUnsignedByte()).isEqualTo(0x80 | Frames.CLOSE);
+    bob.in.skipNBytes(1);
+    assertThat(bob.in.readUnsignedShort()).isEqualTo(1008);
   }
 
   @Test
@@ -449,6 +471,10 @@ class WatchersTest {
             Duration.ofSeconds(4),
             (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), () -> SIGN, joiner)));
     opened.push(watchers);
+    var twoWay =
+        new SocketServer(
+            loop, (_, client) -> new Mute(client), watchers, HeapBudget.ofThisProcess());
+    opened.push(twoWay);
     server =
         new HttpServer(
             "test",
@@ -456,8 +482,19 @@ class WatchersTest {
             Tls.OFF,
             1,
             HttpLimits.forClients(sockets, 256 << 20),
-            _ -> exchange -> watchers.accept(exchange, new Routed.ToFeed(OBJECT, SIGN.name())));
+            _ -> exchange -> twoWay.upgrade(exchange, routeOf(exchange.target())));
     opened.push(server);
+  }
+
+  private static Routed.Upgrade routeOf(String target) {
+    Application rooms =
+        app ->
+            app.type("room", self -> self.sockets("guests", (_, _) -> {}, _ -> {}))
+                .socket("/rooms/{id}", (guests, _) -> guests.accept());
+    return target.startsWith("/rooms/")
+        ? (Routed.Upgrade)
+            Blueprint.of(rooms, Map.of()).router().route("GET", target, new byte[0], null)
+        : new Routed.ToFeed(OBJECT, SIGN.name());
   }
 
   private long evictions() {
@@ -477,6 +514,19 @@ class WatchersTest {
     var client = new Client(UPGRADE);
     assertThat(client.read(Frames.TEXT)).isEqualTo("{\"version\":0,\"view\":\"\"}");
     return client;
+  }
+
+  /** An object's end of a two-way socket, which only accepts it. */
+  private static final class Mute implements SocketInlet {
+    Mute(SocketClient client) {
+      client.accepted(Headers.NONE);
+    }
+
+    @Override
+    public void receive(boolean isText, byte[] payload) {}
+
+    @Override
+    public void close() {}
   }
 
   private record RealClock() implements Clock {
