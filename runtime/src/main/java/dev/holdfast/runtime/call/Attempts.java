@@ -410,8 +410,15 @@ final class Attempts {
           reason,
           kindOf(attempt.call));
     }
-    Trouble trouble = Trouble.of(attempt.call.entry()).after(reason, 0);
-    retryLater(attempt.call, trouble.afterAttempt(mayHaveActed, notBeforeMillis));
+    Trouble trouble =
+        Trouble.of(attempt.call.entry())
+            .after(reason, 0)
+            .afterAttempt(mayHaveActed, notBeforeMillis);
+    if (notBeforeMillis == 0) {
+      retryLater(attempt.call, trouble);
+    } else {
+      tell(attempt.call.caller(), new Postponement(attempt.call, trouble, courier));
+    }
   }
 
   private void answerQuestions() {

@@ -339,16 +339,39 @@ final class CallLane implements Runner, Guarded {
   /** Has a call whose attempt has failed leave memory, and come back after a back-off. */
   void retryLater(PendingCall attempt, Trouble trouble) {
     if (awaits(attempt)) {
-      int failures = failuresOf(attempt) + 1;
-      int counted =
-          trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
-      long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
-      setAside(
-          attempt, entryFor(attempt, adjusted(dueMillis, attempt, trouble), failures, trouble));
-      urgent.onFailed(
-          attempt.number(),
-          outbox.backoff(),
-          Math.max(turn.wallMillis(), trouble.notBeforeMillis()));
+      backOff(attempt, trouble);
+    }
+  }
+
+  private void backOff(PendingCall attempt, Trouble trouble) {
+    int failures = failuresOf(attempt) + 1;
+    int counted =
+        trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
+    long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
+    setAside(attempt, entryFor(attempt, adjusted(dueMillis, attempt, trouble), failures, trouble));
+    urgent.onFailed(
+        attempt.number(), outbox.backoff(), Math.max(turn.wallMillis(), trouble.notBeforeMillis()));
+  }
+
+  /**
+   * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits the present
+   * one, so the call must be in doubt, as one that has changed hands is.
+   */
+  void putOff(ItemNumber number, long series, long notBeforeMillis) {
+    PendingCall call = findUnanswered(number);
+    if (call == null || call.stored().series() != series || !doubts.contain(call)) {
+      return;
+    }
+    long nowMillis = turn.wallMillis();
+    Trouble before = Trouble.of(call.entry());
+    if (notBeforeMillis > Math.max(nowMillis, before.notBeforeMillis())) {
+      Trouble trouble =
+          before
+              .after("the service asked for a pause", before.expectedBytes())
+              .afterAttempt(true, notBeforeMillis)
+              .asOf(nowMillis);
+      backOff(call, trouble);
+      turn.emit(call::withdraw);
     }
   }
 

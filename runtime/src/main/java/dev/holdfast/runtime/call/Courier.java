@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * Takes the answers that a fenced owner could not save to the shard's next owner. That one asks
@@ -19,6 +20,7 @@ final class Courier {
 
   private final Forwarder forwarder;
   private final Clock clock;
+  private final IntSupplier format;
 
   /** Requests share the forwarder's bound, and most of it is left to them. */
   private final long bytesMax;
@@ -28,7 +30,8 @@ final class Courier {
 
   private record Load(Invocation.Answer answer, long takenAtNanos, long pausedAtNanos) {}
 
-  Courier(Forwarder forwarder, Clock clock, Limits limits) {
+  Courier(Forwarder forwarder, Clock clock, IntSupplier format, Limits limits) {
+    this.format = format;
     this.forwarder = forwarder;
     this.clock = clock;
     bytesMax = limits.nodeWaitingBytes() / 4;
@@ -39,6 +42,13 @@ final class Courier {
     if (bytes < bytesMax) {
       bytes += answer.weightBytes();
       pausing.addFirst(new Load(answer, clock.nanos(), clock.nanos() - PAUSE_NANOS));
+    }
+  }
+
+  /** As {@link #add}, if the cluster has reached a format, and so has no earlier release. */
+  void addFrom(int firstFormat, Invocation.Answer news) {
+    if (format.getAsInt() >= firstFormat) {
+      add(news);
     }
   }
 

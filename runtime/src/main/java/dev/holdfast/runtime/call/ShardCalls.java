@@ -18,6 +18,7 @@ import dev.holdfast.runtime.queue.ShardQueues;
 import dev.holdfast.runtime.queue.Tally;
 import dev.holdfast.runtime.queue.WakeRows;
 import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Instance;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Output;
@@ -159,6 +160,11 @@ public final class ShardCalls implements Runner.Factory {
 
   /** Takes an earlier owner's answer, or returns false if it should be brought again later. */
   public boolean take(Invocation.Answer invocation) {
+    Event postponement = Postponement.passedOn(invocation, node.courier());
+    if (postponement != null) {
+      host.deliver(invocation.object(), postponement);
+      return true;
+    }
     AnswerBudget.Share room = node.answers().shareFor(invocation.object());
     Answer answer = Answer.passedOn(invocation, room, node.courier());
     if (node.dispatcherOf(answer.destination()) == null) {

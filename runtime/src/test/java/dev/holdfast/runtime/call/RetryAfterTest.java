@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +131,33 @@ class RetryAfterTest {
 
     IntStream.range(0, 2700).forEach(_ -> rig.leap(Duration.ofSeconds(1)));
     assertThat(attempts).containsSubsequence("after", "after", "after", "before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFormerOwnerTellsItsSuccessorOfAWaitThatItCouldNotSave(boolean repeatIsUnderWay) {
+    Rig rig = rigWith(Limits.DEFAULTS);
+    Consumer<Rig.Call> refusing = rig.service;
+    rig.service = rig.calls::add;
+    rig.turn("x", x -> x.calls.post("/", "charge"));
+    rig.takeOver(rig.b);
+    rig.passMillis(100);
+    assertThat(rig.calls).hasSize(2);
+    rig.service = refusing;
+    if (!repeatIsUnderWay) {
+      rig.calls.removeLast().answer(409, "busy");
+      rig.settle();
+    }
+
+    Headers wait = Headers.NONE.with("Retry-After", "30");
+    rig.calls.removeFirst().done().accept(new Answered(429, new byte[0], wait));
+    rig.passMillis(20);
+    rig.calls.forEach(it -> it.answer(409, "busy"));
+
+    rig.passMillis(29_900);
+    assertThat(attempts).isEmpty();
+    rig.passMillis(150);
+    assertThat(attempts).containsExactly("charge");
   }
 
   private Rig rigWith(Limits limits) {

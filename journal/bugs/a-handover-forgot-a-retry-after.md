@@ -1,0 +1,15 @@
+# A handover forgot a `Retry-After`
+
+**Fixed, from format 7.** Nothing was lost.
+
+**How it showed.** An independent test of the core sent an owner SIGTERM while 20 charges were under way. The stopping node got a refusal with `Retry-After: 30` for each, and its successor repeated them all within seconds.
+
+**Cause.** A fenced owner passed on only answers. A refusal was dropped with the activation.
+
+**Fix.** `Courier` carries such a refusal too (`Postponement`). The successor stores its time, and withdraws any repeat that has not left.
+
+**What no fix can reach.** An owner that dies takes the refusal with it. And a successor repeats its calls at once, since it cannot know that an attempt is still under way elsewhere, so that one repeat can come before the refusal does.
+
+**Cost.** One small message for each such refusal.
+
+**Test.** `RetryAfterTest.aFormerOwnerTellsItsSuccessorOfAWaitThatItCouldNotSave` fails without the fix.

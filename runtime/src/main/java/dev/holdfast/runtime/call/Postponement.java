@@ -1,0 +1,68 @@
+package dev.holdfast.runtime.call;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.forward.Invocation;
+import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.turn.Event;
+import dev.holdfast.runtime.turn.Turn;
+import org.jspecify.annotations.Nullable;
+
+/** A refusal with a {@link RetryAfter}. If its owner cannot save it, the next one is told. */
+record Postponement(PendingCall call, Trouble trouble, Courier courier) implements Chore {
+  /** Until then, the next owner may be of a release that would take it for an answer. */
+  static final int FIRST_FORMAT = 7;
+
+  /** Stands where an answer that is passed on has its lane. */
+  private static final String MARK = "";
+
+  private static final byte[] NO_BODY = {};
+
+  /** Returns the event for what an earlier owner has passed on, or null if that is an answer. */
+  static @Nullable Event passedOn(Invocation.Answer invocation, Courier courier) {
+    var in = new Decoder(invocation.call());
+    return in.text().equals(MARK)
+        ? new PassedOn(
+            in.text(), ItemNumber.decode(in), in.number(), in.number(), invocation, courier)
+        : null;
+  }
+
+  @Override
+  public void run(Turn turn) {
+    CallLane lane = call.caller().runner();
+    if (lane.awaits(call)) {
+      lane.retryLater(call, trouble);
+    } else {
+      lane.putOff(call.number(), call.stored().series(), trouble.notBeforeMillis());
+    }
+  }
+
+  @Override
+  public void abandoned() {
+    Encoder out = new Encoder().text(MARK).text(call.caller().lane());
+    call.number().encode(out);
+    out.number(call.stored().series()).number(trouble.notBeforeMillis());
+    courier.addFrom(
+        FIRST_FORMAT, new Invocation.Answer(call.caller().address(), out.toBytes(), NO_BODY));
+  }
+
+  private record PassedOn(
+      String lane,
+      ItemNumber number,
+      long series,
+      long notBeforeMillis,
+      Invocation.Answer invocation,
+      Courier courier)
+      implements Chore {
+    @Override
+    public void run(Turn turn) {
+      CallLane.of(turn, lane).putOff(number, series, notBeforeMillis);
+    }
+
+    @Override
+    public void abandoned() {
+      courier.add(invocation);
+    }
+  }
+}
