@@ -3,7 +3,6 @@ package dev.holdfast.runtime.call;
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Cancellation;
 import dev.holdfast.replication.Ownership;
-import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.queue.CallId;
 import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.queue.Guarded;
@@ -18,7 +17,6 @@ import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.turn.Event;
 import dev.holdfast.runtime.turn.Tenure;
 import dev.holdfast.runtime.turn.Turn;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -31,12 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the turn that handles its answer, so whoever owns the object in between sends it. For the
  * object's worker only.
  */
-final class CallLane implements Runner, Guarded {
+final class CallLane implements Runner {
   /** A call's row moves at its first failure, and that entry has a few small rows besides. */
   private static final int BYTES_MAX = Ownership.ENTRY_BYTES_MAX - (64 << 10);
-
-  /** A dropped answer is asked for with no longer a pause than so many failures cause. */
-  private static final int FAILURES_WHILE_DROPPED_MAX = 4;
 
   /** Calls in memory keep their order, so only this many wait there while that order may change. */
   private static final int READ_AHEAD = 2 * Outbox.PAGE_ROWS;
@@ -50,9 +45,8 @@ final class CallLane implements Runner, Guarded {
   private final Outbox<PendingCall> outbox;
   private final Schedule schedule;
   private final Doubts doubts;
-  private final Watermark arrived;
-  private final Watermark written;
-  private final UnfinishedAnswers unfinished = new UnfinishedAnswers();
+  private final CallRows rows;
+  private final CallGuard guard;
   private final UrgentCalls urgent = new UrgentCalls();
   private final LiveBacklog live = new LiveBacklog();
   private final SlowStart slowStart;
@@ -94,9 +88,8 @@ final class CallLane implements Runner, Guarded {
     twins = new ParkedTwins(lane);
     slowStart = new SlowStart(lane, turn.wallMillis());
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());
-    arrived =
-        new Watermark(false, wish -> dispatcher().askForWatermark(caller, wish), (_, _) -> {});
-    written = new Watermark(true, wish -> dispatcher().askForWatermark(caller, wish), this::onLook);
+    rows = new CallRows(turn, lane, caller, outbox);
+    guard = new CallGuard(turn, this, caller, outbox, doubts);
   }
 
   /** Returns the lane of this name, of the object whose turn it is. */
@@ -108,7 +101,7 @@ final class CallLane implements Runner, Guarded {
   @Override
   public @Nullable Event next(long dueByMillis) {
     long nowMillis = turn.wallMillis();
-    observeClock(nowMillis);
+    guard.observeClock(nowMillis);
     if (!lane.isEmpty() && isRetired() != (lane.get(Lane.Figure.RETIRED) != 0)) {
       return (Chore) _ -> noteRetirement();
     } else if (!lane.isEmpty() && doubts.needsRecount()) {
@@ -134,7 +127,7 @@ final class CallLane implements Runner, Guarded {
     }
     boolean retries = hasRetry && (retriesGoNext || !hasReady);
     retriesGoNext = !retries;
-    return retries ? (Chore) _ -> sendRetries() : (Chore) _ -> sendReady();
+    return retries ? (Chore) _ -> rows.sendRetries() : (Chore) _ -> sendReady();
   }
 
   @Override
@@ -149,7 +142,7 @@ final class CallLane implements Runner, Guarded {
 
   @Override
   public void beforeCommit() {
-    observeClock(turn.wallMillis());
+    guard.observeClock(turn.wallMillis());
     if (outbox.hasAdded()) {
       caller.setTimeOutMillis(queues.timeOutMillis());
       isForCleaningUp = queues.isCleaningUp();
@@ -162,70 +155,25 @@ final class CallLane implements Runner, Guarded {
   }
 
   @Override
-  public boolean hasHeardThrough(long millis, boolean awaitsTransit) {
-    Watermark watermark = awaitsTransit ? written : arrived;
-    return !outbox.hasHandedOver() || watermark.covers(millis, turn.wallMillis());
+  public Guarded guarded() {
+    return guard;
   }
 
-  @Override
-  public List<ItemNumber> unfinishedMadeBy(long millis) {
-    return unfinished.numbersOf(
-        it -> it.madeAtMillis() <= millis && it.life() == turn.life().number());
+  CallRows rows() {
+    return rows;
   }
 
-  @Override
-  public boolean awaitsUnfinished(List<ItemNumber> calls, long dueMillis) {
-    boolean awaits = unfinished.delay(calls, dueMillis);
-    if (awaits) {
-      written.askFor(dueMillis, turn.wallMillis());
-    }
-    return awaits;
-  }
-
-  @Override
-  public void doubtIfUnfinished(ItemNumber number) {
-    UnfinishedAnswers.Attempt attempt = unfinished.find(number);
-    if (attempt != null) {
-      attempt.cutOff().run();
-      doubt(attempt.call(), Doubt.UNFINISHED);
-    }
-  }
-
-  @Override
-  public boolean mayBeUnderWay(ItemNumber call) {
-    return outbox.handedOver(call) != null;
-  }
-
-  @Override
-  public boolean isInDoubt(ItemNumber number) {
-    PendingCall call = isRetired() || !doubts.mayContain(number) ? null : find(number);
-    return call != null && doubts.contain(call);
-  }
-
-  @Override
-  public long firstDoubtMillis() {
-    return isRetired() ? Lane.NEVER : doubts.firstOf(turn.life().number()).madeAtMillis();
-  }
-
-  @Override
-  public void onTimedOut(ItemNumber call) {
+  void onTimedOut(ItemNumber call) {
     if (!isForCleaningUp) {
       live.onTimedOut(call);
     }
   }
 
-  @Override
-  public void hasten(ItemNumber call) {
+  void hasten(ItemNumber call) {
     urgent.add(call, outbox.backoff(), turn.wallMillis());
   }
 
-  @Override
-  public void hastenFirstDoubt() {
-    hasten(doubts.firstOf(turn.life().number()).number());
-  }
-
-  @Override
-  public long lastMadeMillis() {
+  long lastMadeMillis() {
     return lane.isEmpty() ? 0 : lane.get(Lane.Figure.LAST_MADE_MILLIS);
   }
 
@@ -256,27 +204,6 @@ final class CallLane implements Runner, Guarded {
       handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.ownership());
     }
     return queues.nameCall(handlePrefix, number);
-  }
-
-  /** Returns the open call of this number, whose answer may be parked, or null. */
-  @Nullable PendingCall find(ItemNumber number) {
-    PendingCall handedOver = outbox.handedOver(number);
-    if (handedOver != null) {
-      return handedOver;
-    }
-    byte[] ready = outbox.readyRow(number);
-    if (ready != null) {
-      return readyCall(number, ready);
-    }
-    Schedule.Entry entry = schedule.find(number.toKey());
-    return entry == null ? null : callOf(entry);
-  }
-
-  /** As {@link #find}, but for a call whose answer is parked. */
-  @Nullable PendingCall findUnanswered(ItemNumber number) {
-    PendingCall call = find(number);
-    Schedule.Entry entry = call == null ? null : call.entry();
-    return entry != null && entry.isParked() ? null : call;
   }
 
   /** Returns whether the lane is waiting for the outcome of just this attempt. */
@@ -343,22 +270,12 @@ final class CallLane implements Runner, Guarded {
     }
   }
 
-  private void backOff(PendingCall attempt, Trouble trouble) {
-    int failures = failuresOf(attempt) + 1;
-    int counted =
-        trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
-    long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
-    setAside(attempt, entryFor(attempt, adjusted(dueMillis, attempt, trouble), failures, trouble));
-    urgent.onFailed(
-        attempt.number(), outbox.backoff(), Math.max(turn.wallMillis(), trouble.notBeforeMillis()));
-  }
-
   /**
    * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits the present
    * one, so the call must be in doubt, as one that has changed hands is.
    */
   void putOff(ItemNumber number, long series, long notBeforeMillis) {
-    PendingCall call = findUnanswered(number);
+    PendingCall call = rows.findUnanswered(number);
     if (call == null || call.stored().series() != series || !doubts.contain(call)) {
       return;
     }
@@ -389,25 +306,13 @@ final class CallLane implements Runner, Guarded {
     }
   }
 
-  /** Puts a retry off for as long as the service asks, but never past the call's deadline. */
-  private long adjusted(long dueMillis, PendingCall call, Trouble trouble) {
-    long nowMillis = turn.wallMillis();
-    long leftMillis = call.stored().deadlineMillis() - nowMillis;
-    if (leftMillis <= 0) {
-      return dueMillis; // Without a back-off, an expiry that cannot be handled would spin.
-    }
-    long storedNowMillis = outbox.backoff().beginWait(nowMillis);
-    long pauseMillis = Math.max(dueMillis - storedNowMillis, trouble.notBeforeMillis() - nowMillis);
-    return storedNowMillis + Math.min(pauseMillis, leftMillis);
-  }
-
   /** Has a call whose answer was parked sent again, with a clean record. */
   void askAgain(PendingCall call) {
     if (caller.name().destination().equals(LaneName.NO_DESTINATION)) {
       of(turn, declaration().name().text()).adopt(call.number(), call.stored());
       end(call);
     } else {
-      setAside(call, entryFor(call, outbox.backoff().dueBy(turn.wallMillis()), 0, Trouble.NONE));
+      rows.restart(call);
     }
   }
 
@@ -420,7 +325,7 @@ final class CallLane implements Runner, Guarded {
       return false;
     }
     doubts.add(call, Doubt.UNHANDLED);
-    setAside(call, entryFor(call, 0, failuresOf(call), Trouble.parked(answer)).parked());
+    rows.park(call, answer);
     ParkedAnswers.noticeOf(caller.name(), call.number(), call.stored(), reason).save(turn);
     return true;
   }
@@ -445,16 +350,10 @@ final class CallLane implements Runner, Guarded {
     return outlet.status() == Outlet.Status.RETIRED;
   }
 
-  private void onLook(List<UnfinishedAnswers.Attempt> answering, long askedAtMillis) {
-    unfinished.onLook(
-        answering.stream().filter(it -> !doubts.contain(it.call())).toList(),
-        askedAtMillis,
-        turn.wallMillis());
-  }
-
-  private void observeClock(long nowMillis) {
-    arrived.observe(nowMillis);
-    written.observe(nowMillis);
+  private void backOff(PendingCall attempt, Trouble trouble) {
+    rows.backOff(attempt, trouble);
+    urgent.onFailed(
+        attempt.number(), outbox.backoff(), Math.max(turn.wallMillis(), trouble.notBeforeMillis()));
   }
 
   private boolean destinationHas(Predicate<CallLane> test) {
@@ -483,7 +382,7 @@ final class CallLane implements Runner, Guarded {
   }
 
   private boolean sendAhead(ItemNumber number) {
-    PendingCall call = findUnanswered(number);
+    PendingCall call = rows.findUnanswered(number);
     if (call == null || turn.wallMillis() < Trouble.of(call.entry()).notBeforeMillis()) {
       return false;
     }
@@ -494,7 +393,7 @@ final class CallLane implements Runner, Guarded {
 
   private void handOverOnce(PendingCall call) {
     if (!awaits(call)) {
-      handOver(call);
+      rows.handOver(call);
     }
   }
 
@@ -509,7 +408,8 @@ final class CallLane implements Runner, Guarded {
 
   private void sendReady() {
     BooleanSupplier hasRoom = () -> outbox.hasRoomForBacklog(false);
-    BiConsumer<ItemNumber, byte[]> sender = (number, value) -> handOver(readyCall(number, value));
+    BiConsumer<ItemNumber, byte[]> sender =
+        (number, value) -> rows.handOver(rows.readyCall(number, value));
     if (live.isOvertaken()) {
       live.sendNewest((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
     } else {
@@ -517,70 +417,7 @@ final class CallLane implements Runner, Guarded {
     }
   }
 
-  /** A new owner cuts back-offs short, but not the waits that the service has asked for. */
-  private void sendRetries() {
-    long nowMillis = turn.wallMillis();
-    long dueByMillis = outbox.backoff().dueBy(nowMillis);
-    var early = new ArrayList<Schedule.Entry>();
-    schedule.readDue(
-        dueByMillis,
-        Outbox.PAGE_ROWS,
-        entry -> {
-          if (!outbox.hasRoomForBacklog(false)) {
-            return false;
-          }
-          PendingCall call = callOf(entry);
-          Trouble trouble = Trouble.of(entry).asOf(nowMillis);
-          if (nowMillis < Math.min(trouble.notBeforeMillis(), call.stored().deadlineMillis())) {
-            schedule.remove(entry);
-            early.add(
-                entryFor(call, adjusted(dueByMillis, call, trouble), entry.failures(), trouble));
-          } else {
-            handOver(call);
-          }
-          return true;
-        });
-    early.forEach(schedule::add);
-  }
-
-  private void handOver(PendingCall call) {
-    Schedule.Entry entry = call.entry();
-    if (entry != null) {
-      schedule.take(entry);
-    }
-    outbox.handOver(call);
-  }
-
-  private void setAside(PendingCall call, Schedule.Entry entry) {
-    if (call.isAside()) {
-      outbox.takeBack(call.number());
-    } else {
-      outbox.setAside(call.number(), Index.START, call.stored().encode());
-    }
-    schedule.replace(call.entry(), entry);
-  }
-
-  private PendingCall readyCall(ItemNumber number, byte[] value) {
-    return new PendingCall(caller, number, StoredCall.decode(value), null, true);
-  }
-
-  private PendingCall callOf(Schedule.Entry entry) {
-    byte[] value = Objects.requireNonNull(lane.table(Lane.Table.ASIDE).get(entry.name()));
-    ItemNumber number = ItemNumber.read(new Decoder(entry.name().bytes()));
-    return new PendingCall(caller, number, StoredCall.decode(value), entry, true);
-  }
-
   Dispatcher dispatcher() {
     return Objects.requireNonNull(dispatcher);
-  }
-
-  private static Schedule.Entry entryFor(
-      PendingCall call, long dueMillis, int failures, Trouble trouble) {
-    return new Schedule.Entry(call.number().toKey(), dueMillis, failures, trouble.encode());
-  }
-
-  private static int failuresOf(PendingCall call) {
-    Schedule.Entry entry = call.entry();
-    return entry == null ? 0 : entry.failures();
   }
 }

@@ -24,7 +24,7 @@ record CallOrder(CallId id, Consumer<Boolean> done, Action action) implements Ch
 
   private boolean obey(Turn turn) {
     for (CallLane lane : ObjectQueues.of(turn).runners(CallLane.class)) {
-      PendingCall call = lane.findUnanswered(id.number());
+      PendingCall call = lane.rows().findUnanswered(id.number());
       if (call != null && call.stored().series() == id.series()) {
         return action.apply(turn, lane, call);
       }

@@ -47,6 +47,7 @@ public final class ParkedAnswers {
     String[] parts = notice.subject().split(" ", 3);
     CallLane lane = CallLane.of(turn, parts[0]);
     var number = new ItemNumber(Long.parseLong(parts[1]), Long.parseLong(parts[2]));
-    action.accept(lane, Objects.requireNonNull(lane.find(number), "a parked answer is missing"));
+    action.accept(
+        lane, Objects.requireNonNull(lane.rows().find(number), "a parked answer is missing"));
   }
 }

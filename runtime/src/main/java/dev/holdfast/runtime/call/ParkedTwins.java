@@ -37,7 +37,7 @@ final class ParkedTwins {
         from == null ? List.of() : lane.table(Lane.Table.ASIDE).scan(from, CALLS_PER_TURN);
     for (Index.Row row : rows) {
       ItemNumber number = ItemNumber.read(new Decoder(row.key().bytes()));
-      PendingCall call = Objects.requireNonNull(calls.find(number));
+      PendingCall call = Objects.requireNonNull(calls.rows().find(number));
       if (!ParkedAnswers.hasNotice(turn, call)) {
         calls.end(call);
       }

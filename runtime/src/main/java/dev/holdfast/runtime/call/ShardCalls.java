@@ -111,7 +111,7 @@ public final class ShardCalls implements Runner.Factory {
 
   private static Cancellation cancel(Turn turn, CallId id) {
     for (CallLane lane : ObjectQueues.of(turn).runners(CallLane.class)) {
-      PendingCall call = lane.findUnanswered(id.number());
+      PendingCall call = lane.rows().findUnanswered(id.number());
       if (call != null && call.stored().series() == id.series()) {
         awaitFormerOwners(turn, call);
         return lane.cancel(call);

@@ -201,6 +201,18 @@ public final class ObjectQueues implements Companion {
     return runner;
   }
 
+  /** Returns the object's lanes whose items timers may guard. */
+  public List<Guarded> guarded() {
+    var found = new ArrayList<Guarded>(open.length);
+    for (Open it : open) {
+      Guarded guarded = it.runner.guarded();
+      if (guarded != null) {
+        found.add(guarded);
+      }
+    }
+    return found;
+  }
+
   /** Returns the object's runners that are of a type. */
   public <R> List<R> runners(Class<R> type) {
     var found = new ArrayList<R>(open.length);

@@ -37,6 +37,11 @@ public interface Runner {
     return Lane.NEVER;
   }
 
+  /** Returns what timers see of its items, or null if they cannot guard them. */
+  default @Nullable Guarded guarded() {
+    return null;
+  }
+
   /** Makes its last changes in a turn. */
   default void beforeCommit() {}
 }

@@ -61,8 +61,7 @@ final class BlockedTimers {
               calls.stream().filter(this::awaits).findFirst().map(call -> under(call, timer));
         };
     filed.ifPresentOrElse(
-        schedule::add,
-        () -> queues.runners(Guarded.class).forEach(it -> it.onTimedOut(guards.likeliest())));
+        schedule::add, () -> queues.guarded().forEach(it -> it.onTimedOut(guards.likeliest())));
     return filed.isPresent();
   }
 
@@ -143,7 +142,7 @@ final class BlockedTimers {
 
   /** Returns whether a timer must wait for this call, and hastens the call if so. */
   private boolean awaits(ItemNumber call) {
-    for (Guarded lane : queues.runners(Guarded.class)) {
+    for (Guarded lane : queues.guarded()) {
       if (lane.isInDoubt(call)) {
         lane.hasten(call);
         return true;
@@ -155,7 +154,7 @@ final class BlockedTimers {
   /** As {@link #awaits}, for any call that was made by then. */
   private boolean awaitsCallsMadeBy(long millis) {
     boolean awaits = false;
-    for (Guarded lane : queues.runners(Guarded.class)) {
+    for (Guarded lane : queues.guarded()) {
       if (lane.firstDoubtMillis() <= millis) {
         lane.hastenFirstDoubt();
         awaits = true;
@@ -166,7 +165,7 @@ final class BlockedTimers {
 
   private long firstDoubtMillis() {
     long first = Lane.NEVER;
-    for (Guarded lane : queues.runners(Guarded.class)) {
+    for (Guarded lane : queues.guarded()) {
       first = Math.min(first, lane.firstDoubtMillis());
     }
     return first;

@@ -79,7 +79,7 @@ final class TimerLane implements Runner, Guarded.Listener {
     }
     Schedule.Entry first = Objects.requireNonNull(schedule.firstTaken());
     Guards guards = Guards.of(first);
-    for (Guarded calls : queues.runners(Guarded.class)) {
+    for (Guarded calls : queues.guarded()) {
       awaitsWatermark |=
           !calls.hasHeardThrough(schedule.firstTakenMillis(), guards.mayAwait(calls))
               || calls.awaitsUnfinished(guards.perhapsUnfinished(calls), first.dueMillis());
@@ -214,7 +214,7 @@ final class TimerLane implements Runner, Guarded.Listener {
   private boolean takeUnlessInDoubt(Schedule.Entry timer) {
     schedule.remove(timer);
     Guards guards = Guards.of(timer);
-    for (Guarded calls : queues.runners(Guarded.class)) {
+    for (Guarded calls : queues.guarded()) {
       guards.perhapsUnfinished(calls).forEach(calls::doubtIfUnfinished);
     }
     return !blocked.addIfInDoubt(retries.asPromised(timer));
@@ -239,7 +239,7 @@ final class TimerLane implements Runner, Guarded.Listener {
     }
     // The calls made so far are guarded, even if the clock has been set back.
     long millis = dueMillis;
-    for (Guarded calls : queues.runners(Guarded.class)) {
+    for (Guarded calls : queues.guarded()) {
       millis = Math.max(millis, calls.lastMadeMillis());
     }
     return new Guards.MadeBy(millis, queues.lastCallNumber());
