@@ -10,7 +10,7 @@ And after a rollback that lost only a `declare-lost` or a `drain`, every node ra
 **The fix.**
 
 - A rebuild no longer guesses. If the newest record leaves out a voter that remembers nothing later, it is refused, until the operator vouches with `--found` for the disks that hold that record (`Conflicts`). Only old disks can begin a second history.
-  This one rule replaces two, and the note that a node kept of a rollback.
+  This one rule replaces two, and the note that a node kept of a rollback. At first it also held for a voter that had heard of no owner, and so had nothing to lose, which `RebuildingTest` caught.
 - A node fetches a receipt when it hears of a bar or a drain. If the coordinator has lost that note, the nodes' states must be the very ones that it remembers, like the records (`Rollback.findLostOrder`).
 
 **Not chosen.** A record could list the voters that it has dropped. But a second history drops the true voter in just that way, if that was a voter before the rollback and is down.

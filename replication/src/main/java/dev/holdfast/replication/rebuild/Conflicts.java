@@ -140,11 +140,16 @@ final class Conflicts {
         && !record.voters().equals(latest.voters());
   }
 
-  /** Whether the newest record leaves out a voter of this one, which remembers nothing later. */
+  /**
+   * Whether the newest record leaves out a voter of this one, which remembers nothing later. One
+   * that has heard of no owner holds nothing, since a record reaches the disk before its entries
+   * (R1).
+   */
   private boolean hasUnawareVoter(ShardMetadata record) {
     ShardMetadata latest = newestOf(record);
     List<ReplicaId> voters = record.electorates().getLast();
-    return record.isOfGenerationOf(latest)
+    return record.epoch() > 0
+        && record.isOfGenerationOf(latest)
         && holdersOf(record).stream()
             .filter(node -> !latest.members().contains(node))
             .map(node -> Objects.requireNonNull(reports.get(node)).self().replica())
