@@ -19,7 +19,7 @@ This sale has nearly every answer written within 350 ms of its hold's time. We r
 | no packet lost | 4,011 | 0 |
 | a fifth of the provider's packets dropped | 119,602 | 66,830 |
 
-So we take the fleet's three for the network's. **That is not proved.** The audit is unchanged, and fails such a run.
+So we take the fleet's three for the network's. **That is not proved,** but [a record of the packets](old-reports-staged-again.md) later bore the mechanism out. The audit is unchanged, and fails such a run.
 
 ## Options
 

@@ -38,7 +38,7 @@ This had 595 late holds before the change, and none after it, in one run each:
 An independent review of the promises counted the doubled time-out as a bug. Each call has since got a write of its own, which ended one reason against using only 100 streams.
 So that replaced the listening, and a connection now resets 131 streams at most. `MisbehavingServiceTest.allOfAConnectionsCallsEndAtTheirTimeOut` fails without it.
 
-The cost is a connection for each 100 calls under way. A service that offers thousands of streams, but only a few connections, gets fewer calls at once than before.
+The cost is a connection for each 100 calls under way. With 3,000 of those, three nodes took 2.36 cores where they had taken 2.40, in one run each on a busy machine. A service that offers thousands of streams, but only a few connections, gets fewer calls at once than before.
 An attempt still outlasts its time-out on a connection that answers no ping, until that connection's last call is overdue: [its request may yet arrive](bugs/expired-calls-are-sent-by-closed-sockets.md).
 
 We first took 91 such holds for [the stall of one thread](one-thread-that-stalls.md), which gives the same picture.

@@ -12,4 +12,4 @@
 
 **Cost.** One small message for each such refusal.
 
-**Test.** `RetryAfterTest.aFormerOwnerTellsItsSuccessorOfAWaitThatItCouldNotSave` fails without the fix.
+**Test.** `RetryAfterTest.aFormerOwnerTellsItsSuccessorOfAWaitThatItCouldNotSave` fails without the fix. The case on real nodes passes.

@@ -8,7 +8,7 @@
 The worker can parse the 101 in the first, and hand what is queued to the new WebSocket, before the others are queued. Those are never read.
 The frame's length is then made up from later messages, and the listener gets a whole message with wrong bytes. A binary feed notices nothing.
 
-**Measured** against a scripted server that wrote the 101 and two messages of 60,000 bytes together. We did not stage it on a real node, or over TLS.
+**Measured** against a scripted server that wrote the 101 and two messages of 60,000 bytes together. It was [later staged on real nodes](../old-reports-staged-again.md), but not over TLS.
 
 | the selector thread | the server | wrong or missing first messages |
 |---|---|---|
