@@ -111,6 +111,9 @@ final class Attempts {
         return false;
       }
       isEarly = !wireRate.tryTake();
+      if (!isEarly) {
+        call.caller().onDeparture();
+      }
       return !isEarly;
     }
 

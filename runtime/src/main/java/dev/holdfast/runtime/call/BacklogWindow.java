@@ -17,6 +17,8 @@ final class BacklogWindow {
   /** Below this it doubles in a round trip, so that a moment's delay does not slow it for long. */
   private static final int SIZE_USUAL = 512;
 
+  private static final int FIRST_SIZE = 2 * SIZE_USUAL;
+
   /**
    * Answers stand back for requests, so an object whose answers wait this long has no time to
    * spare. Their number would not show that, since they come in bursts.
@@ -29,7 +31,8 @@ final class BacklogWindow {
 
   private final AtomicLong handled = new AtomicLong();
   private long answered;
-  private double size = 2 * SIZE_USUAL;
+  private double size = FIRST_SIZE;
+  private volatile boolean isPressing;
   private int underWay;
 
   // How many answers had come at the last check, and whether the object was behind then.
@@ -38,7 +41,17 @@ final class BacklogWindow {
   private boolean isBehind;
 
   boolean isFull() {
-    return underWay >= size;
+    return underWay >= (isPressing ? Math.max(size, FIRST_SIZE) : size);
+  }
+
+  /**
+   * For the object's worker: sets whether some of the backlog can still beat its time-outs. Those
+   * would cost the object more than the answers do.
+   */
+  void setPressing(boolean now) {
+    if (isPressing != now) {
+      isPressing = now;
+    }
   }
 
   void addUnderWay(int change) {

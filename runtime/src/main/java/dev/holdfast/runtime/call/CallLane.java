@@ -36,6 +36,9 @@ final class CallLane implements Runner {
   /** Calls in memory keep their order, so only this many wait there while that order may change. */
   private static final int READ_AHEAD = 2 * Outbox.PAGE_ROWS;
 
+  /** A service that has been silent for longer may be down, which must not shut the object. */
+  private static final long SILENCE_MILLIS_MAX = 1_000;
+
   private final ObjectQueues queues;
   private final Turn turn;
   private final Lane lane;
@@ -52,6 +55,7 @@ final class CallLane implements Runner {
   private final SlowStart slowStart;
   private final ParkedTwins twins;
   private boolean retriesGoNext;
+  private long answeredAtMillis;
 
   /** Whether its last call was one that no request and no time-out waits for. */
   private boolean isForCleaningUp;
@@ -86,7 +90,7 @@ final class CallLane implements Runner {
     outbox = new Outbox<>(queues, lane, outlet, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     twins = new ParkedTwins(lane);
-    slowStart = new SlowStart(lane, turn.wallMillis());
+    slowStart = new SlowStart(lane, caller, turn.wallMillis());
     doubts = new Doubts(queues.books(), lane, queues.abandonedThrough(), queues.latestNumber());
     rows = new CallRows(turn, lane, caller, outbox);
     guard = new CallGuard(turn, this, caller, outbox, doubts);
@@ -116,6 +120,7 @@ final class CallLane implements Runner {
     if (!outbox.hasReady()) {
       live.forgetAll();
     }
+    caller.window().setPressing(Pacing.isTimed(caller) && !live.isEmpty());
     boolean hasReady = outbox.hasReady() && mayReadAhead();
     if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
       backlogDueMillis = Lane.NEVER;
@@ -134,10 +139,20 @@ final class CallLane implements Runner {
   public long dueMillis(long nowMillis) {
     if (dispatcher == null) {
       return lane.dueMillisWithout(outlet);
+    } else if (holdsBackWrites(nowMillis)) {
+      return nowMillis + 1;
     }
     long millis = outbox.dueMillis(nowMillis);
     boolean awaitsOutcome = millis <= nowMillis && outbox.hasHandedOver();
     return Math.min(awaitsOutcome ? Lane.NEVER : millis, urgent.dueMillis());
+  }
+
+  /** A7: until a connection is denied, a crowd waits instead of being refused. */
+  @Override
+  public boolean holdsBackWrites(long nowMillis) {
+    return slowStart.awaitsConnections(nowMillis)
+        && dispatcher != null
+        && !dispatcher.hasFewConnections();
   }
 
   @Override
@@ -199,6 +214,8 @@ final class CallLane implements Runner {
           lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
           doubts.onMade();
         });
+    caller.onMade();
+    slowStart.onMade(turn.wallMillis());
     if (handlePrefix == null) {
       String destination = caller.name().destination();
       handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.ownership());
@@ -216,6 +233,7 @@ final class CallLane implements Runner {
     StoredCall stored = call.stored();
     turn.join(stored.trace());
     slowStart.onAnswer();
+    answeredAtMillis = turn.wallMillis();
     if (stored.life() == turn.life().number()) {
       answering = call;
       try {
@@ -343,11 +361,19 @@ final class CallLane implements Runner {
   /** A7: returns whether the object must take on no more until some of these calls have left. */
   boolean isBehind() {
     return caller.isBehind()
+        || lacksRoomForTimedCall()
         || (slowStart.isFull(turn.wallMillis()) && dispatcher().hasFewConnections());
   }
 
   boolean isRetired() {
     return outlet.status() == Outlet.Status.RETIRED;
+  }
+
+  /** The call would join the backlog, which a busy object sends too slowly to beat a time-out. */
+  private boolean lacksRoomForTimedCall() {
+    return Pacing.isTimed(caller)
+        && Math.abs(turn.wallMillis() - answeredAtMillis) < SILENCE_MILLIS_MAX
+        && !outbox.hasRoomForNew();
   }
 
   private void backOff(PendingCall attempt, Trouble trouble) {
@@ -403,7 +429,7 @@ final class CallLane implements Runner {
     if (!live.isOvertaken() && destinationHas(other -> other.live.isOvertaken())) {
       return inHand < Outbox.PAGE_ROWS;
     }
-    return live.isEmpty() || inHand < caller.backlogUnderWay() + READ_AHEAD;
+    return !live.hasHadCalls() || inHand < caller.backlogUnderWay() + READ_AHEAD;
   }
 
   private void sendReady() {

@@ -9,9 +9,12 @@ import dev.holdfast.runtime.turn.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** One activation's lane of calls, as its {@link Dispatcher} sees it. For the calls' thread. */
 final class Caller {
+  static final int UNPACED = Integer.MAX_VALUE;
+
   private final ObjectQueues queues;
   private final CallLane runner;
   private final ObjectAddress address;
@@ -23,7 +26,13 @@ final class Caller {
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
   private final AtomicInteger backlogUnderWay = new AtomicInteger();
-  private volatile boolean isBehind;
+
+  /** How many more calls its object may make. It is behind once this is negative. */
+  private final AtomicInteger room = new AtomicInteger(UNPACED);
+
+  /** Null unless they are counted, which makes the transport's threads share a cache line. */
+  private volatile @Nullable AtomicInteger departures;
+
   private volatile long timeOutMillis = Lane.NEVER;
 
   Caller(ObjectQueues queues, CallLane runner, String lane, Outlet outlet, Tenure tenure) {
@@ -96,11 +105,37 @@ final class Caller {
 
   /** For any thread: returns whether a further call would wait too long for its attempt. */
   boolean isBehind() {
-    return isBehind;
+    return room.get() < 0;
   }
 
-  void setBehind(boolean behind) {
-    isBehind = behind;
+  void setRoom(int calls) {
+    room.set(calls);
+  }
+
+  /** For the object's worker. A crowd could otherwise be granted whole between two reviews. */
+  void onMade() {
+    if (room.get() != UNPACED) {
+      room.updateAndGet(calls -> calls == UNPACED ? calls : calls - 1);
+    }
+  }
+
+  /** For the object's worker. */
+  void setCountsDepartures(boolean counts) {
+    departures = counts ? new AtomicInteger() : null;
+  }
+
+  /** For any thread: one of its attempts is being written to a connection. */
+  void onDeparture() {
+    AtomicInteger count = departures;
+    if (count != null) {
+      count.incrementAndGet();
+    }
+  }
+
+  /** For any thread. */
+  int departures() {
+    AtomicInteger count = departures;
+    return count == null ? 0 : count.get();
   }
 
   /** Returns the time that a timer has given to its latest call. */

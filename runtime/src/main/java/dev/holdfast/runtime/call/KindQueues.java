@@ -142,7 +142,7 @@ final class KindQueues {
         && repeats.isEmpty()
         && urgent.isEmpty()
         && stale.isEmpty()
-        && !hasCallersBehind();
+        && pacing.isIdle();
   }
 
   /**
@@ -176,7 +176,7 @@ final class KindQueues {
   }
 
   /** To refuse requests would not bring back a service that is down. */
-  private boolean isAnswering(long nowNanos) {
+  boolean isAnswering(long nowNanos) {
     return !unanswered && nowNanos - answeredAtNanos < SILENCE_UNTIL_DOWN_NANOS + answerNanos;
   }
 

@@ -17,6 +17,7 @@ final class LiveBacklog {
 
   private final ArrayDeque<Page> pages = new ArrayDeque<>(0);
   private boolean isOvertaken;
+  private boolean hasHadCalls;
 
   /** The lowest and the highest of some calls that joined the backlog one after another. */
   private record Page(ItemNumber first, ItemNumber last, int calls) {
@@ -39,7 +40,13 @@ final class LiveBacklog {
     return pages.isEmpty();
   }
 
+  /** If not, any backlog that the lane has was there before its object was loaded. */
+  boolean hasHadCalls() {
+    return hasHadCalls;
+  }
+
   void add(ItemNumber call) {
+    hasHadCalls = true;
     boolean fits = !pages.isEmpty() && pages.getLast().calls < Outbox.PAGE_ROWS;
     pages.add(fits ? pages.removeLast().with(call) : new Page(call, call, 1));
     if (pages.size() > PAGES_MAX) {

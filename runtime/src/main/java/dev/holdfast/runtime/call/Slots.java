@@ -22,6 +22,11 @@ final class Slots {
   private static final int RESERVED_PART = 8;
 
   /**
+   * A kind that is being answered may borrow the reserve, for as long as so many slots stay free.
+   */
+  private static final int NEVER_LENT = 64;
+
+  /**
    * Beyond these, a backlog gets only the slots that no new call wants. With equal turns, the new
    * calls would miss their time-outs after an outage, and so make the next backlog. Those of its
    * calls that have not failed are assured of no more than a reserve.
@@ -106,7 +111,7 @@ final class Slots {
     }
     for (var entry : kinds.entrySet()) {
       KindQueues kind = entry.getValue();
-      CallQueue queue = kind.next(it -> findsSlot(kind, it), nowNanos);
+      CallQueue queue = kind.next(it -> findsSlot(kind, it, nowNanos), nowNanos);
       if (queue != null) {
         kinds.putLast(entry.getKey(), kind);
         return occupy(queue.take(), kind, queue);
@@ -149,13 +154,13 @@ final class Slots {
     return kinds.computeIfAbsent(call.caller().outlet(), _ -> new KindQueues(nowNanos));
   }
 
-  private boolean findsSlot(KindQueues kind, CallQueue queue) {
-    boolean found = hasSlot(kind, queue);
+  private boolean findsSlot(KindQueues kind, CallQueue queue, long nowNanos) {
+    boolean found = hasSlot(kind, queue, nowNanos);
     wasFull |= !found;
     return found;
   }
 
-  private boolean hasSlot(KindQueues kind, CallQueue queue) {
+  private boolean hasSlot(KindQueues kind, CallQueue queue, long nowNanos) {
     int slots = slotsOf(kind);
     // Urgent repeats may take half of what the others must leave to new calls.
     int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
@@ -166,7 +171,13 @@ final class Slots {
     if (queue.isBacklog() && hasItsShare && hasNewCalls()) {
       return false;
     }
-    return kind.inFlight() < slots && (queue == kind.newCalls || repeats < slots - reserve);
+    return (kind.inFlight() < slots || mayBorrow(kind, nowNanos))
+        && (queue == kind.newCalls || repeats < slots - reserve);
+  }
+
+  /** The reserve is often all that a sale has to spare, and so all that can work off a crowd. */
+  private boolean mayBorrow(KindQueues kind, long nowNanos) {
+    return capacity - inFlight > NEVER_LENT && kind.isAnswering(nowNanos);
   }
 
   private boolean hasNewCalls() {

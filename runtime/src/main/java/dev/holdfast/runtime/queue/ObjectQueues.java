@@ -262,6 +262,16 @@ public final class ObjectQueues implements Companion {
   }
 
   @Override
+  public boolean holdsBackWrites() {
+    for (Open it : open) {
+      if (it.runner.holdsBackWrites(turn.wallMillis())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public void beforeCommit() {
     for (Open it : open) {
       it.runner.beforeCommit();

@@ -186,9 +186,7 @@ public final class Outbox<T extends Outbox.Item> {
    */
   public void sendAddedWhile(Predicate<T> mayGo, Consumer<T> sender, Consumer<T> onKept) {
     int next = 0;
-    while (next < added.size()
-        && link.hasRoom(-link.share.backlogBytes())
-        && mayGo.test(added.get(next))) {
+    while (next < added.size() && hasRoomForNew() && mayGo.test(added.get(next))) {
       sender.accept(added.get(next++));
     }
     while (next < added.size()) {
@@ -268,6 +266,11 @@ public final class Outbox<T extends Outbox.Item> {
   /** Returns whether the outlet has room for another item. */
   public boolean hasRoom() {
     return link.hasRoom(0);
+  }
+
+  /** Returns the same for an item that need not wait for the backlog. */
+  public boolean hasRoomForNew() {
+    return link.hasRoom(-link.share.backlogBytes());
   }
 
   /** Returns whether the outlet has any room, within the object's share or not. */

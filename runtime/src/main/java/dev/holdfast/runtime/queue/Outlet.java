@@ -16,7 +16,7 @@ public final class Outlet {
   public static final Outlet TIMERS = of("#timers", Long.MAX_VALUE);
 
   private static final int RESERVED_PART = 16;
-  private static final int NEW_ITEMS_PART = 4;
+  private static final int NEW_ITEMS_PART = 2;
   private static final int CROWDED_PART = 5;
 
   /** An activation cannot be evicted while it has items handed over. */

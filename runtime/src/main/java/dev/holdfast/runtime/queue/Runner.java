@@ -42,6 +42,11 @@ public interface Runner {
     return null;
   }
 
+  /** As {@link Companion#holdsBackWrites}. While so, {@link #dueMillis} must have it woken. */
+  default boolean holdsBackWrites(long nowMillis) {
+    return false;
+  }
+
   /** Makes its last changes in a turn. */
   default void beforeCommit() {}
 }

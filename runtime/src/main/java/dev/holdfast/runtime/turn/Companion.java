@@ -43,6 +43,11 @@ public interface Companion {
     return Long.MAX_VALUE;
   }
 
+  /** A7: returns whether an arrival that may write must wait for the next post or wake-up. */
+  default boolean holdsBackWrites() {
+    return false;
+  }
+
   /** E1: makes the last writes of a turn. The turn may yet be undone. */
   default void beforeCommit() {}
 

@@ -49,6 +49,10 @@ final class Letter implements Supervised.Work {
     queues = arrival != null && !arrival.isUrgent();
   }
 
+  boolean mayWrite() {
+    return arrival == null || !arrival.isRead();
+  }
+
   /** Returns false if it waits instead, as internal events do, and reads do for a full log. */
   boolean isRefusedFor(Refusal reason) {
     return arrival != null && (reason != Refusal.LOG_FULL || !arrival.isRead());

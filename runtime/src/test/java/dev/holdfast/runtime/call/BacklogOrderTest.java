@@ -28,6 +28,7 @@ class BacklogOrderTest {
   private Timers expiry;
   private Calls<Integer> charges;
   private boolean namesCalls = true;
+  private boolean isBusy;
   private int holds;
 
   @BeforeEach
@@ -76,21 +77,52 @@ class BacklogOrderTest {
     assertThat(expired).isEmpty();
   }
 
+  @Test
+  void norDoesOneWhoseObjectIsSlowToTakeItsAnswers() {
+    sellThroughAnOutage(5, 2 * HOLDS_PER_STEP);
+    isBusy = true;
+
+    pass(11, 2 * HOLDS_PER_STEP);
+
+    assertThat(expired.size()).isZero();
+  }
+
   private void sellThroughAnOutage(int seconds) {
+    sellThroughAnOutage(seconds, HOLDS_PER_STEP);
+  }
+
+  private void sellThroughAnOutage(int seconds, int holdsPerStep) {
     rig.service = call -> call.answer(503, "down");
-    pass(seconds, HOLDS_PER_STEP);
+    pass(seconds, holdsPerStep);
     rig.service = call -> underWay.getLast().add(call);
   }
 
   private void pass(int seconds, int holdsPerStep) {
     for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+      long endMillis = rig.wallMillis() + 1000 / STEPS_PER_SECOND;
       underWay.add(new ArrayList<>());
       if (underWay.size() > STEPS_PER_SECOND / 2) {
-        underWay.remove().forEach(call -> call.answer(200, "ok"));
+        answer(underWay.remove());
       }
       rig.turn("x", _ -> IntStream.range(0, holdsPerStep).forEach(_ -> hold(holds++)));
-      rig.passMillis(1000 / STEPS_PER_SECOND);
+      rig.passMillis(endMillis - rig.wallMillis());
     }
+  }
+
+  /** A busy object's worker comes only when the first answers have waited for two ticks. */
+  private void answer(List<Rig.Call> calls) {
+    var workers = new ArrayList<Runnable>();
+    rig.delaysWork = worker -> isBusy && workers.add(worker);
+    for (int i = 0; i < calls.size(); i++) {
+      calls.get(i).answer(200, "ok");
+      if (isBusy && i < 2) {
+        rig.settle();
+        rig.passMillis(10);
+      }
+    }
+    rig.settle();
+    rig.delaysWork = _ -> false;
+    workers.forEach(Runnable::run);
   }
 
   private void hold(int hold) {

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,8 +139,61 @@ class FewConnectionsTest {
   void aNewOwnerGrantsNoCrowdBeforeItHasBeenDeniedAConnection() {
     takeOverWithOpenCalls();
 
-    assertThat(grantedToACrowd()).isEqualTo(1000);
-    Assumptions.abort("known bug: a crowd that comes before any limit is met is granted whole");
+    List<Rig.Answer> crowd = crowd();
+    assertThat(countOf(200, crowd)).isEqualTo(64);
+    assertThat(countOf(429, crowd)).isZero();
+
+    IntStream.range(0, 3).forEach(_ -> step());
+    assertThat(countOf(429, crowd)).isEqualTo(1000 - 64);
+  }
+
+  @Test
+  void aNewOwnerGrantsACrowdAsItsCallsLeave() {
+    takeOverWithOpenCalls();
+    List<Rig.Answer> crowd = crowd();
+
+    for (int granted : List.of(64, 320, 832, 1000)) {
+      assertThat(countOf(200, crowd)).isEqualTo(granted);
+      while (!unsent.isEmpty()) {
+        assertThat(unsent.remove().attempt().isWanted().getAsBoolean()).isTrue();
+      }
+      rig.passMillis(STEP_MILLIS);
+    }
+  }
+
+  @Test
+  void aCrowdWaitsOnlyBrieflyForConnectionsThatNeitherOpenNorAreDenied() {
+    takeOverWithOpenCalls();
+    List<Rig.Answer> crowd = crowd();
+
+    rig.passMillis(500);
+
+    assertThat(countOf(200, crowd)).isEqualTo(1000);
+  }
+
+  @Test
+  void aCrowdThatComesAsItsObjectCatchesUpGetsOnlyTheRoomThatThereIs() {
+    connections = 8;
+    sell(5);
+    IntStream.range(0, ANSWER_MILLIS / STEP_MILLIS).forEach(_ -> step());
+
+    assertThat(grantedToACrowd()).isBetween(1L, 20L);
+  }
+
+  @Test
+  void aKindThatIsBeingAnsweredBorrowsAllButAFewOfManyConnections() {
+    connections = 1000;
+    rig.capacity = connections;
+    rig.turn("x", x -> IntStream.range(0, 2000).forEach(i -> x.calls.post("/", "" + i)));
+    step();
+    assertThat(sent.size()).as("before any answer").isEqualTo(875);
+
+    IntStream.range(0, ANSWER_MILLIS / STEP_MILLIS).forEach(_ -> step());
+    assertThat(sent.size()).isEqualTo(1000 - 64);
+
+    rig.turn("y", _ -> refunds.start(CallRequest.post("/refund"), ""));
+    step();
+    assertThat(sent.size()).as("with another kind's call").isEqualTo(1000 - 63);
   }
 
   private void takeOverWithOpenCalls() {
@@ -151,9 +203,17 @@ class FewConnectionsTest {
   }
 
   private long grantedToACrowd() {
+    return countOf(200, crowd());
+  }
+
+  private List<Rig.Answer> crowd() {
     return IntStream.range(0, 1000)
-        .filter(_ -> rig.turn("x", x -> x.calls.post("/", "0")).status == 200)
-        .count();
+        .mapToObj(_ -> rig.turn("x", x -> x.calls.post("/", "0")))
+        .toList();
+  }
+
+  private static long countOf(int status, List<Rig.Answer> answers) {
+    return answers.stream().filter(it -> it.status == status).count();
   }
 
   private void assertPrompt(List<Long> granted, int count, long waitMillisMax) {

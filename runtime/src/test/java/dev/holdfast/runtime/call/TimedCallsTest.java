@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** A sale is offered 300 holds a second. Its destination's concurrency carries 140. */
 class TimedCallsTest {
-  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(32));
+  private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(32));
   private final ArrayDeque<List<Rig.Call>> underWay = new ArrayDeque<>();
   private Timers expiry;
   private Calls<String> charges;
@@ -27,6 +27,16 @@ class TimedCallsTest {
 
     assertThat(expired).isZero();
     assertThat(granted).isBetween(2700, 3000);
+  }
+
+  @Test
+  void norMoreThanMemoryCanKeepUnderWay() {
+    rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
+
+    sellForTwentySeconds(Duration.ofSeconds(5));
+
+    assertThat(expired).isZero();
+    assertThat(granted).isGreaterThan(1000);
   }
 
   @Test

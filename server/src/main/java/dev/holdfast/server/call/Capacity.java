@@ -24,7 +24,6 @@ final class Capacity {
   private int limit;
 
   private long deniedAtNanos;
-  private long restNanos;
 
   /** Returns how many attempts the connections can carry at once. */
   synchronized int attempts(long nowNanos) {
@@ -36,8 +35,13 @@ final class Capacity {
     return limit > 0 && nowNanos - deniedAtNanos < MEMORY_NANOS;
   }
 
-  /** Returns whether it is time to find out if the limit has risen. */
-  synchronized boolean mayHaveRisen(long nowNanos) {
+  /**
+   * Returns whether it is time to find out if the limit has risen. Idle connections are counted
+   * now, since at the denial even those that calls were waiting for had only just opened.
+   */
+  synchronized boolean mayHaveRisen(int callsUnderWay, int pools, long nowNanos) {
+    long idleInEach = (limit - callsUnderWay / callsPerConnection) / pools;
+    long restNanos = Math.clamp(idleInEach * REST_NANOS_PER_IDLE, REST_NANOS_MIN, MEMORY_NANOS / 2);
     return isLimited(nowNanos) && nowNanos - deniedAtNanos >= restNanos;
   }
 
@@ -56,9 +60,8 @@ final class Capacity {
   }
 
   /** A service that allows no connection at all is down, which says nothing of its limit. */
-  synchronized void onDenied(int idleConnections, long nowNanos) {
+  synchronized void onDenied(long nowNanos) {
     limit = open;
     deniedAtNanos = nowNanos;
-    restNanos = Math.clamp(idleConnections * REST_NANOS_PER_IDLE, REST_NANOS_MIN, MEMORY_NANOS / 2);
   }
 }

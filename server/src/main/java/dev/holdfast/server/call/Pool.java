@@ -34,6 +34,14 @@ final class Pool {
   /** A service's cap on connections is shared by all nodes, so none keeps a surplus for long. */
   static final long SURPLUS_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * When most of a large pool falls idle, its load has ended or moved. Another node may need those
+   * connections at once, and refuses requests until it has them.
+   */
+  private static final long DESERTED_IDLE_NANOS = Duration.ofMillis(200).toNanos();
+
+  static final int DESERTED_MIN = 256;
+
   /** Beyond a round trip, the time that a full service is given to close a new connection. */
   private static final long PROBATION_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -85,8 +93,8 @@ final class Pool {
   private boolean timerSet;
   private boolean idleTimerSet;
 
-  /** Calls wait in the runtime, so the next burst may dial though none waits here. */
-  private boolean isAskedForMore;
+  /** Calls wait in the runtime, so the next burst may dial for so many though none waits here. */
+  private long placesSought;
 
   /** A new connection has ended with no word, and none has passed its probation since. */
   private boolean mayBeFull;
@@ -121,10 +129,10 @@ final class Pool {
     thread.execute(() -> thread.schedule(() -> take(calls), 0, NANOSECONDS));
   }
 
-  /** For any thread: has it try for more connections than its calls need. */
-  void askForMore() {
+  /** For any thread: has it try for more connections than so many calls need. */
+  void askForMoreThan(int calls) {
     thread.execute(() -> {
-      isAskedForMore = true;
+      placesSought = SOUGHT_PER_CALL * (calls + 1L);
       settleSoon();
     });
   }
@@ -297,8 +305,8 @@ final class Pool {
   }
 
   private void dial() {
-    long sought = isAskedForMore ? SOUGHT_PER_CALL * (sent.size() + 1L) - places : 0;
-    isAskedForMore = false;
+    long sought = placesSought - places;
+    placesSought = 0;
     while ((long) dialing * expectedCapacity < Math.max(unsent.size(), sought)
         && dialing < DIALS_MAX
         && open.size() + dialing < connectionsMax
@@ -315,14 +323,14 @@ final class Pool {
   private boolean findsSocket() {
     boolean found = open.size() + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall();
     if (!found) {
-      capacity.onDenied(withRoom.size(), System.nanoTime());
+      capacity.onDenied(System.nanoTime());
     }
     return found;
   }
 
   private void onRejected() {
     dialLimit.onRejected();
-    capacity.onDenied(withRoom.size(), System.nanoTime());
+    capacity.onDenied(System.nanoTime());
   }
 
   /** After a takeover, the dead node's watchers would otherwise take the sockets first. */
@@ -372,7 +380,7 @@ final class Pool {
     sockets.giveBack();
     settleSoon();
     if (!capacity.hasConnections()) {
-      capacity.onDenied(0, System.nanoTime());
+      capacity.onDenied(System.nanoTime());
       while (!unsent.isEmpty()) {
         unsent.remove().fail(cause);
       }
@@ -450,7 +458,8 @@ final class Pool {
   private void setIdleTimer() {
     if (!idleTimerSet && !withRoom.isEmpty()) {
       idleTimerSet = true;
-      thread.schedule(this::retireIdle, SURPLUS_IDLE_NANOS / 4, NANOSECONDS);
+      long nanos = (open.size() > DESERTED_MIN ? DESERTED_IDLE_NANOS : SURPLUS_IDLE_NANOS) / 4;
+      thread.schedule(this::retireIdle, nanos, NANOSECONDS);
     }
   }
 
@@ -464,6 +473,9 @@ final class Pool {
   }
 
   private long idleNanosMax() {
+    if (withRoom.size() > Math.max(DESERTED_MIN, sent.size())) {
+      return DESERTED_IDLE_NANOS;
+    }
     return withRoom.size() > CONNECTIONS_ASSURED ? SURPLUS_IDLE_NANOS : IDLE_NANOS;
   }
 }

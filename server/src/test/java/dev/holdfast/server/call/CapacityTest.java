@@ -69,17 +69,77 @@ class CapacityTest {
   }
 
   @Test
+  void aLimitRisesBeyondWhatThePoolsThatMetItMayOpen() throws Exception {
+    int few = Pool.CONNECTIONS_ASSURED;
+    int forEachPool = 3 * few;
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller(2, 2 * forEachPool, Caller.LOOPBACK, new OutsideTls(null))) {
+      Destination service = serviceAt(provider);
+      while (caller.sockets.hasRoomForCall()) {
+        caller.sockets.take();
+      }
+      start(caller, service, few + 1);
+      await().atMost(PATIENCE).until(() -> caller.capacity(service) == few);
+
+      IntStream.range(0, 1000).forEach(_ -> caller.sockets.giveBack());
+
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(() -> {
+            caller.askForMore(service);
+            assertThat(caller.capacity(service)).isBetween(3 * few, 4 * few);
+          });
+      start(caller, service, few);
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(() -> {
+            caller.askForMore(service);
+            assertThat(caller.capacity(service)).isEqualTo(2 * forEachPool);
+          });
+    }
+  }
+
+  @Test
+  void aLargePoolThatFallsIdleShrinksEvenBetweenBursts() throws Exception {
+    int many = Pool.DESERTED_MIN + 50;
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      await()
+          .atMost(PATIENCE)
+          .until(() -> {
+            var burst = start(caller, serviceAt(provider), many);
+            await().atMost(PATIENCE).until(() -> provider.held.size() == many);
+            provider.release();
+            burst.forEach(CompletableFuture::join);
+            Thread.sleep(Duration.ofNanos(Pool.SURPLUS_IDLE_NANOS / 3));
+            return provider.connected() <= Pool.DESERTED_MIN;
+          });
+    }
+  }
+
+  @Test
+  void aSearchForMoreRestsOnlyWhileItsConnectionsLieIdle() {
+    var capacity = new Capacity();
+    IntStream.range(0, 500).forEach(_ -> capacity.onOpened(1));
+    capacity.onDenied(0);
+    long secondLater = Duration.ofSeconds(1).toNanos();
+
+    assertThat(capacity.mayHaveRisen(250, 1, secondLater)).isFalse();
+    assertThat(capacity.mayHaveRisen(490, 1, secondLater)).isTrue();
+  }
+
+  @Test
   void aLimitOutlastsIdleConnectionsButNotAnOutageOrAQuietMinute() {
     var capacity = new Capacity();
     capacity.onOpened(1);
     capacity.onOpened(1);
-    capacity.onDenied(0, 0);
+    capacity.onDenied(0);
     capacity.onClosed();
     capacity.onClosed();
     assertThat(capacity.attempts(0)).isEqualTo(2);
     assertThat(capacity.attempts(Duration.ofMinutes(1).toNanos())).isEqualTo(Integer.MAX_VALUE);
 
-    capacity.onDenied(0, 0);
+    capacity.onDenied(0);
     assertThat(capacity.attempts(0)).isEqualTo(Integer.MAX_VALUE);
   }
 
