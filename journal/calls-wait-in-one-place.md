@@ -25,7 +25,7 @@ All rules of fairness among calls are in `Slots`, as shares of a destination's c
 
 ## Costs and limits
 
-- One kind of call gets seven eighths of a service's connections, where it had all. A sale that needs more has some holds refused.
+- One kind of call got seven eighths of a service's connections, where it had all. It [now borrows](bugs/pools-without-connections-never-grew.md) most of the rest.
 - While a limit is known, each new connection waits a round trip and 20 ms, in case the service closes it.
 - The node's own fixed bound, of half its sockets for a destination, is not reported as a capacity. It was at first, and two cases that sell a burst on a small heap then had holds refused. Below that bound, calls still wait in the pool.
 - Nodes do not share a service's connections fairly. Each keeps those that it uses.

@@ -1,8 +1,46 @@
 # Coming back from a fault
 
-**The goal** is [the benchmark's four verdicts](../bench/README.md#a-cluster-of-its-own). **The full sale misses the second after every fault that was tried.** Its holds no longer expire in masses, but its buyers wait instead.
+**The goal** is [the benchmark's four verdicts](../bench/README.md#a-cluster-of-its-own). **The full sale has come back within a minute from a paused owner and from a killed one, once each and unaudited. It does not on a host that withholds cores, after a long outage, or after two deaths.**
 
-## The full sale
+## What kept it down
+
+Wrong guess: that shedding took the show's time. We read each node's calls under way, open files, refusals and threads every few seconds, and found [pools that never grew](bugs/pools-without-connections-never-grew.md).
+These are all the runs, on 32 EPYC cores. C is a52e3ee6. D has pools that grow and shrink, and lends the reserve. E also has the search's shorter rest, and the bounds on memory [for backlogs](bugs/a-busy-objects-charges-stayed-behind.md). F also has their wider window.
+25,000 requests a second are offered. *Withheld* is in core-seconds. **Only one run was audited.**
+
+| fault | build | withheld | how it ended |
+|---|---|---|---|
+| owner paused, seconds 8 to 23 | C | 132 | 16,000 answers a second at second 50 |
+| | D | 114 | 28,000 at second 72, with a quarter of the crowd left |
+| | E | 1 | **p99 under 1 s from second 78** to the end at 90 |
+| | F | 350 | 6 s behind before the fault, and p99 30 s at 145. Audited: none wrong, 546,996 gave up, and only the second verdict missed |
+| owner killed at 8 | C | 66 | 22,000 at second 50, and p99 18 s |
+| | D | 16 | 23,000 at second 30, and p99 5 s |
+| | F | 300 | **p99 under 1 s from second 48** to 80. The host then withheld 4 to 11 cores, and it was 11 s at 104 |
+| majority paused, 8 to 18 | C | 14 | 17,000 at second 50 |
+| | D | 3 | 28,000 at second 60, with two fifths of the crowd left |
+| | F | 1,916 | collapsed before the fault |
+| ten cores taken, 8 to 28 | C | 2 | 9,000 at second 50 |
+| | D | 1 | 29,000 at second 40, with the crowd shrinking |
+| | F | 1,881 | collapsed before the fault |
+| provider down, 3 to 33 | C; D; E; F; F | 2; 1; 261; 77; 112 | p99 20 to 31 s at seconds 75; 77; 100; 100; 220 |
+| provider down, 6 to 8 | E; F | 1; 0 | about 33,000 and 11,000 holds expired |
+| four faults | F | 3 | calm through the first. 11,000 after the second, and p99 30 s at 170 |
+| none, but a new date at 18 | C; D | 13; 1 | p99 23 s at 44; calm, but that date had the same owner |
+
+Offered 150,000 plain holds a second, F granted 122,000 at a p99 of 3 s, with no repeat, and the benchmark ended with its audit in 57 s. The [run that did not end](timing-the-release.md) was not seen again.
+
+## What is left
+
+- **The show's thread** answers 27,000 to 31,000 a second. So each second of a fault takes five to ten to make up, and a host that is a tenth slower never does.
+- **Sockets.** With 20,000 files, a node with 10,000 watchers has about 6,600 for calls. After two deaths the new owner kept 2,900 under way, which grew as fast as watchers leave. After one it had 5,100 in C.
+  That would also explain the [lag of charges that once grew without end](timing-the-release.md), before A7. Open calls now stayed under 22,000 after each kill.
+  We wrote a rule that sends watchers to other nodes, and dropped it unmeasured, since Larkfield's contract says that they stay. Untried: hand the shard to a node that has sockets.
+- **After a long outage** the show answers only its usual demand, and sends about 1,000 of its backlog a second. Once the sale moved to its next date, that backlog took 4,300 connections, and left the new owner 3,600. Untried: have a backlog give connections up whenever its node is denied one.
+
+The scripts `a-sale-*.py` in [faults/outside/open/slow](../faults/outside/open/slow) stage these.
+
+## Earlier runs of the full sale
 
 `bench sale` at aa926dd7 (A) or 4bb3b02d (B), on 32 EPYC cores that ran nothing else. These are all six runs. *Withheld* is the core-seconds that its cores waited for their host, in about 490 s with the audit, so the machine was not quiet.
 
@@ -17,11 +55,10 @@
 
 A shedding show answered 24,000 to 28,000 a second at best, of 25,000 that were offered. So the crowd that a fault leaves took minutes to drain.
 
-These came later, and **none has been run at the full rate:** [the backlog's order](bugs/live-holds-expire-behind-dead-ones.md), [pacing at the concurrency](bugs/holds-were-granted-beyond-the-concurrency.md) and [delayed refusals](bugs/refused-writes-came-back-at-once.md).
-Nor were an outage with a takeover, or four faults in one sale.
+These came later: [the backlog's order](bugs/live-holds-expire-behind-dead-ones.md), [pacing at the concurrency](bugs/holds-were-granted-beyond-the-concurrency.md) and [delayed refusals](bugs/refused-writes-came-back-at-once.md).
+An outage with a takeover has not been run since.
 
 By arithmetic, the provider's connections leave little to spare either. Seven eighths of what the other shows leave carry about 24,000 charges a second, so a crowd of 200,000 needs 50 s at best.
-Untried: lend the last eighth while no other kind wants it; let `BacklogWindow` allow answers 100 ms, and not 10.
 
 ## The simulator
 
@@ -38,4 +75,4 @@ One run each. **The first was already 4 s behind before its fault,** so this is 
 | refusals at once | 438,603 | 14,935 | about 100 | 0 |
 | repeated refusals delayed | 223,468 | 6,183 | about 85 | 54 |
 
-The 54 expired with no charge sent. They were granted in the takeover's first moment, by an owner that was left connections for about 100 holds a second. That fits [what is left](bugs/paused-owner-starves-its-successors-charges.md) of an earlier bug, and was not traced further.
+The 54 expired with no charge sent. They were granted in the takeover's first moment, by an owner that was left connections for about 100 holds a second. That fits [a crowd that was granted whole](bugs/paused-owner-starves-its-successors-charges.md), and was not traced further.
