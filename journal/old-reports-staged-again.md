@@ -54,7 +54,8 @@ An outside record then took the settings that had broken the first engine: a pro
 | 1 | The owner logged a jump of its clock during an attempt. The provider read that attempt 0.55 s later, and the judge allows 0.5. |
 | 7 | The node reset their streams, though no response had begun. It does that only if its thread for calls has stalled, and the connection has not been seen to drain since. That node's attempts had two gaps of over 300 ms just before. |
 
-An independent run of 24 nodes on four cores had one more. Its show answered nothing for 660 ms, and the owner logged a stall just then.
+Two more records, over plain HTTP/2 and HTTP/1.1, had the cores to themselves, steady clocks and no slow answers. They broke no promise.
+An independent run of 24 nodes on four cores had one late hold. Its show answered nothing for 660 ms, and the owner logged a stall just then.
 
 **The seven are open.** The node as a whole had not stood still, so it is arguable whether the contract's cause applies. We did not dare to expire such a hold, since its approval may lie behind a full socket.
 Trusting a socket that held little after the stall would end most of them. That is not built. `MisbehavingServiceTest.afterAStallAnAnswerMayBeStuckUntilASharedSocketHasDrained` pins the present rule.
