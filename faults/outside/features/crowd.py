@@ -150,14 +150,18 @@ class Crowd:
         while True:
             self.history.watches.append(watch := Watch(show, self.dice.choice(list(self.nodes)), now()))
             with contextlib.suppress(*FAILURES):
-                url = f"{self.nodes[watch.node]}/shows/{show}/news"
-                async with asyncio.timeout(lifetime), self.http.ws_connect(url, headers=headers_of("fan")) as socket:
-                    watch.left = True
-                    async for message in socket:
-                        if message.type == aiohttp.WSMsgType.TEXT:
-                            watch.messages.append((now(), message.data))
+                # In a task of its own: an older aiohttp's time-out, while it closes, would cancel this one.
+                await asyncio.wait_for(asyncio.create_task(self.follow(watch)), lifetime)
             watch.left = False
             await asyncio.sleep(0.5)
+
+    async def follow(self, watch: Watch) -> None:
+        url = f"{self.nodes[watch.node]}/shows/{watch.show}/news"
+        async with self.http.ws_connect(url, headers=headers_of("fan")) as socket:
+            watch.left = True
+            async for message in socket:
+                if message.type == aiohttp.WSMsgType.TEXT:
+                    watch.messages.append((now(), message.data))
 
     async def delete_a_show(self) -> None:
         show = f"gone{next(self.numbers)}"
