@@ -186,6 +186,16 @@ class CallsInDoubtTest {
   }
 
   @Test
+  void anAnswerThatMayHaveBeenCutOffCausesDoubt() {
+    hold("charge", "expiry");
+    rig.calls.getFirst().done().accept(new CallTransport.Unproven(200));
+
+    rig.passMillis(3000);
+
+    assertThat(rig.diary("x")).isEmpty();
+  }
+
+  @Test
   void aStallBetweenAttemptsCausesNoDoubt() {
     refuseAll();
     hold("charge", "expiry");
