@@ -181,7 +181,11 @@ class Judge:
 
     def judge_waits(self, order: Order, made: Line, end: Line) -> None:
         deadline, is_late = made.millis + order.terms.replyMillis, bool(self.lines_of(order.name, "too late to reply"))
-        self.expect("F5", end.millis >= deadline if is_late else end.millis <= deadline, order, made, end)
+        least, most = self.errors(
+            order.asked, max([it.ended for it in order.waits] + [it.answered + 1 for it in order.attempts])
+        )
+        had_passed = end.millis + (most - least) * 1000 >= deadline  # It stays passed if the clock is then set back.
+        self.expect("F5", had_passed if is_late else end.millis <= deadline, made, end, order)
         for wait in order.waits:
             if wait.status in (200, 202):
                 is_right = (
