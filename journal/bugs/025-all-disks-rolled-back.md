@@ -15,6 +15,9 @@ A running node also tells the coordinator every five seconds how far its log is 
 **Why the rest stays open.** If every disk returns to a moment after the last thing that the coordinator heard, all that is left is exactly what a power cut at that moment would leave, after which the shard must reopen.
 Only a write to the coordinator before every answer could tell them apart, and then owners could not serve without it.
 
+Asking other nodes what they saw would not close it, and was not built. Only a shard's own nodes learn its positions for certain, a request may have entered at one of them, and three nodes have no others.
+Nor can the shard begin a timeline whenever it reopens without proof, in case something was lost. Every power cut would then end what a loss ends, such as its sockets' sessions, and `timeline()` promises to change only with an operator's act.
+
 **The tests.** `OldDiskStoriesTest`. Its story `aShardStaysShutIfAllItsDisksGoBackWhileTheCoordinatorHearsNothing` shows the open part. The model needs no change: these are more ways to reach its disk that is known to be old.
 
 **The cost.** Two fresh reads and a small synced file at each start, and a write to the coordinator every five seconds from each node that writes. Once a node has run on an old copy,

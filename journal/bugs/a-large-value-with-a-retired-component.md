@@ -20,7 +20,7 @@ So it was with 36 objects and heaps of 512 MB, and with 40 whose timers did the 
 
 **Still open,** each with a test in `RollbackTest` that is expected to fail.
 
-- Timers, messages and answers are [never refused for a short disk](tidying-filled-the-disk.md), so one of them saves copies of all that it removes (`aTimerSavesNoMoreThanOneEntryOfCopiesWhileItsShardIsShortOfDisk`). Having them wait would stop their objects, which we did not try.
+- Mended since: a timer's copies could [fill a short disk](timers-filled-a-short-disk.md).
 - A copy counts towards the turn's own 4 MiB if that same turn has cleared its place in `name#retired` before. The turn then gets 500 and changes nothing (`aTurnMayClearTheOldCopyAndThenOverwriteALargeValue`).
 
 **Cost.** No format changes. The handler and the constructor run once more for each entry of copies, and read again what they had read, so the work grows with the square of what one turn removes.

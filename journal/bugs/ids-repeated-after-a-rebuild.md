@@ -10,6 +10,6 @@
 
 **The fix.** Every rebuild begins a timeline. Its name has the generation's first epoch, and 32 bits of its random token, since two rebuilds from the same disks choose the same number.
 
-**The cost.** Ids that include the timeline are some 18 characters longer after a rebuild. In a cluster that 0.1.0 rebuilt, the timeline changes as each shard gets an upgraded owner, which closes its two-way sockets.
+**The cost.** Ids that include the timeline are some 18 characters longer after a rebuild. The fix also made [timelines flip during an upgrade](timelines-flipped-in-a-rebuilt-cluster.md), which is mended.
 
 **The test** is `LostWitnessStoriesTest.rebuildsFromOldDisksGiveNoIdOutTwice`.

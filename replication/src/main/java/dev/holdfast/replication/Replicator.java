@@ -255,6 +255,18 @@ public final class Replicator {
     host.probation().setStarved(starved);
   }
 
+  /** These nodes, and no others, are short of disk. A move to one of them is called off. */
+  public void giveNoCopiesTo(Set<NodeId> nodes) {
+    host.setShortOfDisk(nodes);
+  }
+
+  /**
+   * While this node's disk hangs, the node counts as stalled, even if its log has nothing to sync.
+   */
+  public void setDiskHung(boolean isHung) {
+    host.setDiskHung(isHung);
+  }
+
   /** Gives away every shard that another voter is fit to take, now and from now on. */
   public void handOverAll() {
     host.leave();

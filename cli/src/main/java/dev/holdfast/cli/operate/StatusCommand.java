@@ -20,7 +20,8 @@ import picocli.CommandLine.Mixin;
       "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
       "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping"
           + " or the coordinator is out of reach,"
-          + " 5 if an object is quarantined, suspended, stuck, backlogged or waiting, an"
+          + " 5 if short disks have writes refused,"
+          + " an object is quarantined, suspended, stuck, backlogged or waiting, an"
           + " event is parked or a node has lately run out of heap, and otherwise with 0.",
       "It also reports outside calls that keep failing, which do not change how it exits."
     })
@@ -67,7 +68,7 @@ public final class StatusCommand implements Callable<Integer> {
         || !health.startingOrStopping().isEmpty()) {
       return SHORT;
     }
-    return heldUp.isEmpty() ? 0 : HELD_UP;
+    return heldUp.isEmpty() && health.troubles().isEmpty() ? 0 : HELD_UP;
   }
 
   private static String textOf(List<TroubledCalls.Call> failing) {

@@ -16,6 +16,19 @@ public record Generation(long number, long token) {
   /** A shard with a takeover every second would use up this many epochs in thirty years. */
   private static final long RANGE = 1_000_000_000;
 
+  /** Rebuilds of 0.1.0 drew 63 bits, so only one in eight million has a token below this. */
+  private static final long TOKENS = 1L << 40;
+
+  /** Returns a generation for a rebuild to ask for. */
+  public static Generation drawn(long number, long random) {
+    return new Generation(number, Math.floorMod(random, TOKENS));
+  }
+
+  /** Returns this if it began a timeline, as no rebuild of 0.1.0 did, and otherwise the first. */
+  public Generation forTimelines() {
+    return token < TOKENS ? this : FIRST;
+  }
+
   /** The number of the generation that handed out an epoch or a run number. */
   public static long numberOf(long epochOrRun) {
     return epochOrRun / RANGE;

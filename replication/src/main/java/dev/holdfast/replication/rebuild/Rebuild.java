@@ -124,7 +124,7 @@ public final class Rebuild {
   /** A generation that every disk which has reported can promise. */
   public Generation nextGeneration(long token) {
     long last = reports.values().stream().mapToLong(DiskReport::newestGeneration).max().orElse(0);
-    return new Generation(last + 1, token);
+    return Generation.drawn(last + 1, token);
   }
 
   /** R3: only reports that came with the promise are sure to stay true. */

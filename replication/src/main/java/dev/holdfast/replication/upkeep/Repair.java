@@ -143,7 +143,8 @@ public final class Repair {
     ShardMetadata record = replica.record();
     for (ReplicaId planned : record.planned()) {
       if (!record.voters().contains(planned)
-          && isMissing(planned.node(), NEWCOMER_TIMEOUT * settings.silenceNanos())) {
+          && (host.isShortOfDisk(planned.node())
+              || isMissing(planned.node(), NEWCOMER_TIMEOUT * settings.silenceNanos()))) {
         shunnedSince.put(planned.node(), host.now());
         replica.move(record.voters());
       }
@@ -169,6 +170,7 @@ public final class Repair {
 
   private boolean mayJoin(NodeId node) {
     return !host.roster().absent().contains(node)
+        && !host.isShortOfDisk(node)
         && !missingSince.containsKey(node)
         && !shunnedSince.containsKey(node);
   }

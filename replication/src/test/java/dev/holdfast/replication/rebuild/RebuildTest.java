@@ -108,6 +108,15 @@ class RebuildTest {
   }
 
   @Test
+  void onlyAGenerationThatThisReleaseHasDrawnBeginsATimeline() {
+    long random = 0x5bd1_e995_9e37_79b9L;
+    Generation drawn = rebuild(report(A, FIRST)).nextGeneration(random);
+
+    assertThat(drawn.forTimelines()).isEqualTo(drawn);
+    assertThat(new Generation(drawn.number(), random).forTimelines()).isEqualTo(Generation.FIRST);
+  }
+
+  @Test
   void twoHistoriesOfAShardAreLeftToTheOperatorUnlessTheyHaveTheSameVoters() {
     ShardMetadata planned = FIRST.planning(seats(A, B, D));
     ShardMetadata moved = planned.joint().settled();

@@ -64,6 +64,11 @@ public final class Admission {
     return shard.logHasRoom(forNewWrite);
   }
 
+  /** For any thread: returns whether the log and the disks have room for a timer or an answer. */
+  public boolean hasRoomForOwnWork() {
+    return shard.hasRoomForOwnWork();
+  }
+
   /** For any thread: returns whether an arrival may have the first turn, which loads the object. */
   public boolean mayLoad() {
     return shard.busyObjects.fits(0);

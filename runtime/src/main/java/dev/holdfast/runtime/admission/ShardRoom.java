@@ -14,6 +14,7 @@ public final class ShardRoom {
 
   private volatile boolean logHasRoom = true;
   private volatile boolean logTakesNewWrites = true;
+  private volatile boolean isOutOfDisk;
 
   /** Makes the share of an ownership that begins now. */
   public ShardRoom(NodeRoom node, Ownership ownership, long nowNanos) {
@@ -65,7 +66,16 @@ public final class ShardRoom {
     return arrivals.share();
   }
 
+  /** For the loop: while the shard is out of disk, no turn runs but a read. */
+  public void setOutOfDisk(boolean isOut) {
+    isOutOfDisk = isOut;
+  }
+
   boolean logHasRoom(boolean forNewWrite) {
-    return forNewWrite ? logTakesNewWrites : logHasRoom;
+    return forNewWrite ? logTakesNewWrites && !isOutOfDisk : logHasRoom;
+  }
+
+  boolean hasRoomForOwnWork() {
+    return logHasRoom && !isOutOfDisk;
   }
 }

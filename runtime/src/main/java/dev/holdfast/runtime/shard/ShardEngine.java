@@ -83,7 +83,7 @@ public final class ShardEngine {
     epoch = ownership.epoch();
     timelineEpoch = node.timelineEpochOf(ownership.shard());
     origin = Origin.of(head);
-    timeline = origin.timeline(timelineEpoch, node.generation());
+    timeline = origin.timeline(timelineEpoch, node.timelineGeneration());
     objects =
         new ObjectHost(
             ownership,

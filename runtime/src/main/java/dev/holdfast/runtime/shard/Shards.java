@@ -73,6 +73,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
   private Set<Integer> shortOfDisk = Set.of();
+  private Set<Integer> outOfDisk = Set.of();
   private final Migrations migrations = new Migrations(shard -> shortOfDisk.contains(shard));
   private @Nullable RestoreRegistry restores;
 
@@ -166,6 +167,12 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     shortOfDisk = shards;
     served.forEach((shard, engine) -> engine.setShortOfDisk(shards.contains(shard)));
     migrations.advance();
+  }
+
+  /** The same for the shards in which timers, messages and answers must wait too. */
+  public void holdAllWritesIn(Set<Integer> shards) {
+    outOfDisk = shards;
+    served.forEach((shard, engine) -> engine.objects().room().setOutOfDisk(shards.contains(shard)));
   }
 
   /** Returns the shards that refuse new writes for want of disk. */
@@ -280,7 +287,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   /** Returns how far this node has got with opening a shard. */
   public Stage stageOf(int shard) {
     if (served.containsKey(shard)) {
-      return Stage.OPEN;
+      return shortOfDisk.contains(shard) ? Stage.READ_ONLY : Stage.OPEN;
     } else if (migrations.has(shard)) {
       return shortOfDisk.contains(shard) ? Stage.AWAITING_DISK : Stage.CONVERTING;
     }
@@ -376,6 +383,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   void onServing(int shard, ShardEngine engine) {
     served.put(shard, engine);
     engine.setShortOfDisk(shortOfDisk.contains(shard));
+    engine.objects().room().setOutOfDisk(outOfDisk.contains(shard));
     engine.tick(ports.clock().nanos());
     forwarder.onServing(shard);
   }
@@ -388,15 +396,15 @@ public final class Shards implements OwnershipListener.Factory, Reception {
 
   /** An ownership begins only on a record that this node has, and a later loss would fence it. */
   long timelineEpochOf(int shard) {
-    return Math.max(lossEpochOf(shard), generation().floor());
+    return Math.max(lossEpochOf(shard), timelineGeneration().floor());
   }
 
   private long lossEpochOf(int shard) {
     return Objects.requireNonNull(map.record(shard)).lossEpoch();
   }
 
-  Generation generation() {
-    return map.generation();
+  Generation timelineGeneration() {
+    return map.generation().forTimelines();
   }
 
   Blueprint application() {

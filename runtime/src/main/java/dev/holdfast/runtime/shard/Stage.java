@@ -11,5 +11,7 @@ public enum Stage {
   /** So it has, and its disks have no room to convert them. */
   AWAITING_DISK,
   /** It takes requests. */
-  OPEN
+  OPEN,
+  /** So it does, but it refuses writes for want of disk. */
+  READ_ONLY
 }

@@ -382,7 +382,7 @@ final class Activation implements Postbox, Supervised {
     if (awaitsRoom) {
       host.room().refresh();
       Refusal noRoom =
-          admission.logHasRoom(false) ? admission.whyNoRoomForResults() : Refusal.LOG_FULL;
+          admission.hasRoomForOwnWork() ? admission.whyNoRoomForResults() : Refusal.LOG_FULL;
       if (noRoom == null || mailbox.hasArrivalToRefuse(noRoom)) {
         awaitsRoom = false;
         sendWorker();

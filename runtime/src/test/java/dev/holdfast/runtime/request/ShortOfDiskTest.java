@@ -53,6 +53,28 @@ class ShortOfDiskTest {
   }
 
   @Test
+  void butOnlyReadsDoOnceItIsOutOfDiskAndThenNothingIsLost() {
+    rig.engine().messages().hold();
+    rig.turn("x", x -> x.timers.set("due", Duration.ofSeconds(1)));
+    rig.turn("w", w -> w.notes.send("y", "note"));
+    rig.turn("z", z -> z.calls.post("/", "call"));
+    rig.a.shards.holdAllWritesIn(Set.of(rig.shardOf("x")));
+    long length = rig.log.length();
+
+    rig.engine().messages().resume();
+    rig.calls.getFirst().answer(200, "ok");
+    rig.passMillis(2000);
+    assertThat(rig.diary("y")).isEmpty();
+    assertThat(rig.log.length()).isEqualTo(length);
+
+    rig.a.shards.holdAllWritesIn(Set.of());
+    rig.passMillis(5000);
+    assertThat(rig.diary("x")).containsExactly("due");
+    assertThat(rig.diary("y")).containsExactly("note");
+    assertThat(rig.diary("z")).containsExactly("call=ok");
+  }
+
+  @Test
   void aNewOwnerRefusesFromItsFirstRequest() {
     rig.b.shards.refuseWritesIn(Set.of(rig.shardOf("x")));
 

@@ -799,9 +799,8 @@ class RollbackTest {
     assertLargeBuyersAreKeptOnce();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aTimerSavesNoMoreThanOneEntryOfCopiesWhileItsShardIsShortOfDisk() {
+  void aTimerSavesNoMoreCopiesOnceItsShardIsOutOfDisk() {
     queueLargeBuyers();
     statusOf(
         self -> {
@@ -809,18 +808,19 @@ class RollbackTest {
           return self.timers("clear", _ -> LARGE.forEach(shop.queue::remove));
         },
         timers -> timers.set("soon", Duration.ofMillis(100)));
-    rig.owner().shards.refuseWritesIn(Set.of(rig.shardOf("x")));
+    rig.log.onAppend = () -> rig.owner().shards.holdAllWritesIn(Set.of(rig.shardOf("x")));
     long length = rig.log.length();
 
     rig.passMillis(200);
+    assertThat(rig.log.length() - length).isOne();
 
-    assertThat(rig.log.length() - length)
-        .as("the known bug is gone")
-        .isGreaterThanOrEqualTo(LARGE.size());
-    Assumptions.abort("known bug: journal/bugs/a-large-value-with-a-retired-component.md");
+    rig.log.onAppend = () -> {};
+    rig.owner().shards.holdAllWritesIn(Set.of());
+    rig.passMillis(200);
+    assertLargeBuyersAreKeptOnce();
   }
 
-  /** Expected to fail, like the last. */
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aTurnMayClearTheOldCopyAndThenOverwriteALargeValue() {
     record Cells(Cell<CashBuyer> served, Cell<CardBuyer> retired) {}

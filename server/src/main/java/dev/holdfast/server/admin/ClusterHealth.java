@@ -13,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The answer to {@code GET /cluster}.
@@ -86,12 +88,24 @@ public record ClusterHealth(
         survey.shardCount(),
         unknown + troubles.stream().mapToInt(it -> it.shards().size()).sum(),
         unknown + troubles.stream().filter(Trouble::shut).mapToInt(it -> it.shards().size()).sum(),
-        troubles,
+        Stream.concat(troubles.stream(), shortOfDisk(survey).stream()).toList(),
         survey.shards().stream()
             .map(ShardHealth::record)
             .filter(record -> record.lossEpoch() > 0)
             .map(ShardMetadata::shard)
             .toList());
+  }
+
+  /** Such shards may have all their copies, and a node may be restarted to be given more room. */
+  private static Optional<Trouble> shortOfDisk(Survey survey) {
+    List<Integer> shards =
+        survey.shards().stream()
+            .filter(ShardHealth::refusesWrites)
+            .map(it -> it.record().shard())
+            .toList();
+    return shards.isEmpty()
+        ? Optional.empty()
+        : Optional.of(describe(new Diagnosis(Condition.SHORT_OF_DISK, List.of()), shards));
   }
 
   /** Replaces the advice about nodes that only seem to be down, since they run another release. */

@@ -49,7 +49,11 @@ enum Condition {
       false,
       "Their copies on %s share a zone, though another zone has room for one.",
       "Wait: the balancer spreads them, once no node is on probation and no shard is shut from a"
-          + " rebuild.");
+          + " rebuild."),
+  SHORT_OF_DISK(
+      false,
+      "They refuse writes, since too many of their disks are short of room.",
+      "Give the disks more room. Each node's log says how much it should have.");
 
   /** Whether requests to such a shard go unanswered. */
   final boolean shut;

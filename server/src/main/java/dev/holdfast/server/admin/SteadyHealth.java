@@ -18,6 +18,8 @@ public final class SteadyHealth {
       Set.of(
           ClusterHealth.word(Condition.CHANGING_OWNER), ClusterHealth.word(Condition.CATCHING_UP));
 
+  private static final String SHORT_OF_DISK = ClusterHealth.word(Condition.SHORT_OF_DISK);
+
   private final Set<Integer> foundWhole = new HashSet<>();
   private ClusterHealth latest;
 
@@ -30,7 +32,10 @@ public final class SteadyHealth {
   /** Takes a later census. */
   public void add(ClusterHealth health) {
     latest = health;
-    var ailing = new HashSet<>(shardsOf(health.troubles().stream()));
+    var ailing =
+        new HashSet<>(
+            shardsOf(
+                health.troubles().stream().filter(it -> !it.condition().equals(SHORT_OF_DISK))));
     // Otherwise some shards had no record, and the census does not say which.
     if (ailing.size() == health.underReplicatedShards()) {
       for (int shard = 0; shard < health.shards(); shard++) {

@@ -32,10 +32,17 @@ public final class Headroom {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final int GLANCES_PER_PERIOD = 20;
 
+  /** What timers, messages and answers may add to a short disk's store. It takes twice that. */
+  static final long GROWTH_BYTES_MAX = WRITING_BYTES / 4;
+
   private final LongSupplier freeBytes;
   private final RocksStore store;
   private long checksShort;
   private boolean isNearlyShort;
+  private boolean isExhausted;
+
+  /** The store's least size since the disk got short. */
+  private long leastStoredBytes = Long.MAX_VALUE;
 
   /** The store's own thread asks for {@code freeBytes} too. */
   public Headroom(LongSupplier freeBytes, RocksStore store) {
@@ -48,6 +55,16 @@ public final class Headroom {
     long free = freeBytes.getAsLong();
     long wanted = wantedBytes();
     isNearlyShort = free >= wanted && free - wanted < NEAR_BYTES;
+    leastStoredBytes =
+        free >= wanted ? Long.MAX_VALUE : Math.min(leastStoredBytes, store.storedBytes());
+    boolean wasExhausted = isExhausted;
+    isExhausted = isExhaustedWith(free);
+    if (isExhausted && !wasExhausted) {
+      log.warn(
+          "The disk's reserve is running out, with {} MB free. A shard's timers, messages and"
+              + " answers wait if it has no majority without such disks",
+          free >> 20);
+    }
     if (free >= wanted) {
       if (checksShort > 0) {
         log.info("The disk has room again");
@@ -69,16 +86,27 @@ public final class Headroom {
   }
 
   /**
-   * Waits a second, or until the disk gets short: a second's writes could take all that is left.
+   * Whether, at the last check, even the work that the node has taken on had to stop. Work that
+   * adds little goes on while the disk is only short, since it may be what frees the room.
+   */
+  public boolean isExhausted() {
+    return isExhausted;
+  }
+
+  /**
+   * Waits a second, or until the disk gets short or exhausted: a second's writes could take all
+   * that is left.
    */
   public void awaitNextCheck() throws InterruptedException {
-    if (!isNearlyShort) {
+    boolean isShort = checksShort > 0;
+    if (isShort ? isExhausted : !isNearlyShort) {
       Thread.sleep(PERIOD);
       return;
     }
     for (int i = 0; i < GLANCES_PER_PERIOD; i++) {
       Thread.sleep(PERIOD.dividedBy(GLANCES_PER_PERIOD));
-      if (freeBytes.getAsLong() < wantedBytes()) {
+      long free = freeBytes.getAsLong();
+      if (isShort ? isExhaustedWith(free) : free < wantedBytes()) {
         return;
       }
     }
@@ -93,6 +121,10 @@ public final class Headroom {
   public static LongSupplier freeBytesOf(Path folder) {
     File file = folder.toFile();
     return () -> file.getTotalSpace() == 0 ? Long.MAX_VALUE : file.getUsableSpace();
+  }
+
+  private boolean isExhaustedWith(long free) {
+    return free < UNTOUCHED_BYTES || store.storedBytes() - leastStoredBytes > GROWTH_BYTES_MAX;
   }
 
   private long wantedBytes() {

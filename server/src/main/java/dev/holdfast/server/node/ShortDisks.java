@@ -13,17 +13,33 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
- * Knows which nodes are short of disk, and so which shards must refuse clients' writes. Copies fill
- * together, so a shard that took writes to the end would lose all its nodes at once. For the loop
- * only.
+ * Knows which nodes are short of disk to some degree, and so which shards must refuse writes.
+ * Copies fill together, so a shard that took writes to the end would lose all its nodes at once.
+ * For the loop only.
  */
 final class ShortDisks {
-  /** The only byte of the frame by which a node says that it is short. */
+  /** The first byte of the frames by which a node tells of its disk. */
   static final byte PROTOCOL = (byte) 251;
+
+  /** How bad a disk is. One that is exhausted says that it is short too. */
+  enum Degree {
+    SHORT,
+    /** Link versions before 11 ignore its second byte. */
+    EXHAUSTED;
+
+    static Degree of(byte[] frame) {
+      return frame.length == 1 ? SHORT : EXHAUSTED;
+    }
+
+    byte[] frame() {
+      return this == SHORT ? new byte[] {PROTOCOL} : new byte[] {PROTOCOL, 1};
+    }
+  }
 
   /** Reviews are counted and not timed, so a pause of this process forgets nothing. */
   private static final int REVIEWS_REMEMBERED = 5;
 
+  private final Degree degree;
   private final Network network;
   private final Supplier<List<ShardStatus>> replicas;
   private final Consumer<Set<Integer>> refuseWritesIn;
@@ -31,9 +47,11 @@ final class ShortDisks {
 
   /** {@code refuseWritesIn} is given all the shards that must refuse writes from now on. */
   ShortDisks(
+      Degree degree,
       Network network,
       Supplier<List<ShardStatus>> replicas,
       Consumer<Set<Integer>> refuseWritesIn) {
+    this.degree = degree;
     this.network = network;
     this.replicas = replicas;
     this.refuseWritesIn = refuseWritesIn;
@@ -44,7 +62,7 @@ final class ShortDisks {
     replicas.get().stream()
         .flatMap(it -> it.record().electors().stream())
         .distinct()
-        .forEach(node -> network.send(node, Network.Lane.LIVE, new byte[] {PROTOCOL}));
+        .forEach(node -> network.send(node, Network.Lane.LIVE, degree.frame()));
   }
 
   /** It acts at once, since the writes until the next review could take all that is left. */
@@ -58,6 +76,10 @@ final class ShortDisks {
     reviewsLeft.replaceAll((_, left) -> left - 1);
     reviewsLeft.values().removeIf(left -> left < 0);
     refuseWritesIn.accept(refusing());
+  }
+
+  Set<NodeId> nodes() {
+    return Set.copyOf(reviewsLeft.keySet());
   }
 
   private Set<Integer> refusing() {

@@ -185,6 +185,11 @@ public final class RocksStore implements Store, AutoCloseable {
     return unwritten + Math.min(unwritten + database.diskBytes(), COMPACTION_BYTES_MAX);
   }
 
+  /** The size of the tables, and of the rows that are on their way there. Any thread may ask. */
+  public long storedBytes() {
+    return writeBack.memoryBytes() + database.unflushedBytes() + database.diskBytes();
+  }
+
   /** Any thread may ask. */
   public StoreCounters counters() {
     return spaces.counters();

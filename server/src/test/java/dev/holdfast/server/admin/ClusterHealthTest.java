@@ -98,6 +98,18 @@ class ClusterHealthTest {
     assertThat(trouble()).isEqualTo(condition + " []");
   }
 
+  @Test
+  void aShardThatRefusesWritesIsReportedThoughItHasAllItsCopies() {
+    reports(
+        "a",
+        new ReplicaReport(RECORD, TRUSTED, LogPoint.ORIGIN, true, true, false, Stage.READ_ONLY));
+
+    assertThat(health(1).underReplicatedShards()).isZero();
+    assertThat(health(1).troubles())
+        .map(ClusterHealth.Trouble::condition)
+        .containsExactly("short_of_disk");
+  }
+
   @ParameterizedTest
   @CsvSource({"false,OPEN", "true,SEALED"})
   void anOwnerOfLinkVersion10SaysOnlyWhetherItAwaitsABackup(boolean sealed, Stage stage) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +91,7 @@ class HeadroomTest {
   void aShortDiskIsReportedWhileTheProbesWriteWaitsForIt() throws Exception {
     var writing = new CountDownLatch(1);
     var reported = new CountDownLatch(1);
+    var foundWaiting = new CountDownLatch(1);
     try (var run = new Run(data, 1);
         var _ =
             new RoomProbe(
@@ -102,8 +105,14 @@ class HeadroomTest {
                     reported.countDown();
                   }
                 },
+                checks -> {
+                  if (checks == 2) {
+                    foundWaiting.countDown();
+                  }
+                },
                 run.stopped::complete)) {
       assertThat(reported.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(foundWaiting.await(1, TimeUnit.MINUTES)).isTrue();
     }
   }
 
@@ -118,6 +127,30 @@ class HeadroomTest {
       headroom.awaitNextCheck();
 
       assertThat(free).isEmpty();
+    }
+  }
+
+  @Test
+  void aShortDiskIsExhaustedOnceItsStoreHasGrownOrNearlyNothingIsFree() throws IOException {
+    try (var run = new Run(data, 1)) {
+      var free = new AtomicLong();
+      var headroom = new Headroom(free::get, run.folder.store());
+      LongPredicate isExhaustedWith =
+          bytes -> {
+            free.set(bytes);
+            var _ = headroom.isShort();
+            return headroom.isExhausted();
+          };
+      assertThat(isExhaustedWith)
+          .accepts(Headroom.UNTOUCHED_BYTES - 1)
+          .rejects(Headroom.UNTOUCHED_BYTES);
+
+      for (int shard = 0; shard <= Headroom.GROWTH_BYTES_MAX / KEPT_BYTES; shard++) {
+        run.apply(shard, new Changes().put(new byte[] {1}, Damage.noise(shard, KEPT_BYTES)), 10);
+      }
+      run.checkpoint();
+
+      assertThat(isExhaustedWith).accepts(Headroom.WRITING_BYTES).rejects(Long.MAX_VALUE);
     }
   }
 

@@ -43,7 +43,7 @@ class WireVersionTest {
           "14184814",
           "a6f7f4ce",
           "cf563ee8",
-          "5011596b");
+          "a3770f02");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

@@ -24,7 +24,11 @@ class ShortDisksTest {
   private List<NodeId> inSync = List.of(A, B, C);
   private Set<Integer> refused = Set.of();
   private final ShortDisks disks =
-      new ShortDisks(new Wire(), () -> List.of(status(), status()), shards -> refused = shards);
+      new ShortDisks(
+          ShortDisks.Degree.SHORT,
+          new Wire(),
+          () -> List.of(status(), status()),
+          shards -> refused = shards);
 
   @Test
   void aNodeTellsEachVoterOfItsShardsOnce() {
