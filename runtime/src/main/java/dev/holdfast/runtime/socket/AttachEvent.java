@@ -25,7 +25,8 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
       var unborn = new Delivery(0, List.of(new Directive.Born(session.id, 0)));
       missed = new Missed(0, List.of(unborn), summary.last(), true);
     } else {
-      long passed = Math.max(summary.trimmed(), Math.max(batch.delivered(), stored.birth() - 1));
+      long trimmed = stored.hasEnded() ? 0 : summary.trimmed();
+ long passed = Math.max(trimmed, Math.max(batch.delivered(), stored.birth() - 1));
       missed = Missed.orGiveUp(turn, shard, session, stored, passed);
     }
     if (missed != null) {

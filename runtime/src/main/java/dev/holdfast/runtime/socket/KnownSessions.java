@@ -6,6 +6,7 @@ import dev.holdfast.runtime.queue.WakeRows;
 import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.runtime.turn.Output;
+import dev.holdfast.runtime.turn.Turn;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,14 @@ final class KnownSessions {
   OwnerSession stored(ObjectAddress object, SocketRows.Session row) {
     return byId(object)
         .computeIfAbsent(row.id(), id -> new OwnerSession(id, frames, row.silentSeconds()));
+  }
+
+  /** Within a turn: comes to know all of its object's stored sessions. */
+  void learnOf(Turn turn) {
+    var rows = new SocketRows(turn.state());
+    if (rows.summary().sessions() > 0) {
+      rows.sessions().forEach(row -> stored(turn.address(), row));
+    }
   }
 
   List<OwnerSession> of(ObjectAddress object) {

@@ -64,6 +64,8 @@ public final class ShardSockets {
           }
         };
     var _ = ShardTimers.declare(turn, instance, name, onTimer);
+    // In format 6, nothing else may lead a new owner to the sessions of an object with no timer.
+    turn.uncharged(() -> sessions.learnOf(turn));
     var sockets = new ObjectSockets(turn, this, name, onMessage);
     return instance.register(ObjectSockets.class, ObjectSockets.DECLARATION, sockets);
   }

@@ -33,7 +33,7 @@ record SocketRows(ObjectState state) {
    * One row, which outlives the object's deletion so that no number is used twice.
    *
    * @param family the name of the timers that report closes, and sweep
-   * @param trimmed the stored deliveries are those after this number, up to {@code last}
+   * @param trimmed the stored deliveries are those after this number, up to {@code last}. The two are equal while the object has no timer to sweep it, so that the next delivery sets one. Earlier deliveries may then still be kept for sessions that have ended.
    */
   record Summary(String family, int sessions, long trimmed, long last) {
     static final Summary NONE = new Summary("", 0, 0, 0);
@@ -179,6 +179,12 @@ record SocketRows(ObjectState state) {
         .toList();
   }
 
+  /** Returns the number of the last delivery that is gone, whatever the summary says. */
+  long lastRemovedDelivery() {
+    List<Delivery> first = deliveriesAfter(0, 1);
+    return first.isEmpty() ? summary().last : first.getFirst().number() - 1;
+  }
+
   void removeDelivery(long number) {
     state.write(DELIVERIES.number(number), null);
   }
@@ -195,7 +201,9 @@ record SocketRows(ObjectState state) {
       state.deleteAll(SOCKETS);
     } else if (summary.trimmed < summary.last) {
       removeAllDeliveries();
-      put(new Summary("", 0, summary.last, summary.last));
+    }
+    if (summary.trimmed < summary.last) {
+      put(new Summary(summary.family, summary.sessions, summary.last, summary.last));
     }
   }
 

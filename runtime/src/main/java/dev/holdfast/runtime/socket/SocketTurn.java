@@ -145,11 +145,6 @@ final class SocketTurn implements Participant {
     if (session == null) {
       Summary summary = rows.summary();
       String family = family();
-      if (summary.trimmed() < summary.last()
-          && rows.sessions().stream().allMatch(Session::hasEnded)) {
-        // A deletion leaves deliveries, but no timer.
-        Sweep.schedule(ShardTimers.family(turn, family));
-      }
       session = new Session(id, summary.last() + 1, shard.timeline(), 0, false, 0);
       addFirst(new Directive.Born(id, session.birth()));
       rows.put(new Summary(family, summary.sessions() + 1, summary.trimmed(), summary.last()));

@@ -41,7 +41,8 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
     long second = shard.sessions().second();
     boolean keepsEnded = false;
     boolean needsTimer = byTimer;
-    for (Session session : rows.sessions()) {
+    List<Session> all = rows.sessions();
+    for (Session session : all) {
       OwnerSession known = shard.sessions().stored(turn.address(), session);
       needsTimer |= !session.hasEnded();
       if (session.isOwedDeliveriesIn(shard.timeline()) && !known.silence.isTooLongAt(second)) {
@@ -65,8 +66,9 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
     if (!keepsEnded) {
       rows.setHasRemains(false);
     }
-    long trimmed = trim(rows, before, acknowledged);
-    rows.put(new Summary(before.family(), sessions, trimmed, before.last()));
+    long removed = all.stream().anyMatch(Session::hasEnded) ? rows.lastRemovedDelivery() : before.trimmed();
+    long trimmed = trim(rows, removed, acknowledged, before.last());
+    rows.put(new Summary(before.family(), sessions, needsTimer ? trimmed : before.last(), before.last()));
     if (room == 0 || (needsTimer && trimmed < acknowledged)) {
       timers.set(TIMER, Duration.ofMillis(1), List.of());
     } else if (sessions == 0) {
@@ -77,13 +79,13 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
   }
 
   /** Deletes deliveries that nobody needs, and returns the number of the last that is gone. */
-  private long trim(SocketRows rows, Summary before, long acknowledged) {
-    long trimmed = Math.clamp(acknowledged, before.trimmed(), before.trimmed() + ROWS_MAX);
-    if (!byTimer && trimmed < acknowledged && acknowledged == before.last()) {
+  private long trim(SocketRows rows, long removed, long acknowledged, long last) {
+    long trimmed = Math.clamp(acknowledged, removed, removed + ROWS_MAX);
+    if (!byTimer && trimmed < acknowledged && acknowledged == last) {
       rows.removeAllDeliveries();
       return acknowledged;
     }
-    LongStream.rangeClosed(before.trimmed() + 1, trimmed).forEach(rows::removeDelivery);
+    LongStream.rangeClosed(removed + 1, trimmed).forEach(rows::removeDelivery);
     return trimmed;
   }
 }
