@@ -20,6 +20,9 @@ final class Patience {
   private int owedPongs;
   private int bytesSincePing;
 
+  /** What lies before the pings that are unanswered. Each pong is taken for an even share of it. */
+  private long pingedBytes;
+
   /** The most that lies before one of the pings that are unanswered. */
   private int stretchBytes;
 
@@ -31,6 +34,7 @@ final class Patience {
 
   void onPing() {
     stretchBytes = Math.max(owedPongs == 0 ? 0 : stretchBytes, bytesSincePing);
+    pingedBytes += bytesSincePing;
     bytesSincePing = 0;
     owedPongs++;
   }
@@ -38,6 +42,7 @@ final class Patience {
   /** One that nobody asked for does not count, or a closed socket could be kept for ever. */
   void onPong() {
     if (owedPongs > 0) {
+      pingedBytes -= pingedBytes / owedPongs;
       owedPongs--;
       onProgress();
     }
@@ -61,9 +66,18 @@ final class Patience {
     return ++ticks % TICKS_BETWEEN_PINGS == 0 && (silentTicks > 1 || !isHeard);
   }
 
+  /** Returns about how much the client has yet to read, wherever that lies. */
+  long unreadBytes() {
+    return pingedBytes + bytesSincePing;
+  }
+
+  /** Returns how much the client may have to read before it can show that it has. */
+  int bytesUntilPong() {
+    return owedPongs > 0 ? stretchBytes : bytesSincePing;
+  }
+
   boolean isOver(boolean isClosing) {
-    int unreadBytes = owedPongs > 0 ? stretchBytes : bytesSincePing;
     int ticksMax = isClosing && owedPongs == 0 ? GOODBYE_TICKS_MAX : SILENT_TICKS_MAX;
-    return silentTicks > ticksMax + unreadBytes / SLOWEST_BYTES_PER_TICK;
+    return silentTicks > ticksMax + bytesUntilPong() / SLOWEST_BYTES_PER_TICK;
   }
 }

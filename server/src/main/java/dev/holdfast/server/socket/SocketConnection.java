@@ -34,9 +34,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   /** A socket with more is overdrawn, as a sound reader's may be when its node catches up. */
   private static final int UNWRITTEN_BYTES_MAX = 8 << 20;
 
-  /** For how many of its seconds an overdrawn socket's backlog may fail to shrink. */
-  private static final int GAINLESS_TICKS_MAX = 5;
-
   /** A socket may always hold this much, and more only while its thread has room. */
   private static final int OWN_BYTES = 4 << 10;
 
@@ -53,9 +50,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   private boolean isText;
   private boolean awaitsFlush;
   private long heldBytes;
-  private boolean isOverdrawn;
-  private int gainlessTicks;
-  private long unwrittenBytesAtTick;
+  private @Nullable Overdraft overdraft;
 
   private enum State {
     OPENING,
@@ -163,10 +158,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   void tick() {
-    if (isOverdrawn && writer.unwrittenBytes() >= unwrittenBytesAtTick) {
-      gainlessTicks++;
+    if (overdraft != null) {
+      overdraft.tick(writer.unwrittenBytes(), patience.unreadBytes());
     }
-    unwrittenBytesAtTick = writer.unwrittenBytes();
     keepWithinBounds();
     boolean needsPing = patience.tick(state != State.OPEN || channel.config().isAutoRead());
     if (patience.isOver(state == State.CLOSING)) {
@@ -289,16 +283,15 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     heldBytes = bytes;
     long unwrittenBytes = writer.unwrittenBytes();
     setOverdrawn(unwrittenBytes > UNWRITTEN_BYTES_MAX);
-    if (gainlessTicks > GAINLESS_TICKS_MAX
+    if ((overdraft != null && overdraft.isOver(patience.bytesUntilPong()))
         || (isCrowded && !thread.makeRoom() && Math.max(bytes, unwrittenBytes) > OWN_BYTES)) {
       drop();
     }
   }
 
   private void setOverdrawn(boolean is) {
-    if (is != isOverdrawn) {
-      isOverdrawn = is;
-      gainlessTicks = 0;
+    if (is == (overdraft == null)) {
+      overdraft = is ? new Overdraft() : null;
       thread.setOverdrawn(this, is);
     }
   }

@@ -13,6 +13,7 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -141,6 +142,39 @@ class SocketConnectionTest {
     }
 
     assertThat(sleeper.channel().isOpen()).isFalse();
+  }
+
+  @Test
+  void aClientBeyondItsLimitStaysWhileOnlyItsPongsShowThatItGainsGround() throws IOException {
+    giveThread(64 << 20);
+    var guest = new Guest();
+
+    guest.awaitSent(140, new byte[100_000]);
+    for (int i = 0; i < 30; i++) {
+      guest.letSecondsPass(4);
+      guest.havePonged();
+    }
+    assertThat(guest.channel().isOpen()).isTrue();
+
+    guest.letSecondsPass(20);
+    assertThat(guest.channel().isOpen()).as("once it has stopped").isFalse();
+  }
+
+  @Test
+  void aClientBeyondItsLimitIsDroppedIfItReadsLessThanItIsSent() throws IOException {
+    giveThread(64 << 20);
+    var guest = new Guest();
+
+    guest.awaitSent(100, new byte[100_000]);
+    for (int i = 0; i < 20; i++) {
+      guest.awaitSent(5, new byte[100_000]);
+      for (int second = 0; second < 3; second++) {
+        guest.havePonged();
+        guest.letSecondsPass(1);
+      }
+    }
+
+    assertThat(guest.channel().isOpen()).isFalse();
   }
 
   @Test
@@ -314,6 +348,14 @@ class SocketConnectionTest {
       }
       assertThat(kind).isEqualTo(opcode);
       return payload;
+    }
+
+    /** As if it had read one message from a deep buffer, which took no more for that. */
+    void havePonged() {
+      channel()
+          .eventLoop()
+          .submit(() -> channel().pipeline().fireChannelRead(new PongWebSocketFrame()))
+          .syncUninterruptibly();
     }
 
     void letSecondsPass(int seconds) {
