@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sockets at full links, through deletions, and in outages (S2 to S4). */
@@ -135,6 +136,83 @@ class SocketStoriesTest {
     scheduler.runFor(seconds(1));
 
     assertThat(listener.heard).isEqualTo(numbersBelow(102));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000000, 100000", "1000000, 25000", "1000000, 500000"})
+  void aBacklogBehindASlowLinkDrainsUnderLoadAndIsSentOnce(int bytesPerSecond, int messageBytes) {
+    HallGuest talker = join(owner);
+    HallGuest listener = join(entry);
+    var wire = new Bottleneck(scheduler, cluster.network(), entry.id(), bytesPerSecond);
+    int burst = 5 * bytesPerSecond / messageBytes;
+
+    for (int i = 0; i < 4 * burst; i++) {
+      talker.say("post " + i + " " + messageBytes);
+      scheduler.runFor(i < burst ? 0 : millis(1500L * messageBytes / bytesPerSecond));
+    }
+    scheduler.runFor(seconds(1));
+
+    assertThat(listener.heard.size()).isEqualTo(4 * burst);
+    assertThat(listener.heard).isEqualTo(talker.heard);
+    assertThat(wire.carriedBytes).isLessThan(4L * burst * messageBytes * 21 / 20);
+  }
+
+  @Test
+  void aStreamOnADetourGoesNoFasterThanItsSecondHop() {
+    HallGuest guest = join(entry);
+    var wire = new Bottleneck(scheduler, cluster.network(), entry.id(), 4_000_000);
+    wire.lose(owner.id());
+    assertThat(visits()).isEqualTo("1 came, 0 left");
+
+    guest.say("fetch 200 100000");
+    scheduler.runFor(seconds(8));
+
+    assertThat(guest.heard).isEqualTo(numbersBelow(200));
+  }
+
+  @Test
+  void aBacklogBehindASlowLinkKeepsOutNoRequestAndNoOtherObjectsStream() {
+    HallGuest greedy = join(entry);
+    HallGuest neighbour = knock(entry, "other");
+    assertThat(scheduler.runUntil(() -> neighbour.status == 101, seconds(1))).isTrue();
+    var _ = new Bottleneck(scheduler, cluster.network(), entry.id(), 1_000_000);
+
+    greedy.say("fetch 300 100000");
+    scheduler.runFor(millis(100));
+    assertThat(visits()).isEqualTo("1 came, 0 left");
+    neighbour.say("fetch 1 10");
+    scheduler.runFor(seconds(3));
+
+    assertThat(neighbour.heard).containsExactly("0");
+    scheduler.runFor(seconds(30));
+    assertThat(greedy.heard).isEqualTo(numbersBelow(300));
+  }
+
+  @Test
+  void aSessionWhoseStreamsAreAllLostAsksSeldomAndThenSendsItsSocketsAway() {
+    HallGuest guest = join(entry);
+    var lost = new ArrayList<FakeNetwork.Frame>();
+
+    cluster.network().intercept(it -> it.bytes()[0] == SocketSessions.PROTOCOL && lost.add(it));
+    guest.say("post unheard 10");
+    scheduler.runFor(seconds(21));
+
+    assertThat(lost.size()).isLessThan(100);
+    assertThat(guest.closeCode).isEqualTo(1013);
+  }
+
+  @Test
+  void aSessionOutlastsTheLossOfAllItsStreamsForTenSeconds() {
+    HallGuest guest = join(entry);
+
+    loseStreams(true);
+    guest.say("post late 10");
+    scheduler.runFor(seconds(10));
+    loseStreams(false);
+    scheduler.runFor(seconds(30));
+
+    assertThat(guest.heard).containsExactly("late");
+    assertThat(guest.closeCode).isZero();
   }
 
   @Test
@@ -303,7 +381,11 @@ class SocketStoriesTest {
   }
 
   private HallGuest knock(Machine machine) {
-    var route = (Routed.ToSocket) HALLS.router().route("GET", "/halls/h/live", NO_BODY, null);
+    return knock(machine, HALL.id());
+  }
+
+  private HallGuest knock(Machine machine, String hall) {
+    var route = (Routed.ToSocket) HALLS.router().route("GET", "/halls/" + hall + "/live", NO_BODY, null);
     return new HallGuest(machine.node().orElseThrow(), route);
   }
 

@@ -8,6 +8,7 @@ import dev.holdfast.runtime.port.Clock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class Detours implements Network {
   private final long startNanos;
   private final BiConsumer<Peer, byte[]> receiver;
   private final Map<NodeId, Way> ways = new LinkedHashMap<>();
+  private final Map<NodeId, Flight> flights = new LinkedHashMap<>();
 
   /** What is known of a node that has been slow to answer, or has used a detour itself. */
   private static final class Way {
@@ -57,10 +59,6 @@ public final class Detours implements Network {
       provenAtNanos = nowNanos;
       pingedAtNanos = nowNanos - PING_NANOS;
       wantedAtNanos = nowNanos;
-    }
-
-    boolean hasFailed(long nowNanos) {
-      return nowNanos - provenAtNanos >= TIMEOUT_NANOS;
     }
 
     void take(@Nullable NodeId helper, long nowNanos) {
@@ -82,13 +80,17 @@ public final class Detours implements Network {
 
   @Override
   public void send(NodeId to, Lane lane, byte[] frame) {
-    Way way = ways.get(to);
-    if (way == null || way.via == null || frame.length > Parcel.CONTENT_BYTES_MAX) {
-      network.send(to, lane, frame);
-    } else {
-      way.wantedAtNanos = now();
-      sendBy(way.via, to, frame);
-    }
+    carry(to, lane, frame, false);
+  }
+
+  /** Sends a frame that has waited for {@link #hasRoomForStreams}. */
+  public void stream(NodeId to, byte[] frame) {
+    carry(to, Lane.LIVE, frame, true);
+  }
+
+  /** Unlike {@link #hasRoom}, this counts frames until they have reached the far end. */
+  public boolean hasRoomForStreams(NodeId to) {
+    return flightTo(to).hasRoomForStreams() && hasRoom(to);
   }
 
   @Override
@@ -102,8 +104,7 @@ public final class Detours implements Network {
 
   @Override
   public boolean hasRoom(NodeId to) {
-    Way way = ways.get(to);
-    return network.hasRoom(way == null || way.via == null ? to : way.via);
+    return network.hasRoom(Objects.requireNonNullElse(helperFor(to), to));
   }
 
   @Override
@@ -113,8 +114,7 @@ public final class Detours implements Network {
 
   /** Returns whether frames to a node depend on the link to it. */
   public boolean isDirect(NodeId node) {
-    Way way = ways.get(node);
-    return way == null || way.via == null;
+    return helperFor(node) == null;
   }
 
   /** Takes a frame whose first byte is {@link #PROTOCOL}. */
@@ -136,6 +136,12 @@ public final class Detours implements Network {
         ping(node, way, now);
       }
     });
+    flights.forEach((node, flight) -> {
+      flight.forgetLost(now);
+      if (flight.awaitedNanos(now) >= PING_NANOS) {
+        sendBy(helperFor(node), node, flight.ping(now).toFrame());
+      }
+    });
   }
 
   /** A node has been slow to answer. If that is the link's fault, one of these may reach it. */
@@ -148,14 +154,47 @@ public final class Detours implements Network {
     }
   }
 
+  private void carry(NodeId to, Lane lane, byte[] frame, boolean isOfStream) {
+    Way way = ways.get(to);
+    if (way == null || way.via == null || frame.length > Parcel.CONTENT_BYTES_MAX) {
+      network.send(to, lane, frame);
+    } else {
+      way.wantedAtNanos = now();
+      sendBy(way.via, to, frame);
+    }
+    Flight flight = flightTo(to);
+    if (flight.onSent(frame.length, isOfStream)) {
+      sendBy(helperFor(to), to, flight.ping(now()).toFrame());
+    }
+  }
+
+  /**
+   * A way whose pings only wait behind this node's own frames has not failed. Another may well share
+   * its narrowest part, and what took that would overtake them, and have them sent again.
+   */
+  private boolean hasFailed(NodeId node, long now) {
+    Way way = ways.get(node);
+    return (way == null || now - way.provenAtNanos >= TIMEOUT_NANOS)
+        && !flightTo(node).isMoving(now, TIMEOUT_NANOS);
+  }
+
+  private @Nullable NodeId helperFor(NodeId node) {
+    Way way = ways.get(node);
+    return way == null ? null : way.via;
+  }
+
+  private Flight flightTo(NodeId node) {
+    return flights.computeIfAbsent(node, _ -> new Flight());
+  }
+
   private void ping(NodeId node, Way way, long now) {
     way.pingedAtNanos = now;
-    byte[] ping = new Parcel.Ping(now, false).toFrame();
+    byte[] ping = flightTo(node).ping(now).toFrame();
     sendBy(null, node, ping);
     if (way.via != null) {
       sendBy(way.via, node, ping);
     }
-    if (way.hasFailed(now)) {
+    if (hasFailed(node, now)) {
       way.helpers.stream()
           .filter(helper -> !helper.equals(self) && !helper.equals(node) && !helper.equals(way.via))
           .forEach(helper -> sendBy(helper, node, ping));
@@ -170,9 +209,12 @@ public final class Detours implements Network {
     }
     Way way = ways.get(from);
     long now = now();
+    if (Objects.equals(via, helperFor(from))) {
+      flightTo(from).onAnswer(ping, now);
+    }
     if (way != null
         && now - ping.sentAtNanos() < TIMEOUT_NANOS
-        && (via == null || via.equals(way.via) || way.hasFailed(now))) {
+        && (via == null || via.equals(way.via) || hasFailed(from, now))) {
       way.take(via, now);
     }
   }
@@ -199,8 +241,7 @@ public final class Detours implements Network {
     }
     // Answers and pushes go back the same way, until this node's own pings find a better one.
     long now = now();
-    Way way = ways.get(origin);
-    if (way == null || way.hasFailed(now)) {
+    if (hasFailed(origin, now)) {
       ways.computeIfAbsent(origin, _ -> new Way(now)).take(via, now);
     }
     receiver.accept(passed.origin(), passed.content());

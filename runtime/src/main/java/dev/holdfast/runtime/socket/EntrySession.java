@@ -203,11 +203,16 @@ final class EntrySession {
       return;
     }
     Receipt receipt = Receipt.in(response);
+    boolean isHeard = receipt != null && !namesOnlyLostFrames(batch, receipt);
+    if (isHeard) {
+      heardAtNanos = node.nanos();
+    }
     if (receipt != null) {
       onReceipt(batch, receipt);
     }
     boolean isWhole =
         receipt != null
+            && isHeard
             && !receipt.next().equals(StreamPosition.NONE)
             && inputs.acknowledged() >= batch.first() + batch.inputs().size() - 1;
     if (isWhole) {
@@ -222,8 +227,15 @@ final class EntrySession {
     node.flushSoon(this);
   }
 
+  /** Such a receipt counts as none, or a stream that never comes would be asked for without end. */
+  private boolean namesOnlyLostFrames(InputBatch batch, Receipt receipt) {
+    boolean isLost =
+        receipt.next().compareTo(expected) > 0
+            || (expected.equals(receipt.next().end()) && batch.attachment() < attachment);
+    return isLost && delivered == batch.delivered();
+  }
+
   private void onReceipt(InputBatch batch, Receipt receipt) {
-    heardAtNanos = node.nanos();
     if (receipt.handled() > inputs.acknowledged()) {
       long bytesBefore = inputs.bytes();
       inputs.acknowledge(receipt.handled());

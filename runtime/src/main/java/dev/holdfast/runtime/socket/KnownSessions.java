@@ -24,7 +24,6 @@ final class KnownSessions {
   private static final int MEMORY_SLACK_SECONDS = 4;
 
   private final ObjectHost host;
-  private final FrameSender frames;
   private final Set<String> types;
   private final Function<Output, SilenceEvent> sweeper;
   private final ConcurrentMap<ObjectAddress, ConcurrentMap<Long, OwnerSession>> sessions =
@@ -47,11 +46,9 @@ final class KnownSessions {
    */
   KnownSessions(
       ObjectHost host,
-      FrameSender frames,
       Set<String> types,
       Function<Output, SilenceEvent> sweeper) {
     this.host = host;
-    this.frames = frames;
     this.types = types;
     this.sweeper = sweeper;
     long repeatSeconds = 2 * TimeUnit.NANOSECONDS.toSeconds(host.limits().deadlineNanos());
@@ -67,7 +64,7 @@ final class KnownSessions {
                 id,
                 _ -> {
                   // No worker may see it as silent since this ownership began.
-                  var fresh = new OwnerSession(id, frames, 0);
+                  var fresh = new OwnerSession(id, 0);
                   fresh.silence.breakAt(second);
                   return fresh;
                 });
@@ -78,7 +75,7 @@ final class KnownSessions {
   /** For any thread: returns the session of a row, which may be an earlier owner's. */
   OwnerSession stored(ObjectAddress object, SocketRows.Session row) {
     return byId(object)
-        .computeIfAbsent(row.id(), id -> new OwnerSession(id, frames, row.silentSeconds()));
+        .computeIfAbsent(row.id(), id -> new OwnerSession(id, row.silentSeconds()));
   }
 
   /** Within a turn: comes to know all of its object's stored sessions. */

@@ -28,9 +28,9 @@ final class OwnerSession {
   private long leastBehind;
   private long gainedAtSecond;
 
-  OwnerSession(long id, FrameSender frames, int inheritedSilentSeconds) {
+  OwnerSession(long id, int inheritedSilentSeconds) {
     this.id = id;
-    stream = new OwnerStream(id, frames);
+    stream = new OwnerStream(id);
     silence = new Silence(inheritedSilentSeconds);
   }
 

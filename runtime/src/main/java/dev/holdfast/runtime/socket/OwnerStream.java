@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.socket;
 
-import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +21,10 @@ final class OwnerStream {
   /** Beyond this the session's own inputs wait, long before the object's other senders must. */
   private static final int BACKLOG_BYTES = 2 << 20;
 
-  /** A second's worth. */
-  private static final int STALLED_TICKS = 100;
-
   private final long session;
-  private final FrameSender frames;
   private final ArrayDeque<Delivery> unsent = new ArrayDeque<>(1);
   private long unsentBytes;
-  private @Nullable NodeId node;
+  private @Nullable Outflow outflow;
   private StreamPosition next = StreamPosition.NONE;
 
   // The numbers of the last stored deliveries.
@@ -38,8 +34,6 @@ final class OwnerStream {
   private Standing standing = Standing.LIVE;
   private LongConsumer askForAllAfter = _ -> {};
 
-  private int ticksWithoutRoom;
-  private int ticksToRest;
   private volatile boolean keepsUp;
 
   private enum Standing {
@@ -49,9 +43,8 @@ final class OwnerStream {
     ASKING
   }
 
-  OwnerStream(long session, FrameSender frames) {
+  OwnerStream(long session) {
     this.session = session;
-    this.frames = frames;
   }
 
   /** For the worker: returns whether what one more input sends would soon be on its way. */
@@ -65,15 +58,13 @@ final class OwnerStream {
   }
 
   /** Begins anew with what the session has missed, and goes on with what was still waiting. */
-  void begin(StreamPosition first, Release.Attach attach, LongConsumer askForAllAfter) {
-    Missed missed = attach.missed();
+  void begin(StreamPosition first, Outflow to, Missed missed, LongConsumer askForAllAfter) {
     boolean staysLive = standing == Standing.LIVE && missed.isLast();
     List<Delivery> waiting = staysLive ? List.copyOf(unsent) : List.of();
     long missedThrough = waiting.isEmpty() ? Long.MAX_VALUE : lastSent;
     unsent.clear();
     unsentBytes = 0;
-    ticksToRest = 0;
-    node = attach.node();
+    outflow = to;
     next = first;
     this.askForAllAfter = askForAllAfter;
     missed.parts().stream().filter(it -> it.number() <= missedThrough).forEach(this::enqueue);
@@ -81,7 +72,7 @@ final class OwnerStream {
     lastSent = missed.passed();
     standAfter(missed);
     // Room or not: a receipt that named a stream before its first frame would look like a gap.
-    sendFrame(attach.node(), frames.hasRoom(attach.node()) ? FRAME_BYTES : 0);
+    sendFrame(to, to.isClear() ? FRAME_BYTES : 0);
   }
 
   /** Goes on with an instalment, unless the stream that asked for it has ended. */
@@ -98,19 +89,20 @@ final class OwnerStream {
 
   /** Drops what waits. The session's next receipt names no stream. */
   void end() {
-    node = null;
+    if (outflow != null) {
+ outflow.forget(this);
+ outflow = null;
+}
     standing = Standing.LIVE;
     next = StreamPosition.NONE;
     unsent.clear();
     unsentBytes = 0;
-    ticksWithoutRoom = 0;
-    ticksToRest = 0;
     keepsUp = false;
   }
 
   /** Adds the session's part of a delivery, if there is a stream and it is not behind. */
   void add(Delivery delivery) {
-    if (node != null && standing == Standing.LIVE) {
+    if (outflow != null && standing == Standing.LIVE) {
       lastAdded = Math.max(lastAdded, delivery.number());
       enqueue(delivery);
     }
@@ -118,9 +110,12 @@ final class OwnerStream {
 
   /** Sends as much as the link has room for. */
   void flush() {
-    if (node != null) {
-      while (!unsent.isEmpty() && ticksToRest == 0 && frames.hasRoom(node)) {
-        sendFrame(node, FRAME_BYTES);
+    if (outflow != null) {
+      while (!unsent.isEmpty() && outflow.isClear()) {
+        sendFrame(outflow, FRAME_BYTES);
+      }
+      if (!unsent.isEmpty()) {
+        outflow.await(this);
       }
       boolean isShort = unsentBytes < BACKLOG_BYTES;
       keepsUp = isShort && standing == Standing.LIVE;
@@ -131,19 +126,14 @@ final class OwnerStream {
     }
   }
 
-  /**
-   * Goes on once the link has had room for as long as it had none. A link that was kept full would
-   * turn back all of the other node's requests, and with them this session's heartbeats.
-   */
-  void tick() {
-    boolean isFull = node != null && !unsent.isEmpty() && !frames.hasRoom(node);
-    ticksWithoutRoom = isFull ? ticksWithoutRoom + 1 : 0;
-    ticksToRest = Math.clamp(ticksToRest + (isFull ? 1L : -1L), 0, STALLED_TICKS);
+  /** Its outflow has room, and no other stream has waited longer. */
+  void takeTurn() {
+    sendFrame(Objects.requireNonNull(outflow), FRAME_BYTES);
     flush();
   }
 
   boolean isStalled() {
-    return ticksWithoutRoom >= STALLED_TICKS;
+    return outflow != null && !unsent.isEmpty() && outflow.isStalled();
   }
 
   long unsentBytes() {
@@ -166,7 +156,7 @@ final class OwnerStream {
     }
   }
 
-  private void sendFrame(NodeId to, int bytes) {
+  private void sendFrame(Outflow to, int bytes) {
     Encoder frame = next.write(new Encoder(512).tag(SocketSessions.PROTOCOL).number(session));
     while (!unsent.isEmpty() && frame.size() < bytes) {
       Delivery piece = unsent.remove();
@@ -175,6 +165,6 @@ final class OwnerStream {
       var _ = piece.write(frame);
     }
     next = next.next();
-    frames.send(to, frame.toBytes());
+    to.send(frame.toBytes());
   }
 }

@@ -25,6 +25,7 @@ public final class ShardSockets {
   public static final String METHOD = "SOCKET";
 
   private final ObjectHost host;
+  private final SocketSessions node;
   private final String timeline;
   private final BooleanSupplier shortOfDisk;
   private final Sink<Release> sink = this::release;
@@ -38,14 +39,15 @@ public final class ShardSockets {
    */
   public ShardSockets(
       ObjectHost host,
-      FrameSender frames,
+      SocketSessions node,
       String timeline,
       BooleanSupplier shortOfDisk,
       Set<String> types) {
     this.host = host;
+    this.node = node;
     this.timeline = timeline;
     this.shortOfDisk = shortOfDisk;
-    sessions = new KnownSessions(host, frames, types, done -> new SilenceEvent(this, done));
+    sessions = new KnownSessions(host, types, done -> new SilenceEvent(this, done));
   }
 
   /** For a constructor: declares the object's sockets. */
@@ -146,7 +148,8 @@ public final class ShardSockets {
     OwnerSession session = attach.session();
     session.stream.begin(
         new StreamPosition(host.ownership().epoch(), ++streams, 0),
-        attach,
+        node.outflowTo(attach.node()),
+        attach.missed(),
         passed ->
             host.soon(() -> host.offer(attach.object(), new CatchUpEvent(this, session, passed))));
   }

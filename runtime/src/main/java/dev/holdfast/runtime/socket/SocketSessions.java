@@ -2,8 +2,8 @@ package dev.holdfast.runtime.socket;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.forward.Invocation;
 import dev.holdfast.runtime.forward.Outcome;
@@ -21,8 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
-/** The entry node's end of all its clients' sockets. For the loop only. */
-public final class SocketSessions implements FrameSender {
+/** The entry node's end of all its clients' sockets, and the ways by which this node's own streams leave. For the loop only. */
+public final class SocketSessions {
   /** The first byte of a stream's frames, which go only to nodes that have opened a session. */
   public static final int PROTOCOL = 9;
 
@@ -31,11 +31,12 @@ public final class SocketSessions implements FrameSender {
   private final NodeId self;
   private final ShardMap map;
   private final Forwarder forwarder;
-  private final Network network;
+  private final Detours network;
   private final RuntimePorts ports;
   private final long handshakeNanosMax;
   private final Map<ObjectAddress, EntrySession> byObject = new LinkedHashMap<>();
   private final Map<Long, EntrySession> byId = new HashMap<>();
+  private final Map<NodeId, Outflow> outflows = new LinkedHashMap<>();
   private final ArrayDeque<EntrySession> toFlush = new ArrayDeque<>();
   private final ArrayDeque<EntrySession> paused = new ArrayDeque<>();
   private final List<EntrySession> silent = new ArrayList<>();
@@ -48,7 +49,7 @@ public final class SocketSessions implements FrameSender {
       NodeId self,
       ShardMap map,
       Forwarder forwarder,
-      Network network,
+      Detours network,
       RuntimePorts ports,
       Limits limits) {
     this.self = self;
@@ -96,22 +97,9 @@ public final class SocketSessions implements FrameSender {
     }
   }
 
-  @Override
-  public boolean hasRoom(NodeId node) {
-    return node.equals(self) || network.hasRoom(node);
-  }
-
-  @Override
-  public void send(NodeId node, byte[] frame) {
-    if (node.equals(self)) {
-      onFrame(frame);
-    } else {
-      network.send(node, Network.Lane.LIVE, frame);
-    }
-  }
-
-  /** Hands the inputs of the last burst to the forwarder, as one batch for each session. */
+  /** Hands the inputs of the last burst to the forwarder, as one batch for each session, and lets waiting streams go on. */
   public void flush() {
+    outflows.values().forEach(Outflow::flush);
     while (!toFlush.isEmpty()) {
       EntrySession session = toFlush.remove();
       long now = nanos();
@@ -126,6 +114,7 @@ public final class SocketSessions implements FrameSender {
 
   /** Sends heartbeats and retries, and ends the sessions that are empty or cut off. */
   public void tick(long nowNanos) {
+    outflows.values().forEach(Outflow::tick);
     toFlush.addAll(paused);
     paused.clear();
     if (nowNanos - tickedAtNanos >= TICK_NANOS) {
@@ -149,6 +138,10 @@ public final class SocketSessions implements FrameSender {
   /** Returns whether there is any session. */
   public boolean isInUse() {
     return !byObject.isEmpty();
+  }
+
+  Outflow outflowTo(NodeId node) {
+    return outflows.computeIfAbsent(node, _ -> node.equals(self) ? new Outflow(() -> true, this::onFrame) : new Outflow(() -> network.hasRoomForStreams(node), frame -> network.stream(node, frame)));
   }
 
   /** No session's inputs may hold more than they leave free for the others. */

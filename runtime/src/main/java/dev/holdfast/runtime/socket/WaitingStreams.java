@@ -38,7 +38,6 @@ final class WaitingStreams {
   /** A link that takes nothing counts as broken once it would stop the object for everybody. */
   void tick() {
     charges.forEach((stream, charge) -> {
-      stream.tick();
       if (stream.isStalled() && charge.object.stopsTurns()) {
         stream.end();
       }

@@ -2,11 +2,10 @@ package dev.holdfast.runtime.socket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.replication.cluster.NodeId;
 import org.junit.jupiter.api.Test;
 
 class OwnerSessionTest {
-  private final OwnerSession session = new OwnerSession(1, new FullLink(), 0);
+  private final OwnerSession session = new OwnerSession(1, 0);
 
   @Test
   void aSessionMayBeBehindUntilItHasGainedNoGroundForAMinute() {
@@ -21,17 +20,5 @@ class OwnerSessionTest {
     assertThat(session.gainsGround(1, 0)).isTrue();
     assertThat(session.gainsGround(0, 1)).isTrue();
     assertThat(session.gainsGround(500, 1000)).isTrue();
-  }
-
-  private static final class FullLink implements FrameSender {
-    @Override
-    public boolean hasRoom(NodeId node) {
-      return false;
-    }
-
-    @Override
-    public void send(NodeId node, byte[] frame) {
-      throw new AssertionError("the link has no room");
-    }
   }
 }
