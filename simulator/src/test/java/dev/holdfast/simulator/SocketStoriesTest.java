@@ -291,6 +291,42 @@ class SocketStoriesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOutageDoesNotPutOffTheCloseOfASocketWhoseNodeHasRestarted(boolean ownerDies) {
+    var _ = join(entry);
+    List<Machine> others =
+        cluster.machines().stream().filter(it -> !it.equals(owner) && !it.equals(entry)).toList();
+    List<Machine> down = List.of(entry, others.getFirst(), ownerDies ? owner : others.getLast());
+    HallGuest unhurt = join(ownerDies ? others.getLast() : owner);
+
+    down.forEach(Machine::kill);
+    scheduler.runFor(seconds(12));
+    down.forEach(Machine::start);
+    scheduler.runFor(seconds(8));
+
+    assertThat(visits()).isEqualTo("2 came, 1 left");
+    assertThat(unhurt.closeCode).isZero();
+  }
+
+  @Test
+  void aNodeThatHasRestartedMayStillBeCutOffForNineSeconds() {
+    var _ = join(entry);
+    entry.kill();
+    entry.start();
+    scheduler.runFor(seconds(3));
+    HallGuest guest = join(entry);
+
+    isolate(entry);
+    owner.kill();
+    scheduler.runFor(seconds(9));
+    cluster.network().healAll();
+    guest.say("post back 10");
+    scheduler.runFor(seconds(5));
+
+    assertThat(guest.heard).containsExactly("back");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {11, 13, 15, 17})
   void aHandshakeWhoseAnswerWasLostRunsOnceThoughItsSessionEndsAndTheOwnerChanges(int cutSeconds) {
     assertThat(visits()).isEqualTo("0 came, 0 left");

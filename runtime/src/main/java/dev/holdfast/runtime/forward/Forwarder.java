@@ -127,6 +127,16 @@ public final class Forwarder {
     }
   }
 
+  /** Returns the latest run of a node that has been heard from, or 0. */
+  public long latestRunOf(NodeId node) {
+    return node.equals(self.node()) ? self.run() : channels.to(node).peerRun();
+  }
+
+  /** Has a node make itself heard. Any node answers an inquiry about any shard. */
+  public void ping(NodeId node) {
+    send(node, new Note.Inquiry(0));
+  }
+
   /** Frames to or from a node may have been lost. */
   public void onLoss(NodeId node) {
     onGap(node);

@@ -145,13 +145,12 @@ public final class Reachability {
     return shard.electors().stream().filter(node -> !replicator.isBarred(node)).toList();
   }
 
-  /** Any node answers an inquiry about any shard, which makes that serve as a ping. */
   private void countSilence(Set<NodeId> nodes) {
     byAnyWay.check(nodes);
     onOwnLink.check(nodes);
     for (NodeId node : nodes) {
       if (byAnyWay.checksOf(node) >= SILENT_CHECKS_UNTIL_PING) {
-        forwarder.send(node, new Note.Inquiry(0));
+        forwarder.ping(node);
       }
     }
   }

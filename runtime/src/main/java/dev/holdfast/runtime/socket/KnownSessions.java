@@ -24,6 +24,7 @@ final class KnownSessions {
   private static final int MEMORY_SLACK_SECONDS = 4;
 
   private final ObjectHost host;
+  private final SocketSessions node;
   private final Set<String> types;
   private final Function<Output, SilenceEvent> sweeper;
   private final ConcurrentMap<ObjectAddress, ConcurrentMap<Long, OwnerSession>> sessions =
@@ -46,9 +47,11 @@ final class KnownSessions {
    */
   KnownSessions(
       ObjectHost host,
+      SocketSessions node,
       Set<String> types,
       Function<Output, SilenceEvent> sweeper) {
     this.host = host;
+    this.node = node;
     this.types = types;
     this.sweeper = sweeper;
     long repeatSeconds = 2 * TimeUnit.NANOSECONDS.toSeconds(host.limits().deadlineNanos());
@@ -75,7 +78,11 @@ final class KnownSessions {
   /** For any thread: returns the session of a row, which may be an earlier owner's. */
   OwnerSession stored(ObjectAddress object, SocketRows.Session row) {
     return byId(object)
-        .computeIfAbsent(row.id(), id -> new OwnerSession(id, row.silentSeconds()));
+        .computeIfAbsent(row.id(), id -> {
+ var inherited = new OwnerSession(id, row.silentSeconds());
+ inherited.entry = row.entry();
+ return inherited;
+ });
   }
 
   /** Within a turn: comes to know all of its object's stored sessions. */
@@ -125,6 +132,7 @@ final class KnownSessions {
   }
 
   private void review(ObjectAddress object, Collection<OwnerSession> known, long now) {
+    known.forEach(it -> lookForRestart(it, now));
     if (known.stream().anyMatch(it -> stageAt(it, now) > stageAt(it, it.sweptAtSecond))) {
       host.offer(object, sweeper.apply(() -> known.forEach(it -> it.sweptAtSecond = now)));
     } else if (known.stream().anyMatch(this::mayForget)) {
@@ -138,6 +146,19 @@ final class KnownSessions {
                     it -> it.silence.ownSecondsAt(now) >= memorySeconds + Silence.SECONDS_MAX);
             return byId.isEmpty() ? null : byId;
           });
+    }
+  }
+
+  /** An outage counts as no silence, but a later run of its node proves a session dead. */
+  private void lookForRestart(OwnerSession session, long now) {
+    EntryRun entry = session.entry;
+    if (entry == null || session.silence.isTooLongAt(now)) {
+      return;
+    }
+    if (node.hasEnded(entry)) {
+      session.silence.makeFinalAt(now);
+    } else if (session.silence.toStoreAt(now) > 0) {
+      node.askAfter(entry);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.socket;
 
+import org.jspecify.annotations.Nullable;
+
 /** What one ownership remembers of a session. For the loop, but where noted. */
 final class OwnerSession {
   /** A session that is no less behind after this long is given up, like a slow reader. */
@@ -8,6 +10,9 @@ final class OwnerSession {
   final long id;
   final OwnerStream stream;
   final Silence silence;
+
+  /** Null until a batch or a row has told it. The worker reads it. */
+  volatile @Nullable EntryRun entry;
 
   /** The last input whose turn has committed. The object's worker writes it. */
   volatile long committed;

@@ -47,7 +47,7 @@ public final class ShardSockets {
     this.node = node;
     this.timeline = timeline;
     this.shortOfDisk = shortOfDisk;
-    sessions = new KnownSessions(host, types, done -> new SilenceEvent(this, done));
+    sessions = new KnownSessions(host, node, types, done -> new SilenceEvent(this, done));
   }
 
   /** For a constructor: declares the object's sockets. */
@@ -87,6 +87,9 @@ public final class ShardSockets {
     InputBatch batch = InputBatch.of(request);
     ObjectAddress object = request.object();
     OwnerSession session = sessions.heard(object, batch.session());
+    if (session.entry == null) {
+      session.entry = node.latestRunOf(batch.node());
+    }
     session.delivered = Math.max(session.delivered, batch.delivered());
     if (batch.attachment() > session.attachment) {
       session.attachment = batch.attachment();

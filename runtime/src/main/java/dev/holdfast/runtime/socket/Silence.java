@@ -22,6 +22,8 @@ final class Silence {
   /** Negative until this owner has heard from the session. */
   private volatile long brokenAtSecond = -1;
 
+  private volatile long finalFromSecond = Long.MAX_VALUE;
+
   Silence(int inheritedSeconds) {
     this.inheritedSeconds = inheritedSeconds;
   }
@@ -30,13 +32,18 @@ final class Silence {
     brokenAtSecond = second;
   }
 
+  /** The session is known to be dead, so there is nothing more to wait for. */
+  void makeFinalAt(long second) {
+    finalFromSecond = second;
+  }
+
   /** Returns the part that the present owner has counted. */
   long ownSecondsAt(long second) {
     return second - Math.max(brokenAtSecond, 0);
   }
 
   boolean isTooLongAt(long second) {
-    return secondsAt(second) >= SECONDS_MAX;
+    return second >= finalFromSecond || secondsAt(second) >= SECONDS_MAX;
   }
 
   /** Returns what the next owner should inherit. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an object stores of its sockets, within a turn. Stored data depends on these bytes. */
 record SocketRows(ObjectState state) {
-  /** The first format with {@link Session#silentSeconds} and {@link #REMAINS}. */
+  /** The first format with {@link Session#silentSeconds}, {@link Session#entry} and {@link #REMAINS}. */
   static final int BEQUEST_FORMAT = 7;
 
   /** By this a new owner finds an object that has sessions, but was deleted and so has no timer. */
@@ -48,21 +48,22 @@ record SocketRows(ObjectState state) {
    * @param hasEnded whether it takes no more inputs. One that a deletion has ended keeps its
    *     timeline, and is still owed all that was sent until then.
    * @param silentSeconds how much of its {@link Silence} a new owner inherits
+   * @param entry null if it was born in format 6
    */
   record Session(
-      long id, long birth, String timeline, long handled, boolean hasEnded, int silentSeconds) {
+      long id, long birth, String timeline, long handled, boolean hasEnded, int silentSeconds, @Nullable EntryRun entry) {
     private static final String NO_TIMELINE = "none";
 
     Session handling(long input) {
-      return new Session(id, birth, timeline, input, hasEnded, 0);
+      return new Session(id, birth, timeline, input, hasEnded, 0, entry);
     }
 
     Session ended() {
-      return new Session(id, birth, timeline, handled, true, silentSeconds);
+      return new Session(id, birth, timeline, handled, true, silentSeconds, entry);
     }
 
     Session givenUp() {
-      return new Session(id, birth, NO_TIMELINE, handled, true, 0);
+      return new Session(id, birth, NO_TIMELINE, handled, true, 0, entry);
     }
 
     boolean isOwedDeliveriesIn(String presentTimeline) {
@@ -76,7 +77,7 @@ record SocketRows(ObjectState state) {
     private static Session decode(long id, byte[] row) {
       var in = new Decoder(row);
       return new Session(
-          id, in.number(), in.text(), in.number(), in.flag(), in.hasMore() ? in.count() : 0);
+          id, in.number(), in.text(), in.number(), in.flag(), in.hasMore() ? in.count() : 0, in.hasMore() ? EntryRun.read(in) : null);
     }
   }
 
@@ -137,14 +138,18 @@ record SocketRows(ObjectState state) {
 
   void put(Session it) {
     var out = new Encoder().number(it.birth).text(it.timeline).number(it.handled).flag(it.hasEnded);
-    byte[] row = (it.silentSeconds == 0 ? out : out.number(it.silentSeconds)).toBytes();
-    state.write(SESSIONS.number(it.id), row);
+    if (it.entry != null) {
+      out = it.entry.write(out.number(it.silentSeconds));
+    } else if (it.silentSeconds != 0) {
+      out = out.number(it.silentSeconds);
+    }
+    state.write(SESSIONS.number(it.id), out.toBytes());
   }
 
   /** Writes only if that is news. */
   void noteSilence(Session it, int seconds) {
     if (seconds != it.silentSeconds) {
-      put(new Session(it.id, it.birth, it.timeline, it.handled, it.hasEnded, seconds));
+      put(new Session(it.id, it.birth, it.timeline, it.handled, it.hasEnded, seconds, it.entry));
     }
   }
 

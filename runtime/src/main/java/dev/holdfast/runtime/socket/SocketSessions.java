@@ -15,8 +15,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -37,6 +39,7 @@ public final class SocketSessions {
   private final Map<ObjectAddress, EntrySession> byObject = new LinkedHashMap<>();
   private final Map<Long, EntrySession> byId = new HashMap<>();
   private final Map<NodeId, Outflow> outflows = new LinkedHashMap<>();
+  private final Set<NodeId> missedNodes = new LinkedHashSet<>();
   private final ArrayDeque<EntrySession> toFlush = new ArrayDeque<>();
   private final ArrayDeque<EntrySession> paused = new ArrayDeque<>();
   private final List<EntrySession> silent = new ArrayList<>();
@@ -119,6 +122,8 @@ public final class SocketSessions {
     paused.clear();
     if (nowNanos - tickedAtNanos >= TICK_NANOS) {
       tickedAtNanos = nowNanos;
+      missedNodes.forEach(forwarder::ping);
+      missedNodes.clear();
       List.copyOf(byObject.values()).forEach(it -> it.tick(nowNanos));
       silent.clear();
       byObject.values().stream().filter(it -> it.isLongSilent(nowNanos)).forEach(silent::add);
@@ -138,6 +143,19 @@ public final class SocketSessions {
   /** Returns whether there is any session. */
   public boolean isInUse() {
     return !byObject.isEmpty();
+  }
+
+  EntryRun latestRunOf(NodeId node) {
+    return new EntryRun(node, forwarder.latestRunOf(node));
+  }
+
+  boolean hasEnded(EntryRun entry) {
+    return forwarder.latestRunOf(entry.node()) > entry.run();
+  }
+
+  /** A node that has restarted may have nothing to say. It is asked once for all its sessions. */
+  void askAfter(EntryRun entry) {
+    missedNodes.add(entry.node());
   }
 
   Outflow outflowTo(NodeId node) {

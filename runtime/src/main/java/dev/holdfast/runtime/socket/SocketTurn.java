@@ -145,7 +145,8 @@ final class SocketTurn implements Participant {
     if (session == null) {
       Summary summary = rows.summary();
       String family = family();
-      session = new Session(id, summary.last() + 1, shard.timeline(), 0, false, 0);
+      EntryRun entry = shard.mayBequeath() ? input.session().entry : null;
+      session = new Session(id, summary.last() + 1, shard.timeline(), 0, false, 0, entry);
       addFirst(new Directive.Born(id, session.birth()));
       rows.put(new Summary(family, summary.sessions() + 1, summary.trimmed(), summary.last()));
     }
