@@ -421,7 +421,8 @@ class SocketStoriesTest {
   }
 
   private HallGuest knock(Machine machine, String hall) {
-    var route = (Routed.ToSocket) HALLS.router().route("GET", "/halls/" + hall + "/live", NO_BODY, null);
+    var route =
+        (Routed.ToSocket) HALLS.router().route("GET", "/halls/" + hall + "/live", NO_BODY, null);
     return new HallGuest(machine.node().orElseThrow(), route);
   }
 

@@ -169,8 +169,8 @@ public final class Detours implements Network {
   }
 
   /**
-   * A way whose pings only wait behind this node's own frames has not failed. Another may well share
-   * its narrowest part, and what took that would overtake them, and have them sent again.
+   * A way whose pings only wait behind this node's own frames has not failed. Another may well
+   * share its narrowest part, and what took that would overtake them, and have them sent again.
    */
   private boolean hasFailed(NodeId node, long now) {
     Way way = ways.get(node);

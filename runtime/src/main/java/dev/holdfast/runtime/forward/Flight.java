@@ -4,9 +4,9 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * What has been sent to one node, and may not have come yet. A link knows only of its own queue, and
- * nothing of a kernel's or a helper's. So a ping follows each stretch of frames, and its answer says
- * that they have arrived or are lost. For the loop only.
+ * What has been sent to one node, and may not have come yet. A link knows only of its own queue,
+ * and nothing of a kernel's or a helper's. So a ping follows each stretch of frames, and its answer
+ * says that they have arrived or are lost. For the loop only.
  */
 final class Flight {
   private static final int STRETCH_BYTES = 128 << 10;

@@ -26,7 +26,7 @@ record AttachEvent(ShardSockets shard, OwnerSession session, InputBatch batch)
       missed = new Missed(0, List.of(unborn), summary.last(), true);
     } else {
       long trimmed = stored.hasEnded() ? 0 : summary.trimmed();
- long passed = Math.max(trimmed, Math.max(batch.delivered(), stored.birth() - 1));
+      long passed = Math.max(trimmed, Math.max(batch.delivered(), stored.birth() - 1));
       missed = Missed.orGiveUp(turn, shard, session, stored, passed);
     }
     if (missed != null) {

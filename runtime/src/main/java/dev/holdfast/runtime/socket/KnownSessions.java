@@ -78,11 +78,13 @@ final class KnownSessions {
   /** For any thread: returns the session of a row, which may be an earlier owner's. */
   OwnerSession stored(ObjectAddress object, SocketRows.Session row) {
     return byId(object)
-        .computeIfAbsent(row.id(), id -> {
- var inherited = new OwnerSession(id, row.silentSeconds());
- inherited.entry = row.entry();
- return inherited;
- });
+        .computeIfAbsent(
+            row.id(),
+            id -> {
+              var inherited = new OwnerSession(id, row.silentSeconds());
+              inherited.entry = row.entry();
+              return inherited;
+            });
   }
 
   /** Within a turn: comes to know all of its object's stored sessions. */

@@ -90,9 +90,9 @@ final class OwnerStream {
   /** Drops what waits. The session's next receipt names no stream. */
   void end() {
     if (outflow != null) {
- outflow.forget(this);
- outflow = null;
-}
+      outflow.forget(this);
+      outflow = null;
+    }
     standing = Standing.LIVE;
     next = StreamPosition.NONE;
     unsent.clear();

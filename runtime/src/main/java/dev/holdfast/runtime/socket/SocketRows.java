@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What an object stores of its sockets, within a turn. Stored data depends on these bytes. */
 record SocketRows(ObjectState state) {
-  /** The first format with {@link Session#silentSeconds}, {@link Session#entry} and {@link #REMAINS}. */
+  /**
+   * The first format with {@link Session#silentSeconds}, {@link Session#entry} and {@link
+   * #REMAINS}.
+   */
   static final int BEQUEST_FORMAT = 7;
 
   /** By this a new owner finds an object that has sessions, but was deleted and so has no timer. */
@@ -33,7 +36,9 @@ record SocketRows(ObjectState state) {
    * One row, which outlives the object's deletion so that no number is used twice.
    *
    * @param family the name of the timers that report closes, and sweep
-   * @param trimmed the stored deliveries are those after this number, up to {@code last}. The two are equal while the object has no timer to sweep it, so that the next delivery sets one. Earlier deliveries may then still be kept for sessions that have ended.
+   * @param trimmed the stored deliveries are those after this number, up to {@code last}. The two
+   *     are equal while the object has no timer to sweep it, so that the next delivery sets one.
+   *     Earlier deliveries may then still be kept for sessions that have ended.
    */
   record Summary(String family, int sessions, long trimmed, long last) {
     static final Summary NONE = new Summary("", 0, 0, 0);
@@ -51,7 +56,13 @@ record SocketRows(ObjectState state) {
    * @param entry null if it was born in format 6
    */
   record Session(
-      long id, long birth, String timeline, long handled, boolean hasEnded, int silentSeconds, @Nullable EntryRun entry) {
+      long id,
+      long birth,
+      String timeline,
+      long handled,
+      boolean hasEnded,
+      int silentSeconds,
+      @Nullable EntryRun entry) {
     private static final String NO_TIMELINE = "none";
 
     Session handling(long input) {
@@ -77,7 +88,13 @@ record SocketRows(ObjectState state) {
     private static Session decode(long id, byte[] row) {
       var in = new Decoder(row);
       return new Session(
-          id, in.number(), in.text(), in.number(), in.flag(), in.hasMore() ? in.count() : 0, in.hasMore() ? EntryRun.read(in) : null);
+          id,
+          in.number(),
+          in.text(),
+          in.number(),
+          in.flag(),
+          in.hasMore() ? in.count() : 0,
+          in.hasMore() ? EntryRun.read(in) : null);
     }
   }
 

@@ -23,7 +23,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
-/** The entry node's end of all its clients' sockets, and the ways by which this node's own streams leave. For the loop only. */
+/**
+ * The entry node's end of all its clients' sockets, and the ways by which this node's own streams
+ * leave. For the loop only.
+ */
 public final class SocketSessions {
   /** The first byte of a stream's frames, which go only to nodes that have opened a session. */
   public static final int PROTOCOL = 9;
@@ -100,7 +103,10 @@ public final class SocketSessions {
     }
   }
 
-  /** Hands the inputs of the last burst to the forwarder, as one batch for each session, and lets waiting streams go on. */
+  /**
+   * Hands the inputs of the last burst to the forwarder, as one batch for each session, and lets
+   * waiting streams go on.
+   */
   public void flush() {
     outflows.values().forEach(Outflow::flush);
     while (!toFlush.isEmpty()) {
@@ -159,7 +165,13 @@ public final class SocketSessions {
   }
 
   Outflow outflowTo(NodeId node) {
-    return outflows.computeIfAbsent(node, _ -> node.equals(self) ? new Outflow(() -> true, this::onFrame) : new Outflow(() -> network.hasRoomForStreams(node), frame -> network.stream(node, frame)));
+    return outflows.computeIfAbsent(
+        node,
+        _ ->
+            node.equals(self)
+                ? new Outflow(() -> true, this::onFrame)
+                : new Outflow(
+                    () -> network.hasRoomForStreams(node), frame -> network.stream(node, frame)));
   }
 
   /** No session's inputs may hold more than they leave free for the others. */

@@ -66,9 +66,12 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
     if (!keepsEnded) {
       rows.setHasRemains(false);
     }
-    long removed = all.stream().anyMatch(Session::hasEnded) ? rows.lastRemovedDelivery() : before.trimmed();
+    long removed =
+        all.stream().anyMatch(Session::hasEnded) ? rows.lastRemovedDelivery() : before.trimmed();
     long trimmed = trim(rows, removed, acknowledged, before.last());
-    rows.put(new Summary(before.family(), sessions, needsTimer ? trimmed : before.last(), before.last()));
+    rows.put(
+        new Summary(
+            before.family(), sessions, needsTimer ? trimmed : before.last(), before.last()));
     if (room == 0 || (needsTimer && trimmed < acknowledged)) {
       timers.set(TIMER, Duration.ofMillis(1), List.of());
     } else if (sessions == 0) {

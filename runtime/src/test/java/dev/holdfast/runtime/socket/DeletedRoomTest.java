@@ -87,15 +87,18 @@ class DeletedRoomTest {
     rig.format = 6;
     rig.intercept = _ -> true;
     rig.restartWithoutDestination(app ->
-        app.type("room", self -> new Room(self, self.sockets("guests", (_, _) -> {}, _ -> closes++)))
+        app.type(
+                "room", self -> new Room(self, self.sockets("guests", (_, _) -> {}, _ -> closes++)))
             .socket("/rooms/{id}/live", (room, _) -> room.guests.accept())
             .get("/rooms/{id}", (_, _) -> Reply.noContent())
             .post("/rooms/{id}/end", (room, _) -> room.end()));
   }
 
   private static void enter(Rig rig, long session) {
-    var open = new Input.Open(new ObjectRequest(ROOM, "GET", "/rooms/r/live", NO_BODY, null, false));
-    rig.b.send(new InputBatch(session, rig.b.self.node(), 0, 1, 0, 0, 1, List.of(open)).toRequest(ROOM));
+    var open =
+        new Input.Open(new ObjectRequest(ROOM, "GET", "/rooms/r/live", NO_BODY, null, false));
+    rig.b.send(
+        new InputBatch(session, rig.b.self.node(), 0, 1, 0, 0, 1, List.of(open)).toRequest(ROOM));
   }
 
   private static void delete(Rig rig) {
@@ -106,7 +109,8 @@ class DeletedRoomTest {
   private static List<Map.Entry<byte[], byte[]>> socketRows(Rig rig) {
     Key prefix = Layout.qualify(ROOM, Layout.SOCKETS);
     var rows = new ArrayList<Map.Entry<byte[], byte[]>>();
-    rig.store.scan(0, prefix.bytes(), prefix.end().bytes(), (key, row) -> rows.add(Map.entry(key, row)));
+    rig.store.scan(
+        0, prefix.bytes(), prefix.end().bytes(), (key, row) -> rows.add(Map.entry(key, row)));
     return rows;
   }
 }
