@@ -14,4 +14,4 @@
 
 **Tests.** `SocketStoriesTest.aSessionGetsAllThatItMissedHoweverMuchThatIs`, `OwnerSessionTest`, and `SocketStormTest` under random faults.
 
-**What is left.** A first story of giving up failed: a session that loses every frame of its stream, and still gets its receipts, replays without end. We know of no real link that loses frames so, and have not mended it. `OwnerSessionTest` took that story's place, and is narrower.
+**A wrong turn.** A first story of giving up failed: a session that loses every frame of its stream, and still gets its receipts, [replayed without end](a-lost-stream-was-replayed-without-end.md). `OwnerSessionTest` took that story's place, and is narrower.
