@@ -19,6 +19,6 @@
 
 **Cost.** One node's streams to another carry at most about 1 MiB for each round trip. A link that breaks under bulk is left later, by 2 s for each MB of the first lost stretch, and by 5 s at most. Speed was not measured.
 
-**Feeds.** With this fix, watchers under the same load caught up within 5 s of the pause. They were not tried without it.
+**Feeds.** With this fix, watchers under the same load caught up within 5 s of the pause, and after the burst too. They were not tried without it.
 
 **Tests.** `SocketStoriesTest.aBacklogBehindASlowLinkDrainsUnderLoadAndIsSentOnce`, `aBacklogBehindASlowLinkKeepsOutNoRequestAndNoOtherObjectsStream` and `aStreamOnADetourGoesNoFasterThanItsSecondHop`.

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -158,6 +159,19 @@ class SocketConnectionTest {
 
     guest.letSecondsPass(20);
     assertThat(guest.channel().isOpen()).as("once it has stopped").isFalse();
+  }
+
+  @Test
+  void aSlowReaderOfLargeMessagesStaysToo() throws IOException {
+    giveThread(64 << 20);
+    var guest = new Guest();
+
+    guest.awaitSent(14, new byte[1_000_000]);
+    guest.letSecondsPass(30);
+    guest.havePonged();
+
+    assertThat(guest.channel().isOpen()).isFalse();
+    Assumptions.abort("known bug: nothing shows a gain within one message");
   }
 
   @Test
