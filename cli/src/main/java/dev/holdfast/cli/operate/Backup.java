@@ -40,7 +40,7 @@ final class Backup {
       Instant pinned = Instant.now().plusMillis(1).truncatedTo(ChronoUnit.MILLIS);
       cluster.confirm();
       var stored = new AtomicInteger();
-      cluster.everywhere(node -> stored.accumulateAndGet(formatOf(node), Math::max));
+      cluster.everywhere(node -> stored.accumulateAndGet(cluster.formatOf(node), Math::max));
       report.progress(
           "Pinned %d shards on %d nodes in %d ms. Copying them."
               .formatted(
@@ -62,11 +62,6 @@ final class Backup {
     } finally {
       cluster.release();
     }
-  }
-
-  /** Until an upgrade is finished, a backup must suit the release that one may go back to. */
-  private int formatOf(Roll.Entry node) throws IOException, InterruptedException {
-    return Json.read(admin.askAt(node, "GET", "/format"), Integer.class);
   }
 
   /** It asks every node, since with the coordinator away some nodes' copies may be behind. */

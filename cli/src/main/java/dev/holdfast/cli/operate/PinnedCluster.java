@@ -55,12 +55,19 @@ final class PinnedCluster {
 
   /** Call {@link #release} afterwards, even if this fails. */
   void pin() throws IOException, InterruptedException {
-    byte[] format = Json.write(Manifest.FORMAT);
-    everywhere(node ->
-        held.put(
-            node, Json.read(admin.askAt(node, "PUT", path, format), Exports.Held.class).epochs()));
+    everywhere(node -> {
+      // A node refuses a format that is newer than its release, or older than its rows.
+      byte[] format = Json.write(Math.min(formatOf(node), Manifest.FORMAT));
+      held.put(
+          node, Json.read(admin.askAt(node, "PUT", path, format), Exports.Held.class).epochs());
+    });
     requireOneOwnerEach();
     everywhere(node -> admin.askAt(node, "POST", path + "/pin"));
+  }
+
+  /** Until an upgrade is finished, this is the format of the release that one may go back to. */
+  int formatOf(Roll.Entry node) throws IOException, InterruptedException {
+    return Json.read(admin.askAt(node, "GET", "/format"), Integer.class);
   }
 
   /** Proves that no shard changed hands during {@link #pin}, and lets messages flow again. */

@@ -45,6 +45,7 @@ class BackupCommandTest {
   private final List<byte[]> chunks = new CopyOnWriteArrayList<>();
   private final AtomicInteger chunksRead = new AtomicInteger();
   private volatile int failingChunk = -1;
+  private volatile int nodesFormat = Manifest.FORMAT;
 
   @BeforeEach
   void listen() throws IOException {
@@ -62,6 +63,22 @@ class BackupCommandTest {
   void aClusterThatStaysIsCopied() throws Exception {
     assertThat(run()).isZero();
     assertThat(folder.resolve("backup/backup.json")).content().contains("first");
+  }
+
+  @Test
+  void aNodeOfTheLastReleaseIsCopiedInItsOwnFormat() throws Exception {
+    nodesFormat = Manifest.FORMAT - 1;
+
+    assertThat(run()).isZero();
+    assertThat(new BackupFolder(folder.resolve("backup")).manifest().format())
+        .isEqualTo(nodesFormat);
+  }
+
+  @Test
+  void aNodeWithRowsOfALaterReleaseIsNotCopied() {
+    nodesFormat = Manifest.FORMAT + 1;
+
+    assertThatIOException().isThrownBy(this::run).withMessageContaining("400");
   }
 
   @ParameterizedTest
@@ -135,6 +152,11 @@ class BackupCommandTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
+      if (exchange.getRequestMethod().equals("PUT")
+          && Json.read(exchange.getRequestBody().readAllBytes(), Integer.class) != nodesFormat) {
+        exchange.sendResponseHeaders(400, -1);
+        return;
+      }
       if (path.endsWith("/pin")) {
         chunksRead.set(0);
       } else if (path.contains("/shards/") && chunksRead.get() == failingChunk) {
@@ -164,7 +186,7 @@ class BackupCommandTest {
     var node = new ClusterHealth.Node("n1", true, true, "default", "active", 1, 1, 0);
     return switch (path) {
       case "/schemas" -> Json.write(Schemas.Encoded.of(SchemaHistory.EMPTY));
-      case "/format" -> Json.write(Manifest.FORMAT);
+      case "/format" -> Json.write(nodesFormat);
       case "/nodes" ->
           Json.write(
               new Roll(
