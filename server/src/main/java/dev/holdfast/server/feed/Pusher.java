@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It serves them by {@link Cohorts}, and makes each message just before it is sent. Those who
  * need a message of their own, or a large one, step out into a queue that gets a fixed share of the
  * thread's time: however many they are, the cohorts keep their pace.
+ *
+ * <p>The thread is not nice, since on a starved host its heartbeats would then be seconds late.
  */
 final class Pusher implements AutoCloseable {
   /**
@@ -65,7 +67,7 @@ final class Pusher implements AutoCloseable {
             Math.ceilDiv(COHORTS_MAX, limits.threads()),
             limits.threads(),
             originNanos);
-    loop.execute(Precedence::workInBulk);
+    loop.execute(Precedence::keepToCorner);
   }
 
   /** Takes a channel that belongs to no thread. The 101 waits until there is something to watch. */

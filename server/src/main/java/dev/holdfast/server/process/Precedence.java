@@ -70,6 +70,11 @@ public final class Precedence {
     Kernel.setSlice(Kernel.THIS_THREAD, Kernel.USUAL_SLICE);
   }
 
+  /** For the calling thread, whose work is heavy but is due at a time, so it may not be nice. */
+  public static void keepToCorner() {
+    corner(Kernel.THIS_THREAD);
+  }
+
   /** For the calling thread, whose work is heavy, never ends, and keeps no client waiting. */
   public static void workInBulk() {
     retire(Kernel.THIS_THREAD);
@@ -102,6 +107,10 @@ public final class Precedence {
 
   private static void retire(int threadId) {
     Kernel.setNice(threadId, BULK);
+    corner(threadId);
+  }
+
+  private static void corner(int threadId) {
     Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
     int firstThreadId = (int) ProcessHandle.current().pid();
     Kernel.setCores(threadId, cornerOf(Kernel.coresOf(firstThreadId)));
