@@ -11,11 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyName;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
@@ -24,12 +26,14 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.std.DelegatingSerializer;
 
 /**
  * Refuses to write a value that a helper method would turn into another: a record's {@code getX()}
  * that differs from its component {@code x}, or an enum's {@code toString()} that another constant
  * shares or that its own creator reads as another constant. Ignoring the helper would be no safer,
- * since {@code getCard()} may be there to mask a card's number.
+ * since {@code getCard()} may be there to mask a card's number. Nor does it write null for an empty
+ * optional that {@linkplain #mayHoldNull may hold one}.
  *
  * <p>The Java client may depend on no other module, so it has a copy. Its tests try both.
  */
@@ -52,7 +56,17 @@ final class AmbiguousValues extends ValueSerializerModifier {
         }
       }
     }
+    writers.replaceAll(it ->
+        it.getClass() == BeanPropertyWriter.class && mayHoldNull(it.getType())
+            ? new AbsentIfEmpty(it, it.getFullName())
+            : it);
     return writers;
+  }
+
+  @Override
+  public ValueSerializer<?> modifySerializer(
+      SerializationConfig config, BeanDescription.Supplier bean, ValueSerializer<?> usual) {
+    return mayHoldNull(bean.getType()) ? new NeverEmpty(usual) : usual;
   }
 
   @Override
@@ -73,6 +87,13 @@ final class AmbiguousValues extends ValueSerializerModifier {
       ValueSerializer<?> usual) {
     requireOwnConstants(type.getRawClass(), bean);
     return usual;
+  }
+
+  /** Returns whether this is an optional whose content has a value that is written as null. */
+  static boolean mayHoldNull(JavaType type) {
+    return type.hasRawClass(Optional.class)
+        && (type.getContentType().isReferenceType()
+            || type.getContentType().hasRawClass(JsonNode.class));
   }
 
   private static boolean isUnmarkedHelper(Method getter, RecordComponent component) {
@@ -122,6 +143,46 @@ final class AmbiguousValues extends ValueSerializerModifier {
               != constant;
     } catch (JacksonException _) {
       return false; // A reader is told of a creator that throws, and gets no wrong value.
+    }
+  }
+
+  private static final class AbsentIfEmpty extends BeanPropertyWriter {
+    AbsentIfEmpty(BeanPropertyWriter usual, PropertyName name) {
+      super(usual, name);
+    }
+
+    @Override
+    protected BeanPropertyWriter _new(PropertyName name) {
+      return new AbsentIfEmpty(this, name);
+    }
+
+    @Override
+    public void serializeAsProperty(Object record, JsonGenerator out, SerializationContext context)
+        throws Exception {
+      if (!Optional.empty().equals(get(record))) {
+        super.serializeAsProperty(record, out, context);
+      }
+    }
+  }
+
+  private static final class NeverEmpty extends DelegatingSerializer {
+    NeverEmpty(ValueSerializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected ValueSerializer<Object> newDelegatingInstance(ValueSerializer<?> usual) {
+      return new NeverEmpty(usual);
+    }
+
+    @Override
+    public void serialize(Object optional, JsonGenerator out, SerializationContext context) {
+      if (Optional.empty().equals(optional)) {
+        throw new IllegalStateException(
+            "An empty Optional of an Optional or a JsonNode would be read as a full one. Make it a"
+                + " record's component, or flatten it.");
+      }
+      super.serialize(optional, out, context);
     }
   }
 

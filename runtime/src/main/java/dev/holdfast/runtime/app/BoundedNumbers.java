@@ -5,8 +5,11 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TreeNode;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.type.ResolvedType;
+import tools.jackson.core.type.TypeReference;
 import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -26,8 +29,22 @@ final class BoundedNumbers extends JsonParserDelegate {
           .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  /** Stands in for the mapper that the parser lacks, when an author's deserializer asks for one. */
+  private ObjectReader reader = TREES;
+
   BoundedNumbers(JsonParser parser) {
     super(parser);
+  }
+
+  /** Reads the next value. It does not keep {@code outer}, which holds an application's classes. */
+  @SuppressWarnings("TypeParameterUnusedInFormals") // As in Jackson's readValue.
+  <T> T readWith(ObjectReader outer) {
+    reader = outer;
+    try {
+      return outer.readValue(this);
+    } finally {
+      reader = TREES;
+    }
   }
 
   static boolean isInBounds(Number number) {
@@ -77,7 +94,25 @@ final class BoundedNumbers extends JsonParserDelegate {
     return deferred;
   }
 
-  /** For an author's deserializer. The parser belongs to no mapper that could do this for it. */
+  @Override
+  public <T> T readValueAs(Class<T> type) {
+    return readValueAs(reader.typeFactory().constructType(type));
+  }
+
+  @Override
+  public <T> T readValueAs(TypeReference<T> type) {
+    return readValueAs(reader.typeFactory().constructType(type));
+  }
+
+  @Override
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The signature is Jackson's.
+  public <T> T readValueAs(ResolvedType type) {
+    return reader
+        .forType((JavaType) type)
+        .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+        .readValue(this);
+  }
+
   @Override
   @SuppressWarnings("TypeParameterUnusedInFormals") // The signature is Jackson's.
   public <T extends TreeNode> T readValueAsTree() {

@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.app;
 
 import java.io.InputStream;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -15,11 +14,11 @@ import tools.jackson.core.util.JsonRecyclerPools;
 final class JsonParsers {
   private JsonParsers() {}
 
-  static JsonParser of(byte[] json) {
+  static BoundedNumbers of(byte[] json) {
     return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
   }
 
-  static JsonParser of(InputStream json) {
+  static BoundedNumbers of(InputStream json) {
     return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
   }
 

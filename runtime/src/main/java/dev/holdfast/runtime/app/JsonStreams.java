@@ -6,7 +6,6 @@ import java.io.OutputStream;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectReader;
@@ -27,7 +26,7 @@ final class JsonStreams {
 
   private final Source source = new Source();
   private final Sink sink = new Sink();
-  private final JsonParser parser;
+  private final BoundedNumbers parser;
   private final JsonGenerator generator;
   private long bytesWritten;
 
@@ -49,7 +48,7 @@ final class JsonStreams {
   @Nullable Object read(byte[] json, ObjectReader reader) {
     source.offer(json);
     parser.nextToken();
-    Object value = reader.readValue(parser);
+    Object value = parser.readWith(reader);
     // What is left over would otherwise be taken for the start of the next document.
     if (!parser.streamReadContext().inRoot()
         || parser.currentLocation().getByteOffset() != source.offered) {

@@ -28,8 +28,13 @@ final class QuotedScalars extends DelegatingDeserializer {
 
   private final boolean isQuoted;
 
-  private QuotedScalars(ValueDeserializer<?> usual, boolean isQuoted) {
+  /** What a wrapper's {@code @JsonValue} is marked with. */
+  private final @Nullable JsonFormat ownFormat;
+
+  private QuotedScalars(
+      ValueDeserializer<?> usual, @Nullable JsonFormat ownFormat, boolean isQuoted) {
     super(usual);
+    this.ownFormat = ownFormat;
     this.isQuoted = isQuoted;
   }
 
@@ -41,7 +46,11 @@ final class QuotedScalars extends DelegatingDeserializer {
         logical == LogicalType.Float
             || logical == LogicalType.Boolean
             || (logical == LogicalType.Integer && type != char.class && type != Character.class);
-    return isLiteral || wrapsANumber(usual, bean) ? new QuotedScalars(usual, false) : usual;
+    if (wrapsANumber(usual, bean)) {
+      return new QuotedScalars(
+          usual, bean.get().findJsonValueAccessor().getAnnotation(JsonFormat.class), false);
+    }
+    return isLiteral ? new QuotedScalars(usual, null, false) : usual;
   }
 
   /** One whose creator takes text may read it in its author's own way, and is left to that. */
@@ -63,14 +72,15 @@ final class QuotedScalars extends DelegatingDeserializer {
 
   @Override
   protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
-    return new QuotedScalars(usual, isQuoted);
+    return new QuotedScalars(usual, ownFormat, isQuoted);
   }
 
   @Override
   public ValueDeserializer<?> createContextual(
       DeserializationContext context, @Nullable BeanProperty property) {
     ValueDeserializer<?> usual = super.createContextual(context, property).getDelegatee();
-    JsonFormat format = property == null ? null : property.getAnnotation(JsonFormat.class);
+    JsonFormat marked = property == null ? null : property.getAnnotation(JsonFormat.class);
+    JsonFormat format = marked == null ? ownFormat : marked;
     if (format != null
         && format.shape().isNumeric()
         && (handledType() == boolean.class || handledType() == Boolean.class)) {
@@ -79,7 +89,7 @@ final class QuotedScalars extends DelegatingDeserializer {
     return format != null
             && format.shape() == JsonFormat.Shape.STRING
             && format.radix() == JsonFormat.DEFAULT_RADIX
-        ? new QuotedScalars(usual, true)
+        ? new QuotedScalars(usual, ownFormat, true)
         : usual;
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
@@ -13,6 +14,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** The annotations here are what relocating Jackson makes: the same names in another package. */
@@ -51,6 +53,19 @@ class ForeignAnnotationsTest {
     assertRefused(app ->
         app.type(
             "till", self -> self.calls("filed", "bank", Receipts.class, Void.class, (_, _) -> {})));
+  }
+
+  @Test
+  void soItIsIfOnlyAReplyDoes() {
+    Application jar =
+        app ->
+            app.type("till", self -> self)
+                .get("/tills/{id}", (_, _) -> Reply.ok(new Receipt("visa", "private")));
+
+    assertThatCode(() -> JarSchema.of(Blueprint.of(jar, Map.of())))
+        .as("the known bug")
+        .doesNotThrowAnyException();
+    Assumptions.abort("known bug: journal/bugs/relocated-annotations-are-ignored.md");
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.holdfast.runtime.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
@@ -15,8 +14,8 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -56,13 +55,15 @@ class OwnJsonTest {
     }
   }
 
-  @JsonDeserialize(using = CountReader.class)
-  record Count(long value) {}
+  @JsonDeserialize(using = SumReader.class)
+  record Sum(long total) {}
 
-  static class CountReader extends ValueDeserializer<Count> {
+  record Sums(List<Sum> all) {}
+
+  static class SumReader extends ValueDeserializer<Sum> {
     @Override
-    public Count deserialize(JsonParser in, DeserializationContext context) {
-      return new Count(in.readValueAs(Long.class));
+    public Sum deserialize(JsonParser in, DeserializationContext context) {
+      return new Sum(LongStream.of(in.readValueAs(long[].class)).sum());
     }
   }
 
@@ -116,16 +117,15 @@ class OwnJsonTest {
   void anAuthorsDeserializerReadsATreeFromItsParser() {
     assertThat(Json.read(bytes("[[0.12345678901234567890],[2]]"), Raw[].class))
         .containsExactly(new Raw("[0.12345678901234567890]"), new Raw("[2]"));
-    assertThat(Json.read(bytes("{'a':1}"), Raw.class)).isEqualTo(new Raw("{\"a\":1}"));
     assertRefused("[1e-300000000]", Raw.class);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void anAuthorsDeserializerReadsAValueFromItsParser() {
-    assertThatThrownBy(() -> Json.read(bytes("1"), Count.class), "the known bug is gone")
-        .hasStackTraceContaining("ObjectReadContext");
-    Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
+  void anAuthorsDeserializerReadsAValueFromItsParserAsStrictlyAsAnyOther() {
+    assertThat(Json.read(bytes("[1,2]"), Sum.class)).isEqualTo(new Sum(3));
+    assertThat(Json.read(bytes("{'all':[[1,2],[4]]}"), Sums.class).all())
+        .containsExactly(new Sum(3), new Sum(4));
+    assertRefused("{'all':[[1.5]]}", Sums.class);
   }
 
   private static void assertRefused(String json, Class<?> type) {

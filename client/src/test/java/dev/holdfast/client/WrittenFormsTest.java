@@ -1,0 +1,160 @@
+package dev.holdfast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.holdfast.runtime.app.Json;
+import java.math.BigDecimal;
+import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
+
+/** What one end writes, the other reads as the same value. */
+class WrittenFormsTest {
+  private static final ZonedDateTime IN_PARIS =
+      ZonedDateTime.parse("2026-10-25T02:30+01:00[Europe/Paris]");
+
+  record Patch(
+      Optional<Optional<String>> note, Optional<OptionalLong> cap, Optional<JsonNode> raw) {}
+
+  record Patches(List<Optional<Optional<String>>> notes) {}
+
+  record Cents(@JsonValue long value) {}
+
+  record Euros(@JsonValue BigDecimal value) {}
+
+  record Id(@JsonValue @JsonFormat(shape = Shape.STRING) long value) {}
+
+  record Quoted(
+      @JsonFormat(shape = Shape.STRING) List<Cents> cents,
+      @JsonFormat(shape = Shape.STRING) Euros euros) {}
+
+  record Named(Id id) {}
+
+  enum Size {
+    SMALL,
+    LARGE
+  }
+
+  @JsonFormat(shape = Shape.NUMBER)
+  enum Level {
+    LOW,
+    HIGH
+  }
+
+  record Numbered(@JsonFormat(shape = Shape.NUMBER) Size size, Level level, Size plain) {}
+
+  record Sku(String code) {}
+
+  record Label(@JsonValue String text) {}
+
+  record Stock(Map<Sku, Integer> bySku, Map<Label, Integer> byLabel) {}
+
+  record Zoned(ZonedDateTime at) {}
+
+  record Regional(
+      @JsonFormat(with = JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID) ZonedDateTime at) {}
+
+  static Stream<Record> values() {
+    return Stream.of(
+        new Patch(Optional.empty(), Optional.empty(), Optional.empty()),
+        new Patch(
+            Optional.of(Optional.empty()),
+            Optional.of(OptionalLong.empty()),
+            Optional.of(NullNode.getInstance())),
+        new Patches(List.of(Optional.of(Optional.of("a")), Optional.of(Optional.empty()))),
+        new Quoted(List.of(new Cents(Long.MAX_VALUE)), new Euros(new BigDecimal("1.10"))),
+        new Id(5),
+        new Named(new Id(5)),
+        new Numbered(Size.LARGE, Level.HIGH, Size.LARGE),
+        new Stock(
+            Map.of(new Sku("a"), 1, new Sku("Sku[code=a]"), 2),
+            Map.of(new Label("Label[text=a]"), 3)),
+        new Regional(IN_PARIS));
+  }
+
+  @ParameterizedTest
+  @MethodSource("values")
+  void aNodeReadsWhatTheClientWrites(Record value) {
+    assertThat(atNode(value)).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @MethodSource("values")
+  void theClientReadsWhatANodeWrites(Record value) {
+    assertThat(atClient(value)).isEqualTo(value);
+  }
+
+  @Test
+  void anEmptyOptionalThatCannotBeLeftOutIsNotSentAsAFullOne() {
+    var value = new Patches(List.of(Optional.empty()));
+
+    assertThatThrownBy(() -> atNode(value)).hasMessageContaining("would be read as a full one");
+    assertThatThrownBy(() -> atClient(value)).hasMessageContaining("would be read as a full one");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'plain':1}", "{'size':2}", "{'size':-1}", "{'size':1.0}"})
+  void noOtherNumberIsAConstant(String text) {
+    byte[] json = text.replace('\'', '"').getBytes(UTF_8);
+
+    assertThatIllegalArgumentException().isThrownBy(() -> Json.read(json, Numbered.class));
+    assertThatThrownBy(() -> Holdfast.JSON.readValue(json, Numbered.class))
+        .isInstanceOf(JacksonException.class);
+  }
+
+  @Test
+  void aRecordsOneComponentStillServesAsItsKey() {
+    assertThat(Json.read("{\"bySku\":{\"a\":1}}".getBytes(UTF_8), Stock.class).bySku())
+        .containsOnlyKeys(new Sku("a"));
+  }
+
+  @Test
+  void aTimeKeepsItsRegionOnItsWayToANode() {
+    assertThat(atNode(new Zoned(IN_PARIS))).isEqualTo(new Zoned(IN_PARIS));
+  }
+
+  @Test
+  void aTimeKeepsItsRegionOnItsWayToTheClient() {
+    assertThat(atClient(new Zoned(IN_PARIS)))
+        .as("the known bug")
+        .isEqualTo(new Zoned(IN_PARIS.withFixedOffsetZone()));
+    Assumptions.abort("known bug: journal/bugs/three-values-changed-in-json.md");
+  }
+
+  @Test
+  void anyKeyThatANodeWritesIsRead() {
+    record Seat(String row, String place) {}
+    record Plan(Map<Seat, Integer> prices) {}
+
+    for (Object value : List.of(new Plan(Map.of(new Seat("a", "1"), 5)), Map.of("\ud83d", 1))) {
+      assertThatThrownBy(() -> atClient(value), "the known bug")
+          .isInstanceOf(JacksonException.class);
+    }
+    Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
+  }
+
+  private static Object atNode(Object value) {
+    return Json.read(Holdfast.JSON.writeValueAsBytes(value), value.getClass());
+  }
+
+  private static Object atClient(Object value) {
+    return Holdfast.JSON.readValue(Json.write(value), value.getClass());
+  }
+}
