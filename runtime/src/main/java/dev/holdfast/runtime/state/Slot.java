@@ -32,14 +32,19 @@ record Slot(Key part, String name, Key key) {
    */
   void keepRetired(ObjectState state, byte[] value) {
     byte[] withinMap = Arrays.copyOfRange(key.bytes(), part.name(name).length(), key.length());
+    Key firstFree = null;
     for (int count = 1; ; count++) {
       Key kept = part.name(name + RETIRED + (count == 1 ? "" : count)).raw(withinMap);
       byte[] there = state.get(kept);
-      if (there == null) {
-        state.writeCopy(kept, value);
-      }
-      if (there == null || Arrays.equals(there, value)) {
+      if (Arrays.equals(there, value)) {
         return;
+      }
+      if (there == null) {
+        firstFree = firstFree == null ? kept : firstFree;
+        if (!state.hasWritten(kept)) {
+          state.writeCopy(firstFree, kept, value);
+          return;
+        }
       }
     }
   }

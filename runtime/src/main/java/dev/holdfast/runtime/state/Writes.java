@@ -33,7 +33,7 @@ final class Writes {
   private boolean overflowed;
 
   /** The writes that could be saved without the others. Few turns have any. */
-  private @Nullable Map<Key, byte[]> copies;
+  private @Nullable Map<Key, Map.Entry<Key, byte[]>> copies;
 
   /** How many changes have begun and not ended. A stack can overflow in the middle of any. */
   private int unfinished;
@@ -145,14 +145,11 @@ final class Writes {
     var _ = logged.put(key, value);
   }
 
-  /** Writes to a free key. If only this turn has freed it, the write cannot be saved without it. */
-  void putCopy(Key key, byte[] value) {
-    boolean wasFree = rows.get(key) == RowSet.UNKNOWN;
+  /** See {@link ObjectState#writeCopy}. */
+  void putCopy(Key key, Key spare, byte[] value) {
     put(key, value);
-    if (wasFree) {
-      copies = copies == null ? new LinkedHashMap<>() : copies;
-      copies.put(key, value);
-    }
+    copies = copies == null ? new LinkedHashMap<>() : copies;
+    copies.put(key, Map.entry(spare, value));
   }
 
   /** Deletes every key under a prefix, with one range deletion. */
@@ -175,7 +172,12 @@ final class Writes {
   List<Map.Entry<Key, byte[]>> firstCopies() {
     var first = new ArrayList<Map.Entry<Key, byte[]>>();
     long total = 0;
-    for (var copy : (copies == null ? Map.<Key, byte[]>of() : copies).entrySet()) {
+    for (var placed :
+        (copies == null ? Map.<Key, Map.Entry<Key, byte[]>>of() : copies).entrySet()) {
+      Map.Entry<Key, byte[]> copy = placed.getValue();
+      if (!copy.getKey().equals(placed.getKey()) && has(copy.getKey())) {
+        continue; // The turn goes on to write at the spare key, which would destroy the copy.
+      }
       total += Changes.sizeOf(copy.getKey().bytes(), copy.getValue());
       if (total > COPIES_BYTES_MAX && !first.isEmpty()) {
         break;

@@ -31,7 +31,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -820,7 +819,6 @@ class RollbackTest {
     assertLargeBuyersAreKeptOnce();
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aTurnMayClearTheOldCopyAndThenOverwriteALargeValue() {
     record Cells(Cell<CashBuyer> served, Cell<CardBuyer> retired) {}
@@ -839,10 +837,36 @@ class RollbackTest {
               cells.served.set(new CashBuyer("b".repeat(3 << 20)));
             });
 
-    assertThat(status).as("the known bug is gone").isEqualTo(500);
+    assertThat(status).isEqualTo(200);
+    run(
+        CashBuyer.class,
+        shop -> assertThat(shop.served.get()).contains(new CashBuyer("b".repeat(3 << 20))));
+    assertThat(kept("served#retired")).isEmpty();
+    assertThat(kept("served#retired2")).containsExactly(largeBuyer("card"));
+  }
+
+  @Test
+  void aCopyIsNotSavedWhereItsTurnWouldThenClearIt() {
+    run(CardBuyer.class, shop -> shop.served.set(ALICE));
+    run(CashBuyer.class, shop -> shop.served.clear());
+    run(CardBuyer.class, shop -> shop.served.set(largeBuyer("card")));
+    record Cells(Cell<CashBuyer> served, Cell<CardBuyer> first, Cell<CardBuyer> second) {}
+
+    int status =
+        statusOf(
+            self ->
+                new Cells(
+                    self.cell("served", CashBuyer.class),
+                    self.cell("served#retired", CardBuyer.class),
+                    self.cell("served#retired2", CardBuyer.class)),
+            cells -> {
+              cells.first.clear();
+              cells.served.set(new CashBuyer("b".repeat(3 << 20)));
+              cells.second.clear();
+            });
+
+    assertThat(status).isEqualTo(500);
     run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(largeBuyer("card")));
-    assertThat(kept("served#retired")).containsExactly(ALICE);
-    Assumptions.abort("known bug: journal/bugs/a-large-value-with-a-retired-component.md");
   }
 
   @ParameterizedTest
