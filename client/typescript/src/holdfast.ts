@@ -40,7 +40,7 @@ export interface Listener {
   onMessage(message: string | Uint8Array): void;
   /**
    * The connection is lost, has fallen silent, or could not be made. Another is on its way.
-   * If the path, the credentials or `openSocket` failed, `cause` says how.
+   * If the feed, the path, the credentials or `openSocket` failed, `cause` says how.
    */
   onDisconnect?(cause?: unknown): void;
 }
@@ -387,14 +387,14 @@ export class Holdfast {
 
   /**
    * Reads one connection until it closes or falls silent. Returns "heard" if it brought a message,
-   * "slow" if it opened and time ran out before the first, and otherwise "failed".
+   * "slow" if it opened and time ran out before the first, and otherwise "failed". It throws the reason that a node gave for closing.
    */
   #follow(url: URL, headers: Record<string, string>, listener: Listener, firstMessageMillis: number, stop: AbortSignal) {
     const address = url.href.replace(/^http/, "ws");
     const socket = this.#options.openSocket?.(address, headers) ?? new WebSocket(address);
     socket.binaryType = "arraybuffer";
 
-    return new Promise<"heard" | "slow" | "failed">((resolve) => {
+    return new Promise<"heard" | "slow" | "failed">((resolve, reject) => {
       let heard = false;
       let timer: ReturnType<typeof setTimeout>;
       // It does not wait for the socket to close, which a silent node would never confirm.
@@ -413,7 +413,11 @@ export class Holdfast {
       };
       allow(SILENCE_MILLIS, fail);
       stop.addEventListener("abort", fail);
-      socket.onclose = socket.onerror = fail;
+      socket.onerror = fail;
+      socket.onclose = (event) => {
+        if (event?.reason) reject(new Error(event.reason));
+        fail();
+      };
       socket.onopen = () => allow(firstMessageMillis, () => end("slow"));
       socket.onmessage = ({ data }) => {
         heard = true;

@@ -388,6 +388,19 @@ test("a watch leaves a node that falls silent, and stays with one that sends hea
   assert.deepEqual(visits, ["/w?token=t&heartbeat=true", "/w?token=t&heartbeat=true"]);
 });
 
+test("a watch tells why a node closed it, and comes again", async (t) => {
+  const { server, url } = await node(t);
+  const causes = [];
+  new WebSocketServer({ server }).on("connection", (socket) => (causes.length ? socket.send("view") : socket.close(1011, "Too large.")));
+
+  await new Promise((resolve) => {
+    const listener = { onMessage: () => resolve(stop()), onDisconnect: (cause) => causes.push(cause?.message) };
+    const stop = clientOf({ url }, { openSocket: (to) => new WebSocket(to) }).watch("/w", listener);
+  });
+
+  assert.deepEqual(causes, ["Too large."]);
+});
+
 test("a watch goes on at another node, from its whole view", async (t) => {
   const nodes = [await node(t), await node(t)];
   const visited = [];

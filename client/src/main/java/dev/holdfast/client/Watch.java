@@ -189,7 +189,7 @@ public final class Watch implements AutoCloseable {
   private record Event(Optional<byte[]> message, boolean last) {}
 
   /** The next frame is asked for only once the last is handled, which bounds the queue. */
-  private static final class Connection implements WebSocket.Listener {
+  private final class Connection implements WebSocket.Listener {
     final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final StringBuilder text = new StringBuilder();
@@ -219,6 +219,14 @@ public final class Watch implements AutoCloseable {
 
     @Override
     public @Nullable CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
+      if (!reason.isEmpty()) {
+        // A query may have credentials.
+        LOG.log(
+            Level.WARNING,
+            "The watch of {0} was closed, and will connect again. {1}",
+            path.replaceFirst("\\?.*", ""),
+            reason);
+      }
       events.add(new Event(Optional.empty(), true));
       return null;
     }

@@ -51,6 +51,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -449,6 +451,31 @@ class HoldfastTest {
           assertThat(List.of(heard.take()[0], heard.take()[0])).containsExactly((byte) 1, (byte) 2);
         }
       }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void aWatchLogsWhyANodeClosedIt() throws Exception {
+    var logged = new LinkedBlockingQueue<String>();
+    var log = Logger.getLogger(Watch.class.getName());
+    log.setFilter(line -> logged.add(new SimpleFormatter().formatMessage(line)));
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+        var holdfast =
+            Holdfast.at("http://127.0.0.1:" + node.getLocalPort()).onlyTheseNodes().build()) {
+      node.setSoTimeout(50_000);
+      holdfast.watch("/things/a?token=secret", _ -> {});
+
+      try (Socket watch = node.accept()) {
+        upgrade(watch, watch.getOutputStream());
+        watch
+            .getOutputStream()
+            .write(new byte[] {(byte) 0x88, 5, 1011 >> 8, (byte) 1011, 'B', 'i', 'g'});
+
+        assertThat(logged.take()).contains("/things/a").endsWith("Big").doesNotContain("secret");
+      }
+    } finally {
+      log.setFilter(null);
     }
   }
 

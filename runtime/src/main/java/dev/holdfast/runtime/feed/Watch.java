@@ -101,6 +101,11 @@ public final class Watch implements AutoCloseable {
     return mirror.hasEnded();
   }
 
+  /** Once it has ended, returns what to tell the watcher, or null if it need only come again. */
+  public @Nullable String failure() {
+    return mirror.failure();
+  }
+
   @Override
   public void close() {
     if (!closed) {

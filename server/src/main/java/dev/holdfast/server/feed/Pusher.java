@@ -255,7 +255,12 @@ final class Pusher implements AutoCloseable {
   /** Lets a watcher go if it has left, its feed has ended or it has stopped reading. */
   private boolean dismisses(Watcher watcher, long now) {
     if (watcher.watch.hasEnded()) {
-      watcher.close(WebSocketCloseStatus.SERVICE_RESTART);
+      String failure = watcher.watch.failure();
+      if (failure == null) {
+        watcher.close(WebSocketCloseStatus.SERVICE_RESTART);
+      } else {
+        watcher.close(WebSocketCloseStatus.INTERNAL_SERVER_ERROR, failure);
+      }
     } else if ((watcher.isBlocked() && hasStalled(watcher, now))
         || (isCrowded(now) && watcher.isPongOverdue(now))) {
       counters.evictions().increment();

@@ -1,5 +1,7 @@
 package dev.holdfast.server.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.runtime.feed.Watch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -237,9 +239,16 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   /** Says why, if there is room to, and closes without waiting for the other end. */
   @Override
   public void close(WebSocketCloseStatus status) {
+    close(status, "");
+  }
+
+  /** A closing frame has room for a {@code reason} of 123 bytes. */
+  void close(WebSocketCloseStatus status, String reason) {
     if (!isBlocked()) {
-      byte[] code = {(byte) (status.code() >> 8), (byte) status.code()};
-      channel.writeAndFlush(Frames.frame(Frames.CLOSE, code));
+      byte[] text = reason.getBytes(UTF_8);
+      var payload =
+          ByteBuffer.allocate(Short.BYTES + text.length).putShort((short) status.code()).put(text);
+      channel.writeAndFlush(Frames.frame(Frames.CLOSE, payload.array()));
     }
     channel.close();
   }

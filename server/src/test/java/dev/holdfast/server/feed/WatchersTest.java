@@ -74,6 +74,7 @@ class WatchersTest {
   private final Loop loop = new Loop("node");
   private ObjectFeed<String, String> sign;
   private String shown = "";
+  private int viewBytesMax = 256 << 20;
   private final SocketBudget allSockets = new SocketBudget(2000);
   private final SocketBudget sockets = allSockets.part(2000);
   private Optional<Doorkeeper> doorkeeper = Optional.empty();
@@ -308,6 +309,18 @@ class WatchersTest {
   }
 
   @Test
+  void aWatcherIsToldThatItsViewIsTooLarge() throws Exception {
+    shown = "\1".repeat(6 << 20);
+    viewBytesMax = 64 << 20;
+    start();
+
+    byte[] sent = new Client(UPGRADE).in.readAllBytes();
+
+    assertThat(sent).startsWith(0x80 | Frames.CLOSE, sent.length - 2, 1011 >> 8, 1011);
+    assertThat(sent).asString(UTF_8).endsWith("bytes, and this node's heap allows 33554432.");
+  }
+
+  @Test
   void aStoppingNodeSaysThatItIsGoingAway() throws Exception {
     start();
     Client watcher = watching();
@@ -449,7 +462,7 @@ class WatchersTest {
             null, // A node's pushes to itself need no network.
             new RealClock(),
             (probe, reply) -> reply.accept(sign.answer(probe, 0)),
-            256 << 20,
+            viewBytesMax,
             1,
             new FeedTimeLimit(() -> {}));
     sign =
