@@ -35,7 +35,7 @@ export interface Listener {
     onMessage(message: string | Uint8Array): void;
     /**
      * The connection is lost, has fallen silent, or could not be made. Another is on its way.
-     * If the path, the credentials or `openSocket` failed, `cause` says how.
+     * If the feed, the path, the credentials or `openSocket` failed, `cause` says how.
      */
     onDisconnect?(cause?: unknown): void;
 }
@@ -94,7 +94,10 @@ export declare class UnreadableAnswer extends Error {
 export declare class Holdfast {
     #private;
     constructor(options?: Options);
-    /** The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. */
+    /**
+     * The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. If that
+     * proves too far off for a `keyTime`, the change ends in `NotRun`. Send it anew, with a new key and time.
+     */
     now(): number;
     get<A>(path: string, options?: CallOptions): Promise<A>;
     post<A>(path: string, body: unknown, options?: CallOptions): Promise<A>;

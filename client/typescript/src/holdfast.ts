@@ -122,6 +122,10 @@ const SILENCE_MILLIS_MAX = 120_000;
 const KEY = /^[!-~]([ -~]{0,254}[!-~])?$/;
 /** A key that a client made has its time in its text, so it keeps its age in a later call, or another process. */
 const DATED_KEY = /^hf-(\d{1,15})-[\da-f]{32}$/;
+/** Nodes refuse a key whose time is further ahead of theirs, or further behind. */
+const KEY_AHEAD_MILLIS_MAX = 5 * 60_000;
+const KEY_AGE_MILLIS_MAX = 50 * 60_000;
+const GUESSES_MAX = 1_000;
 const DECIMAL = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$/;
 /** A double keeps every number that has fewer digits, and a shorter exponent. */
 const MAY_BE_ROUNDED = /[\d.]{16}|\d[eE][-+]?\d{3}/;
@@ -142,7 +146,9 @@ export class Holdfast {
   /** Those that gave no answer at all when they were last tried, however long ago. */
   readonly #silent = new Set<string>();
   /** How far the cluster's clock was ahead of this machine's, at the last answer. */
-  #offsetMillis = 0;
+  #offsetMillis: number | undefined;
+  /** The latest times that `now` gave before any answer, and with which nothing has been sent. */
+  readonly #guesses = new Set<number>();
   #cluster: string | undefined;
   /** All watches share one greeting. */
   #isLearning = false;
@@ -155,9 +161,16 @@ export class Holdfast {
     this.#node = this.#nodes[Math.floor(Math.random() * this.#nodes.length)];
   }
 
-  /** The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. */
+  /**
+   * The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. If that
+   * proves too far off for a `keyTime`, the change ends in `NotRun`. Send it anew, with a new key and time.
+   */
   now(): number {
-    return Date.now() + this.#offsetMillis;
+    const time = Date.now();
+    if (this.#offsetMillis !== undefined) return time + this.#offsetMillis;
+    const [oldest] = this.#guesses.add(time);
+    if (this.#guesses.size > GUESSES_MAX) this.#guesses.delete(oldest);
+    return time;
   }
 
   get<A>(path: string, options?: CallOptions): Promise<A> {
@@ -203,7 +216,7 @@ export class Holdfast {
       let node = this.#nodeAfter(failures);
       const sentBefore = sent;
       let restMillis = 0;
-      let outcome: Refused | UnreadableAnswer | undefined;
+      let outcome: Refused | UnreadableAnswer | NotRun | undefined;
       try {
         const headers = new Headers(await unless(over, this.#options.credentials?.()));
         do {
@@ -215,8 +228,12 @@ export class Holdfast {
         }
         if (!hasTime()) break;
         if (writes) {
+          if (!sent && keyTime !== undefined && this.#isWrongGuess(keyTime)) {
+            throw (outcome = new NotRun(`${method} ${path} was not run: its keyTime came from a wrong clock. now() has been corrected.`));
+          }
           key ??= `hf-${this.now()}-${newKey()}`;
           keyTime ??= Math.min(this.now(), Number(DATED_KEY.exec(key)?.[1] ?? Infinity));
+          this.#guesses.delete(keyTime);
           headers.set("Content-Type", "application/json");
           headers.set("Idempotency-Key", key);
           headers.set("Holdfast-Key-Time", String(keyTime));
@@ -275,6 +292,15 @@ export class Holdfast {
       throw new OutcomeUnknown(`${method} ${path} may or may not take effect${why}`, key, { cause });
     }
     throw new NotRun(`${method} ${path} was not run${why}`, { cause });
+  }
+
+  /**
+   * No node can have run a change with such a time. It is not dated again, since the caller has stored the wrong
+   * time, with which a late repeat would pass for a young one.
+   */
+  #isWrongGuess(keyTime: number): boolean {
+    const offset = this.#offsetMillis ?? 0;
+    return this.#guesses.has(keyTime) && (offset > KEY_AGE_MILLIS_MAX || keyTime - (Date.now() + offset) > KEY_AHEAD_MILLIS_MAX);
   }
 
   /**

@@ -488,6 +488,7 @@ class Doorstep {
     const keyTime = this.isBehindAStrippingProxy ? null : headers.get("Holdfast-Key-Time");
     if ((headers.get("Holdfast-Cluster") ?? this.cluster) !== this.cluster) return answer(503, "wrong_cluster");
     if ((keyTime ?? this.time) < this.time - 50 * 60_000) return answer(412, "key_expired");
+    if (keyTime > this.time + 5 * 60_000) return answer(412, "clock_ahead");
     if (url.pathname === GREETING) return answer(404, "no_route");
     this.ran.push(headers.get("Idempotency-Key"));
     return answer(200, "done", SUCCESS);
@@ -504,6 +505,33 @@ test("the first change of a client whose clock is hours slow runs", async () => 
 
   assert.deepEqual(await door.client().post("/a", {}), { code: "done" });
 });
+
+for (const hours of [1, -1]) {
+  test(`a change that was dated before any answer, ${hours} hour off, is not run and can be sent anew`, async () => {
+    const door = new Doorstep();
+    door.time -= hours * 3_600_000;
+    const holdfast = door.client();
+    const keyTime = holdfast.now();
+
+    await assert.rejects(holdfast.post("/a", {}, { key: "first", keyTime }), NotRun);
+    await holdfast.post("/a", {}, { key: "anew", keyTime: holdfast.now() });
+    // Another client cannot know where the time came from.
+    await assert.rejects(door.client().post("/a", {}, { key: "first", keyTime }), OutcomeUnknown);
+
+    assert.deepEqual(door.ran, ["anew"]);
+  });
+
+  test(`a repeat of a change that ran is never NotRun, though a node's clock is then ${hours} hour off`, async () => {
+    const door = new Doorstep();
+    const holdfast = door.client();
+    const dated = { key: "k", keyTime: holdfast.now() };
+    await holdfast.post("/a", {}, dated);
+    door.time += hours * 3_600_000;
+    await holdfast.get("/a");
+
+    await assert.rejects(holdfast.post("/a", {}, dated), OutcomeUnknown);
+  });
+}
 
 test("a key that a client made keeps its age in another client", async () => {
   const door = new Doorstep();
