@@ -3,10 +3,12 @@ package dev.holdfast.cli.operate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.runtime.app.OwnJson;
+import dev.holdfast.runtime.inspect.OpenWork;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +30,7 @@ final class StateOptions {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "Only this cell or map.",
+      description = "Only this cell or map, or a kind of work, such as #timers.",
       showDefaultValue = Visibility.NEVER)
   String name = "";
 
@@ -39,7 +41,10 @@ final class StateOptions {
       showDefaultValue = Visibility.NEVER)
   @Nullable String after;
 
-  @Option(names = "--limit", paramLabel = "N", description = "Entries of each map, up to 1000.")
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Entries of each map or kind, up to 1000.")
   int limit = 20;
 
   void show(ObjectAddress object, AdminPort admin, Report report)
@@ -63,17 +68,12 @@ final class StateOptions {
           lines.add("map " + map);
           page.path("entries")
               .forEach(it -> lines.add("  " + it.path("key") + "  " + it.path("value")));
-          if (page.hasNonNull("next")) {
-            lines.add(
-                "  and more: --name "
-                    + map
-                    + " --after="
-                    + argumentFor(page.path("next").asString()));
-          }
+          addHint(map, page, lines);
         });
     for (JsonNode work : view.path("work")) {
       lines.add(work.path("kind").asString() + " (" + work.path("count") + ")");
       work.path("items").forEach(item -> lines.add("  " + lineOf(item)));
+      addHint(Shell.word(OpenWork.MARK + work.path("kind").asString()), work, lines);
     }
     if (lines.isEmpty()) {
       lines.add(
@@ -83,6 +83,13 @@ final class StateOptions {
     }
     // Stored text comes from outside, and must not be able to command a terminal.
     return lines.stream().map(it -> escape(CONTROL, it)).collect(Collectors.joining("\n"));
+  }
+
+  private static void addHint(String name, JsonNode page, List<String> lines) {
+    if (page.hasNonNull("next")) {
+      lines.add(
+          "  and more: --name " + name + " --after=" + argumentFor(page.path("next").asString()));
+    }
   }
 
   private static String lineOf(JsonNode item) {

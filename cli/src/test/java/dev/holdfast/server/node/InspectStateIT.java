@@ -16,11 +16,13 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code inspect --state} on objects that are busy, or hold what their users chose. */
@@ -44,9 +48,11 @@ class InspectStateIT {
     @Override
     public void define(Definition app) {
       app.destination(
-          Destination.at("bank", URI.create("http://127.0.0.1:" + silentBank.getLocalPort())));
+          Destination.at("bank", URI.create("http://127.0.0.1:" + silentBank.getLocalPort()))
+              .withTimeout(Duration.ofHours(1)));
       app.type("shelf", Shelf::new)
           .post("/shelves/{id}/count", (shelf, _) -> shelf.count())
+          .post("/shelves/{id}/calls", (shelf, _) -> shelf.makeLargeCalls())
           .post("/shelves/{id}/keys", (shelf, _) -> shelf.storeOddKeys())
           .post("/shelves/{id}/values", (shelf, _) -> shelf.storeOddValues());
     }
@@ -70,6 +76,13 @@ class InspectStateIT {
 
     Reply count() {
       maps.forEach(map -> map.put("n", map.get("n").orElse(0L) + 1));
+      return Reply.noContent();
+    }
+
+    Reply makeLargeCalls() {
+      for (int i = 0; i < 5; i++) {
+        calls.post("/" + i, new Odd(BigDecimal.ONE, Map.of("", "x".repeat(400_000))));
+      }
       return Reply.noContent();
     }
 
@@ -138,6 +151,40 @@ class InspectStateIT {
     }
 
     assertThat(seen).isEqualTo(KEYS);
+  }
+
+  /** The larger limit meets the bound on a page's bytes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void followingEachHintShowsEachCallOnce(int limit) {
+    post("/shelves/" + limit + "/calls");
+    String object = "shelf/" + limit;
+    var hints = Pattern.compile("and more: --name '(.*)' (--after=.*)");
+    String page = cluster.output("inspect", object, "--state", "--limit=" + limit);
+    var all = new StringBuilder(page);
+
+    for (Matcher hint = hints.matcher(page); hint.find(); hint = hints.matcher(page)) {
+      page =
+          cluster.output(
+              "inspect",
+              object,
+              "--state",
+              "--limit=" + limit,
+              "--name",
+              hint.group(1),
+              hint.group(2));
+      all.append(page);
+    }
+
+    assertThat(
+            Pattern.compile("/\\d under the key \\S+")
+                .matcher(all)
+                .results()
+                .map(MatchResult::group)
+                .toList())
+        .doesNotHaveDuplicates()
+        .map(call -> call.substring(0, 2))
+        .containsOnly("/0", "/1", "/2", "/3", "/4");
   }
 
   @Test

@@ -11,23 +11,13 @@ import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.OpenItem;
 import dev.holdfast.runtime.queue.Schedule;
 import java.time.Instant;
-import java.util.List;
-import java.util.stream.Stream;
 
-/** Lists an object's calls of one kind for an operator. */
+/** Describes an object's calls of one kind for an operator. */
 public final class OpenCalls {
   private OpenCalls() {}
 
-  /** Returns those that have failed and then the others, each oldest first. */
-  public static List<OpenItem> of(Lane lane, int limit) {
-    return Stream.of(Lane.Table.ASIDE, Lane.Table.READY)
-        .flatMap(table -> lane.table(table).scan(Index.START, limit).stream())
-        .limit(limit)
-        .map(row -> describe(lane, row))
-        .toList();
-  }
-
-  private static OpenItem describe(Lane lane, Index.Row row) {
+  /** Takes a row of {@link Lane.Table#ASIDE} or {@link Lane.Table#READY}. */
+  public static OpenItem describe(Lane lane, Index.Row row) {
     StoredCall call = StoredCall.decode(row.value());
     Schedule.Entry retry = new Schedule(lane).find(row.key());
     var id =

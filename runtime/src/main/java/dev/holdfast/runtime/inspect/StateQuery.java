@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * An operator's question about one object. Its owner only {@linkplain #read reads} the rows, and
  * the node that was asked decodes them.
  *
- * @param name of the one cell or map to show, or empty for all
+ * @param name of the one cell, map or {@linkplain OpenWork#MARK kind of work} to show, or empty for
+ *     all
  * @param after the key of that map after which its page begins
  * @param limit how many entries to show of each map
  */
@@ -35,7 +36,9 @@ public record StateQuery(ObjectAddress object, String name, @Nullable String aft
     if (after != null && name.isEmpty()) {
       throw new IllegalArgumentException("Name the map whose next page you want.");
     }
-    if (after != null) {
+    if (after != null && name.startsWith(OpenWork.MARK)) {
+      var _ = OpenWork.Place.parse(after);
+    } else if (after != null) {
       var _ = Layout.MAPS.text(after); // Refuses a key that is too long.
     }
   }
@@ -72,11 +75,11 @@ public record StateQuery(ObjectAddress object, String name, @Nullable String aft
       for (Key map = nextMap(store, Layout.MAPS); map != null; map = nextMap(store, map.end())) {
         copy(store, map, map.end(), limit + 1, rows);
       }
-    } else {
+    } else if (!name.startsWith(OpenWork.MARK)) {
       copy(store, Layout.CELLS.name(name), Layout.CELLS.name(name).end(), 1, rows);
       copy(store, startOfPage(store), Layout.MAPS.name(name).end(), limit + 1, rows);
     }
-    List<OpenWork> work = name.isEmpty() ? OpenWork.of(object, store, limit) : List.of();
+    List<OpenWork> work = OpenWork.of(this, store);
     return new Encoder()
         .bytes(Json.write(work))
         .bytes(schemasIn(store))

@@ -9,29 +9,19 @@ import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.OpenItem;
-import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists, for an operator, the messages that an object has sent and their receivers have not
+ * Describes, for an operator, the messages that an object has sent and their receivers have not
  * accepted.
  */
 public final class OpenMessages {
   private OpenMessages() {}
 
-  /** Returns those that wait for another attempt, and then the others. */
-  public static List<OpenItem> of(ObjectAddress sender, Lane lane, int limit) {
-    return Stream.of(Lane.Table.ASIDE, Lane.Table.READY)
-        .flatMap(table ->
-            lane.table(table).scan(Index.START, limit).stream()
-                .map(row -> describe(Outgoing.decode(sender, ItemNumber.NONE, row.value()), table)))
-        .limit(limit)
-        .toList();
-  }
-
-  private static OpenItem describe(Envelope message, Lane.Table table) {
+  /** Takes a row of {@link Lane.Table#ASIDE} or {@link Lane.Table#READY}. */
+  public static OpenItem describe(ObjectAddress sender, Lane.Table table, Index.Row row) {
+    Envelope message = Outgoing.decode(sender, ItemNumber.NONE, row.value());
     return new OpenItem(
         message.receiver().toString(),
         table == Lane.Table.ASIDE ? "waits for its receiver" : "open",

@@ -5,22 +5,18 @@ import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.OpenItem;
 import dev.holdfast.runtime.queue.Schedule;
 import java.time.Instant;
-import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Lists an object's timers for an operator. */
+/** Describes an object's timers for an operator. */
 public final class OpenTimers {
   private OpenTimers() {}
 
-  /** Returns the first by name. */
-  public static List<OpenItem> of(Lane lane, int limit) {
-    return lane.table(Lane.Table.ENTRIES).scan(Index.START, limit).stream()
-        .flatMap(row -> Stream.ofNullable(new Schedule(lane).find(row.key())))
-        .map(OpenTimers::describe)
-        .toList();
-  }
-
-  private static OpenItem describe(Schedule.Entry entry) {
+  /** Takes a row of {@link Lane.Table#ENTRIES}, and returns null if it has no timer. */
+  public static @Nullable OpenItem describe(Lane lane, Index.Row row) {
+    Schedule.Entry entry = new Schedule(lane).find(row.key());
+    if (entry == null) {
+      return null;
+    }
     String state =
         switch (entry.state()) {
           case WAITING -> "set";
