@@ -8,6 +8,7 @@ import dev.holdfast.api.Rehearsal;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.runtime.state.FormerNames;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -209,6 +210,17 @@ public final class Blueprint {
   /** Returns the outside services that the application calls, by name. */
   public List<Destination> destinations() {
     return List.copyOf(destinations.values());
+  }
+
+  /**
+   * Returns a destination's URL in the newest load, if that is at the same server, or else its own.
+   */
+  public URI newestUrlOf(Destination first) {
+    URI url = newest().destinations.getOrDefault(first.name(), first).url();
+    return url.getScheme().equals(first.url().getScheme())
+            && url.getRawAuthority().equals(first.url().getRawAuthority())
+        ? url
+        : first.url();
   }
 
   /** Runs the constructor of a type. */

@@ -3,16 +3,19 @@ package dev.holdfast.server.call;
 import dev.holdfast.replication.wire.Wtf8;
 import java.net.URI;
 import java.util.HexFormat;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * A destination's URL, taken apart once.
  *
  * @param host a name or an address, without the brackets of IPv6
  * @param authority what the {@code Host} header says
- * @param basePath empty, or a path that does not end in a slash
+ * @param basePath gives the newest: empty, or a path that does not end in a slash
  */
-record Endpoint(Scheme scheme, String host, int port, String authority, String basePath) {
+record Endpoint(Scheme scheme, String host, int port, String authority, Supplier<String> basePath) {
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
+  private static final Pattern LAST_SLASHES = Pattern.compile("/+$");
 
   enum Scheme {
     HTTP,
@@ -23,6 +26,12 @@ record Endpoint(Scheme scheme, String host, int port, String authority, String b
   }
 
   static Endpoint of(URI url) {
+    return following(() -> url);
+  }
+
+  /** Only the path of {@code newest} may change. */
+  static Endpoint following(Supplier<URI> newest) {
+    URI url = newest.get();
     Scheme scheme =
         switch (url.getScheme()) {
           case "https" -> Scheme.HTTPS;
@@ -35,12 +44,16 @@ record Endpoint(Scheme scheme, String host, int port, String authority, String b
         url.getHost().replaceAll("^\\[|]$", ""),
         hasPort ? url.getPort() : (scheme == Scheme.HTTPS ? 443 : 80),
         hasPort ? url.getHost() + ":" + url.getPort() : url.getHost(),
-        url.getRawPath().replaceAll("/+$", ""));
+        () -> withoutLastSlashes(newest.get().getRawPath()));
+  }
+
+  private static String withoutLastSlashes(String path) {
+    return path.endsWith("/") ? LAST_SLASHES.matcher(path).replaceFirst("") : path;
   }
 
   /** The request's target. A path may be built from user input, and must not break the request. */
   String target(String path) {
-    return escape(basePath + path, '#');
+    return escape(basePath.get() + path, '#');
   }
 
   /** {@code text} as a header's value. Different texts stay different. */

@@ -311,7 +311,10 @@ final class Assembly {
         workers,
         new SystemClock(),
         random,
-        keep(new HttpCalls(sockets).preparedFor(blueprint.destinations())),
+        keep(
+            new HttpCalls(sockets)
+                .preparedFor(blueprint.destinations())
+                .withUrls(blueprint::newestUrlOf)),
         metrics,
         new FeedTimeLimit(blueprint::newest),
         workers::areSpinning,

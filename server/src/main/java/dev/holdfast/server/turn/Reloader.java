@@ -1,7 +1,6 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.api.Application;
-import dev.holdfast.api.Destination;
 import dev.holdfast.host.thread.Errands;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
@@ -10,7 +9,6 @@ import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.runtime.guard.Guard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -226,8 +224,9 @@ public final class Reloader implements AutoCloseable {
       if (!outlineOf(blueprint).equals(outlineOf(first))) {
         throw new IllegalStateException("define() must declare the same each time");
       }
-      if (!settings.equals(newest.settings) && !urlsOf(blueprint).equals(urlsOf(first))) {
-        throw new IllegalStateException("a destination's URL changes only with a restart");
+      if (!settings.equals(newest.settings) && !serversOf(blueprint).equals(serversOf(first))) {
+        throw new IllegalStateException(
+            "a destination's name, scheme, host or port changes only with a restart");
       }
       return new Load(loader, application, blueprint, settings);
     } catch (RuntimeException | Error failure) {
@@ -245,8 +244,8 @@ public final class Reloader implements AutoCloseable {
         load.doorkeeper().isPresent());
   }
 
-  private static List<URI> urlsOf(Blueprint load) {
-    return load.destinations().stream().map(Destination::url).toList();
+  private static List<String> serversOf(Blueprint load) {
+    return load.destinations().stream().map(it -> it.name() + " " + it.url().resolve("/")).toList();
   }
 
   private void replaceWith(Load fresh) {

@@ -28,7 +28,7 @@ final class Caller implements AutoCloseable {
 
   private final ExecutorService loop = Executors.newSingleThreadExecutor();
   private final AtomicInteger reportedTwice = new AtomicInteger();
-  private final HttpCalls calls;
+  final HttpCalls calls;
 
   Caller() {
     this(1, 10_000, LOOPBACK, new OutsideTls(null));

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -46,6 +47,22 @@ class HttpCallsTest {
       assertThat(caller.call(provider.destination(), "/busy")).isEqualTo("503 later");
       assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
 
+      assertThat(provider.accepted).hasValue(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOpenConnectionTakesItsDestinationsNewestPath(Wire wire) throws Exception {
+    try (var provider = new Provider(wire, certificate);
+        var caller = caller()) {
+      var url = new AtomicReference<>(provider.destination().url().resolve("/old/"));
+      var _ = caller.calls.withUrls(_ -> url.get());
+      assertThat(caller.call(provider.destination(), "/charges")).contains(" /old/charges ");
+
+      url.set(provider.destination().url());
+
+      assertThat(caller.call(provider.destination(), "/charges")).isEqualTo(ECHO);
       assertThat(provider.accepted).hasValue(1);
     }
   }

@@ -6,11 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
+import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Doorkeeper;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.turn.HelperThread.Outcome;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URL;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +69,20 @@ class ReloaderTest {
     reloader.changeSettings(Map.of("key", "new", "refused", "typo"));
 
     await().atMost(Duration.ofSeconds(30)).until(() -> running.build() == rotated);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"https://hooks.example/new, /new", "https://other.example/new, /old"})
+  void aSecretMayChangeADestinationsPathButNotItsServer(String url, String path) {
+    Blueprint running = reloader.blueprint();
+    long before = running.build();
+
+    reloader.changeSettings(Map.of("key", "new", "hook", url));
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> running.build() != before);
+    assertThat(running.newestUrlOf(running.destinations().getFirst()))
+        .hasToString("https://hooks.example" + path)
+        .isEqualTo(running.newest().destinations().getFirst().url());
   }
 
   static String[] waysToRefill() {
@@ -234,6 +251,9 @@ class ReloaderTest {
       mayLoad.join();
       newestCode = code;
       assertThat(app.setting("refused")).isEmpty();
+      app.destination(
+          Destination.at(
+              "hook", URI.create(app.setting("hook").orElse("https://hooks.example/old"))));
       code.accept("unlocked");
       code.accept("static");
       if (number != loadWithoutAuthenticator) {
