@@ -18,10 +18,10 @@ So it was with 36 objects and heaps of 512 MB, and with 40 whose timers did the 
 
 **The fix caused a bug,** which is mended: [a request's copies outran the disk's reserve](retired-copies-outran-the-reserve.md).
 
-**Still open,** each with a test in `RollbackTest` that is expected to fail.
+A timer's copies could also [fill a short disk](timers-filled-a-short-disk.md), which is mended too.
 
-- Mended since: a timer's copies could [fill a short disk](timers-filled-a-short-disk.md).
-- A copy counts towards the turn's own 4 MiB if that same turn has cleared its place in `name#retired` before. The turn then gets 500 and changes nothing (`aTurnMayClearTheOldCopyAndThenOverwriteALargeValue`).
+**A turn that had cleared the copy's place** in `name#retired` got 500, since that copy could not be saved without the turn. It is now saved at the next place that was free all along, where the next attempt finds it (`aTurnMayClearTheOldCopyAndThenOverwriteALargeValue`).
+Always using that place would be simpler, but would move small copies away from where programs look. A turn that clears that place too, after its write, still gets 500, since the copy would be lost (`aCopyIsNotSavedWhereItsTurnWouldThenClearIt`).
 
 **Cost.** No format changes. The handler and the constructor run once more for each entry of copies, and read again what they had read, so the work grows with the square of what one turn removes.
 A turn that fails in the end can leave a copy of a value that is still live. Two old values of one place that are equal byte for byte are kept once.

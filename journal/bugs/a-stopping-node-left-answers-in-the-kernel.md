@@ -15,4 +15,8 @@
 **What is open.** [A script](../../faults/outside/open/a-slow-reader-loses-its-answer.py) shows that loss, and is expected to fail. A reader of 5 kB a second got 27 kB of 106, and never the 201 of its saved hold. A quick one got all.
 A longer wait would only move the line, and an endless one would let any client keep a node from stopping.
 
+**What was tried.** The kernel goes on delivering for a process that has exited, until the client's next byte draws a reset. So we attached a socket filter that cuts each incoming packet to its header, which keeps the acknowledgements and drops the bytes.
+On bare sockets, a slow reader that spoke after the close then got all of 100,000 bytes, against 4,096 without it. But that was as root. For an ordinary user Linux 7.3 refuses a filter on a TCP socket, and a node should not need privileges, so we did not build it in.
+The script still shows the loss now that pipelined changes run one at a time.
+
 **A tester's attack, at 32e6737.** The tester reran the first case, whose slow reader now got both answers and a clean end, and none of the pipelining connections in its six stops was reset; the tester did not try TLS or a node without epoll.

@@ -18,6 +18,9 @@ Its own keys have their time in their text. An answer that may be cached has no 
 **Cost.** One round trip for each address, which a browser's console shows as a 412. After a restore a page must be reloaded, as a Java client must be built anew.
 Nodes of 0.1.0 do not name their cluster in a greeting, and a proxy that does not pass its path on leaves the client knowing nothing.
 
-**Still open.** A caller's own `keyTime` that is ahead still ends in `OutcomeUnknown`. Dating it again would let a late repeat, which brings the same time, run twice. [Nodes' own clocks](one-slow-clock-ran-a-repeat-twice.md) were dealt with later.
+**A caller's own `keyTime`,** taken from the TypeScript client's `now()` before any answer, still ended in `OutcomeUnknown` if the clock was far off.
+The client now remembers such guesses. It sends nothing under one that the greeting shows every node would refuse, and says `NotRun`, so the caller sends it anew with a right time.
+Dating it again would let a late repeat, which brings the stored time, run twice. Saying `NotRun` for any time that is ahead would be false at a node with a slow clock. So a client that did not make the guess, as after a reload, still says `OutcomeUnknown`.
+[Nodes' own clocks](one-slow-clock-ran-a-repeat-twice.md) were dealt with later.
 
 **Tests.** `GreetingsTest`, the tests with `Doorstep` in `holdfast.test.js`, and `GatewayTest.aClientsKeyExpiresThoughAProxyHasStrippedItsTime`.

@@ -1,11 +1,14 @@
 # Some valid JSON could not be read
 
-**Two cases are fixed, and one has no fix.** Each ended in an error, so nothing was lost or misread. A test of the fixes to JSON found them.
+**Fixed, but for two kinds of key.** Each ended in an error, so nothing was lost or misread. Two independent tests of the fixes to JSON found them.
 
 | what | cause | fix |
 |---|---|---|
-| An author's deserializer calls `parser.readValueAsTree()`. | A node's parsers belong to no mapper, so that they keep no stranger's field names. | `BoundedNumbers` reads the tree, within its bounds. The parser's `readValueAs` still fails: use the context's `readValue`. |
+| An author's deserializer calls its parser's `readValueAsTree` or `readValueAs`. | A node's parsers belong to no mapper, so that they keep no stranger's field names. | `BoundedNumbers` does it, within its bounds, and reads a value with the reader that is under way. |
 | The Java client reads a number with the shape `STRING`, or a boolean with the shape `NUMBER`. | It forbids coercion. | `ShapedScalars` reads just those shapes. Allowing coercion would let any value be taken for another. |
-| The Java client reads a map whose keys are records, lists or optionals. | A node writes such keys by `toString()`. | None, since that text can stand for several values. Use a list of records. |
+| The Java client reads a `@JsonValue` number as text. Either end reads one whose shape is on the wrapper's own component. | Only the node knew wrappers, and it looked only at the enclosing property. | Both look at both. |
+| Either end reads an enum with the shape `NUMBER`. | Numbers are refused for enums. | `WrittenForms` reads the ordinal where that shape is named. |
+| The Java client reads a map whose keys are lists, optionals, or records that are more than [one text](three-values-changed-in-json.md). | A node writes such keys by `toString()`. | None, since that text can stand for several values. Use a list of records. |
+| Either end reads a key with half a surrogate pair. | Jackson refuses that escape in a name. | None. `OwnJson` gets round it by rewriting the whole text for a parser of characters, which we did not do to every body and answer. |
 
-**Tests.** `OwnJsonTest.anAuthorsDeserializerReadsATreeFromItsParser` and `AnswersTest.aNumberThatItsAuthorHasWrittenAsTextIsRead`.
+**Tests.** `OwnJsonTest`, `AnswersTest.aNumberThatItsAuthorHasWrittenAsTextIsRead` and `WrittenFormsTest`, whose `anyKeyThatANodeWritesIsRead` is expected to fail.

@@ -19,7 +19,7 @@ import java.lang.annotation.Target;
  * its object is deleted. Messages get no copies.
  *
  * <p>If a turn's copies exceed its 4 MiB, they are saved first and the turn runs again, so a copy
- * can exist while its value is live. Clear a large copy in a turn that does not overwrite its
+ * can exist while its value is live. Such a turn must clear old copies before it overwrites their
  * value.
  *
  * <p>A jar that has not retired the component, whether it still has it or never had it, cannot use
