@@ -9,6 +9,10 @@
 **Why it is open.** The limit now follows the heap, and is 64 MiB for the default one, which covers the tester's view (`FeedsTest.aViewWhoseJsonIsLargeIsSentByANodeThatHasRoomForIt`). But a message is made whole in memory, and JSON can be any number of times as large as what is stored, so no limit would cover every view.
 Split such a view, or encode it yourself.
 
+**Watchers are now told why.** A feed that fails on a relay closes them with 1011 and a reason, which for this limit has both sizes. They used to get 1012, as for a restart.
+The Java client logs the reason, and the TypeScript client gives it to `onDisconnect`. Both still come back, since the view may shrink, and another node may have a larger heap. Sending a view in fragments was not tried.
+See `WatchersTest.aWatcherIsToldThatItsViewIsTooLarge`, `HoldfastTest.aWatchLogsWhyANodeClosedIt` and `holdfast.test.js`.
+
 **Test.** `FeedsTest.aViewWithinItsLimitIsSentHoweverLargeItsJson` is expected to fail.
 
 **A tester's attack, at aca0e3f2.** The moved test was read, not run. It gained a control and stayed an expected failure, but covered the feeds alone and no longer a whole test cluster.
