@@ -4,7 +4,7 @@
 
 **Found by** a review of [how nodes judge a key's age](../a-keys-age.md). Each went by its own clock, so a slow one admitted a repeat whose key had been forgotten. It also ended honest changes in `OutcomeUnknown`.
 
-**Fix.** Once a second, `ClockPoll` asks up to four linked peers for their time. Keys are judged, and `Holdfast-Time` is given, by the median. Timers still go by their owner's own clock.
+**Fix.** Once a second, `ClockPoll` asks four linked peers in turn for their time, and all of them while any disagrees. Keys are judged, and `Holdfast-Time` is given, by the median. Timers still go by their owner's own clock.
 
 | rejected, by reasoning | why |
 |---|---|
@@ -12,9 +12,11 @@
 | Go by the latest of all clocks, and never back. | One fast clock then spoils them all, until the whole cluster is stopped at once. |
 | Go by the coordinator's clock. | One wrong clock there reaches every node. |
 
-**Cost.** Up to eight small frames a second for each node, which wait for other packets, and keep up to four links open. They are in link version 11.
+**An independent test broke the first version twice.** Every node asked the same first four, so three wrong clocks of seven misled them all. And a second with no readings, as after a pause, ended the correction. It is now kept, so a clock that is put right is miscorrected for a second longer.
 
-**Still open.** A repeat can run twice if most clocks go back by over five minutes, or in the two seconds after a node starts with a slow clock or has it set back. A node with no key on record cannot tell a new key from a forgotten one but by some clock.
+**Cost.** Eight small frames a second for each node, which wait for other packets, and two for each link while a clock is wrong. They can keep an idle link from closing. They are in link version 11.
+
+**Still open.** A repeat can run twice if most clocks go back by over five minutes, or in the few seconds after a node starts with a slow clock or has it set back. A node with no key on record cannot tell a new key from a forgotten one but by some clock.
 
 **Tests.** `ClockPollTest`, in which `aMajorityOfClocksThatGoBackIsNoticedToo` is expected to fail.
 On three real nodes, one of them 30 minutes slow, 965d927b admitted a key of 65 minutes there and refused a new one. With the fix all three did the opposite.

@@ -5,19 +5,22 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Finds how far this node's wall clock is from the median of itself and a few peers, so that nodes
+ * Finds how far this node's wall clock is from the median of itself and its peers, so that nodes
  * agree on a key's age though a minority of their clocks are wrong. For the loop only.
  */
 final class ClockPoll {
   static final byte PROTOCOL = (byte) 247;
   private static final int LINK_VERSION = 11;
-  private static final int PEERS_MAX = 4;
+
+  /** So many are asked in turn while all agree. Only a poll of all linked peers corrects. */
+  private static final int SAMPLE = 4;
 
   /** A reading that took longer may have sat out a pause, or a step of this node's clock. */
   private static final long ROUND_TRIP_MILLIS_MAX = 5_000;
@@ -27,6 +30,8 @@ final class ClockPoll {
   private final Map<NodeId, Long> peersMillisAhead = new HashMap<>();
   private long askedAtMillis;
   private long correctionMillis;
+  private long questions;
+  private boolean hasAskedAll;
 
   ClockPoll(Network network, LongSupplier wallMillis) {
     this.network = network;
@@ -39,23 +44,29 @@ final class ClockPoll {
     if (Math.abs(nowMillis - askedAtMillis) > ROUND_TRIP_MILLIS_MAX) {
       peersMillisAhead.clear();
     }
-    long[] clocks =
-        LongStream.concat(LongStream.of(0), peersMillisAhead.values().stream().mapToLong(it -> it))
-            .map(ahead -> Math.abs(ahead) <= ROUND_TRIP_MILLIS_MAX ? 0 : ahead)
-            .sorted()
-            .toArray();
-    // An even number of clocks has two medians, and the last poll chooses between them.
-    correctionMillis =
-        Math.clamp(correctionMillis, clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
+    boolean allAgree = peersMillisAhead.values().stream().allMatch(ahead -> ahead == 0);
+    if (hasAskedAll && !peersMillisAhead.isEmpty()) {
+      correctionMillis = median();
+    }
 
     peersMillisAhead.clear();
     askedAtMillis = nowMillis;
+    List<NodeId> linked = peers.filter(peer -> network.speaks(peer, LINK_VERSION)).toList();
+    hasAskedAll = !allAgree || correctionMillis != 0 || linked.size() <= SAMPLE;
     byte[] question = new Encoder().tag(PROTOCOL).number(nowMillis).toBytes();
-    peers
-        .filter(peer -> network.speaks(peer, LINK_VERSION))
-        .limit(PEERS_MAX)
-        .forEach(peer -> network.sendLingering(peer, question));
+    for (int left = hasAskedAll ? linked.size() : SAMPLE; left > 0; left--) {
+      network.sendLingering(linked.get(Math.floorMod(questions++, linked.size())), question);
+    }
     return correctionMillis;
+  }
+
+  /** An even number of clocks has two medians, and the last poll chooses between them. */
+  private long median() {
+    long[] clocks =
+        LongStream.concat(LongStream.of(0), peersMillisAhead.values().stream().mapToLong(it -> it))
+            .sorted()
+            .toArray();
+    return Math.clamp(correctionMillis, clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
   }
 
   /** A question has its asker's time, and its answer adds the peer's. */
@@ -67,7 +78,8 @@ final class ClockPoll {
       network.sendLingering(
           from, new Encoder().raw(frame).number(wallMillis.getAsLong()).toBytes());
     } else if (questionMillis == askedAtMillis) {
-      peersMillisAhead.put(from, in.number() - questionMillis);
+      long ahead = in.number() - questionMillis;
+      peersMillisAhead.put(from, Math.abs(ahead) <= ROUND_TRIP_MILLIS_MAX ? 0 : ahead);
     }
   }
 }

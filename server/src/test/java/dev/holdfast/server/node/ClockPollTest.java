@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,28 @@ class ClockPollTest {
   }
 
   @Test
+  void aMinorityIsOutvotedThoughItHasTheFirstNames() {
+    IntStream.range(3, 13).forEach(it -> up.add(new Host("n" + it)));
+    up.subList(0, 6).forEach(it -> it.errorMillis = -HOUR);
+    for (int second = 0; second < 6; second++) {
+      poll(1);
+      assertThat(up.subList(6, 13)).allMatch(Host::isRight);
+    }
+
+    assertThat(up).allMatch(Host::isRight);
+  }
+
+  @Test
+  void aCorrectionOutlastsAPause() {
+    a.errorMillis = -HOUR;
+    poll(2);
+    trueMillis += 6_000;
+    poll(1);
+
+    assertThat(up).allMatch(Host::isRight);
+  }
+
+  @Test
   void twoThatDisagreeKeepWhatTheThirdLastDecided() {
     a.errorMillis = -HOUR;
     poll(2);
@@ -44,7 +67,7 @@ class ClockPollTest {
     assertThat(up).allMatch(Host::isRight);
 
     a.errorMillis = 0;
-    poll(1);
+    poll(2);
     assertThat(up).allMatch(Host::isRight);
   }
 
