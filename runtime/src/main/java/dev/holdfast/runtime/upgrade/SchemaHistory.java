@@ -70,7 +70,10 @@ public final class SchemaHistory {
   public SchemaHistory admit(JarSchema jar) {
     String fingerprint = jar.fingerprint();
     List<Declaration> declared =
-        Stream.concat(jar.declarations().stream(), jar.uses().notes(fingerprint)).toList();
+        Stream.concat(
+                jar.declarations().stream(),
+                jar.uses().notes(declarations, fingerprint, has(fingerprint)))
+            .toList();
     var own = new SchemaHistory(List.of(fingerprint), declared, jar.removals());
     boolean hasRun = has(fingerprint) && !jar.uses().areNewTo(declarations, fingerprint);
     List<String> conflicts = hasRun ? List.of() : jar.conflictsFollowing(declarations);

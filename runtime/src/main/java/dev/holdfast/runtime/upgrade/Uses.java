@@ -47,11 +47,13 @@ final class Uses {
             .formatted(name, use.method, mayNotFollow.method));
   }
 
-  Stream<Declaration> notes(String fingerprint) {
-    return own.isEmpty()
-        ? Stream.empty()
-        : Stream.concat(own.stream(), Stream.of(variantOf(fingerprint)))
-            .map(it -> new Declaration(Kind.NOTE, it, List.of()));
+  /** If a fingerprint has run with unknown uses, none is noted, lest it pass for the only one. */
+  Stream<Declaration> notes(Collection<Declaration> history, String fingerprint, boolean hasRun) {
+    boolean knowsAll = !hasRun || notesIn(history).anyMatch(it -> it.startsWith(fingerprint));
+    Stream<String> variant =
+        knowsAll && !own.isEmpty() ? Stream.of(variantOf(fingerprint)) : Stream.empty();
+    return Stream.concat(own.stream(), variant)
+        .map(it -> new Declaration(Kind.NOTE, it, List.of()));
   }
 
   /** Returns whether the jars that are known to have run with this fingerprint had other uses. */

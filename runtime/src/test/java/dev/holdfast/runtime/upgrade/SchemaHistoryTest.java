@@ -11,6 +11,7 @@ import dev.holdfast.api.Message;
 import dev.holdfast.api.Question;
 import dev.holdfast.api.Retired;
 import dev.holdfast.api.StoredAs;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.rig.Rig;
 import java.net.URI;
@@ -398,6 +399,24 @@ class SchemaHistoryTest {
     assertRefused(
         app -> app.type("shop", self -> self.sockets("it", (_, _) -> {}, _ -> {})),
         "It declares shop/it with sockets, where an earlier jar had timers.");
+  }
+
+  @Test
+  void aJarThatRanBeforeUsesWereNotedCanBeRolledBackTo() {
+    Application plain =
+        calling(self -> self.calls("it", "mail", String.class, Void.class, (_, _) -> {}));
+    JarSchema old = JarSchema.of(Blueprint.of(plain, Map.of()));
+    history =
+        SchemaHistory.decode(
+            new Encoder()
+                .list(List.of(old.fingerprint()), (jar, out) -> out.text(jar))
+                .list(old.declarations(), Declaration::write)
+                .toBytes());
+    start(calling(self -> self.httpCaller("it", "mail", String.class, (_, _) -> {})));
+
+    start(plain);
+
+    assertThat(history.jars()).containsExactly(old.fingerprint());
   }
 
   @Test
