@@ -82,7 +82,7 @@ final class Donor {
     List.copyOf(transfers.keySet()).forEach(this::stop);
   }
 
-  private void stop(NodeId node) {
+  void stop(NodeId node) {
     Transfer transfer = transfers.remove(node);
     if (transfer != null) {
       transfer.sender.stop();

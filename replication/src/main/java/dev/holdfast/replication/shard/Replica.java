@@ -153,6 +153,7 @@ public final class Replica {
   }
 
   public void onNewRun(Peer peer) {
+    donor.stop(peer.node());
     role.onNewRun(peer);
   }
 
