@@ -14,6 +14,7 @@ import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import dev.holdfast.simulator.world.Weather;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +36,16 @@ class SocketStormTest {
     storm.visits.judgeOrder();
     storm.visits.judgeSurvivors();
     storm.visits.judgeCloses(seconds(5));
+  }
+
+  /** The properties {@code hall.from} and {@code hall.seeds} choose a longer sweep. */
+  @Test
+  void soItDoesOnNarrowLinksWithSmallBudgetsAndEveryKindOfFault() throws InterruptedException {
+    long from = Long.getLong("hall.from", 1);
+    long seeds = Long.getLong("hall.seeds", 30);
+    var sweep = new Sweep(HallSimulation::run, from, seeds, new Options(true, null, false), 5);
+
+    assertThat(sweep.run(2, _ -> {}).failures()).isEmpty();
   }
 
   private enum Fault {
