@@ -38,7 +38,8 @@ Offered 150,000 plain holds a second, F granted 122,000 at a p99 of 3 s, with no
   We wrote a rule that sends watchers to other nodes, and dropped it unmeasured, since Larkfield's contract says that they stay. Untried: hand the shard to a node that has sockets.
 - **After a long outage** the show answers only its usual demand, and sends about 1,000 of its backlog a second. Once the sale moved to its next date, that backlog took 4,300 connections, and left the new owner 3,600. Untried: have a backlog give connections up whenever its node is denied one.
 
-The scripts `a-sale-*.py` in [faults/outside/open/slow](../faults/outside/open/slow) stage these.
+The scripts `a-sale-*.py` in [faults/outside/open/slow](../faults/outside/open/slow) stage these. Four were then run once on F. Buyers' p99 ended at 23 s on the short host, and at 7 s a minute after the surge. After the short outage the charges' reached 19 s.
+A minute after the lost majority it was 0.6 s, so that script can pass on a quiet host. In two more sales, a new date with another owner raised it to 2.8 and 1.8 s, for ten seconds or more.
 
 ## Earlier runs of the full sale
 
