@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.turn;
 
+import org.junit.jupiter.api.Assumptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
@@ -63,6 +64,21 @@ class ReloadTest {
 
     assertThat(runs).isEqualTo(3);
     assertThat(rig.diary("x")).containsExactly("first", "second");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aTurnThatOutlastsEachLoadEndsAllTheSame() {
+    rig.turn(
+        "x",
+        _ -> {
+          if (++runs < 100) {
+            rig.reload();
+          }
+        });
+
+    assertThat(runs).as("the known bug is gone").isEqualTo(100);
+    Assumptions.abort("known bug: journal/reloading-after-a-stop.md");
   }
 
   private void reloadInFirstRun() {
