@@ -7,6 +7,7 @@ import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.runtime.guard.Guard;
+import dev.holdfast.server.process.HeapReserve;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -75,7 +76,8 @@ public final class Reloader implements AutoCloseable {
   /** What the first load declared, without its code. */
   private final Blueprint first;
 
-  private final LeakWatch leaks = new LeakWatch();
+  private final LeakWatch leaks =
+      new LeakWatch(StoppableThread::keptBytes, HeapReserve.INSTANCE::shortages);
   private final Thread thread;
   private final Set<ApplicationLoader> lingering = Collections.newSetFromMap(new WeakHashMap<>());
   private volatile Load newest;
@@ -119,6 +121,9 @@ public final class Reloader implements AutoCloseable {
   }
 
   private Load enterNewest() {
+    if (Thread.currentThread() instanceof TurnThread) {
+      leaks.awaitRoom();
+    }
     Load load = newest;
     if (Thread.currentThread() instanceof CheckedThread checked) {
       checked.enter(load.loader);
@@ -136,21 +141,23 @@ public final class Reloader implements AutoCloseable {
           adopt(changed);
         } else if (newest.loader.awaitStop(BETWEEN_LOOKS)) {
           tryToReload("some of its code must be stopped", LINGERING_MAX, newest.settings);
-        } else if (leaks.hasHeapFilled()) {
-          tryToReload(
-              "the heap has filled. Does a static field keep growing?",
-              LINGERING_MAX,
-              newest.settings);
         } else if (Guard.overflows() != overflows && System.nanoTime() - overflowDueNanos >= 0) {
           overflows = Guard.overflows();
           overflowDueNanos = System.nanoTime() + BETWEEN_OVERFLOW_RELOADS.toNanos();
           tryToReload(
               "its code has overflowed a stack", LINGERING_MAX_FOR_OVERFLOW, newest.settings);
+        } else {
+          leaks.review(this::reloadForLeak);
         }
       }
     } catch (InterruptedException _) {
       // The node is stopping.
     }
+  }
+
+  private void reloadForLeak() throws InterruptedException {
+    tryToReload(
+        "the heap has filled. Does a static field keep growing?", LINGERING_MAX, newest.settings);
   }
 
   /** A value that is refused must not keep another secret's stolen value in force. */
