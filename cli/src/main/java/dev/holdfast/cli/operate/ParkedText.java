@@ -28,9 +28,9 @@ final class ParkedText {
   private static String outOfMemory(List<String> nodes) {
     return nodes.isEmpty()
         ? ""
-        : "\nNodes that ran out of heap in the last ten minutes: %s. If no object is quarantined,\n"
+        : "\nNodes that crashed or ran out of heap in the last ten minutes: %s.\n"
                 .formatted(String.join(", ", nodes))
-            + "look for one that keeps ever more in its own fields.\n";
+            + "If no object is quarantined, look for one that keeps ever more in its own fields.\n";
   }
 
   private static String heldUp(Parked all) {

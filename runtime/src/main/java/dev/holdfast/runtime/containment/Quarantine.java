@@ -249,7 +249,7 @@ public final class Quarantine {
 
   private static void logQuarantine(ObjectAddress object, Restriction restriction) {
     LOG.error(
-        "{} is quarantined, because {} owners ran out of heap while they ran its {}",
+        "{} is quarantined, because {} owners crashed or ran out of heap while they ran its {}",
         object,
         restriction.deaths(),
         restriction.event().name());

@@ -12,7 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * An empty file by which a process tells its next run that its heap ran out.
+ * An empty file by which a process tells its next run that its heap ran out. A crash, as in native
+ * code, leaves it too, and from here on counts as the same.
  *
  * <p>No Java code runs between the {@code OutOfMemoryError} and the exit. The JVM does run the
  * shell command in {@code -XX:OnOutOfMemoryError}, and the one in {@code deploy/jvm/node.options}
