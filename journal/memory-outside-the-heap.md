@@ -27,3 +27,17 @@ All three runs had too few cores, so their waits say little. The last one's were
 A node that is restarted by the `command` in `cluster.json` has its caller's environment, and so usually glibc's default. So has one that is started with plain `java`.
 By our reading glibc fixes its limit once it has eight arenas, which a JVM has before `main`, so the process cannot set it.
 Every node therefore trims whenever its anonymous memory has grown by 64 MB (`NativeHeap.keepTrim`, `NativeHeapTest`). That is rare once it has levelled off, unlike a trim every 10 s.
+
+## A sale of 100 minutes
+
+Three nodes and the load shared two cores, at 400 holds a second (a52e3ee6). Every seven minutes one of two nodes was killed or paused for 15 s, and a killed one was restarted by its `command`. The third never was. Its mean anonymous memory, in MB:
+
+| minutes | 0 to 20 | to 40 | to 60 | to 80 | to 100 |
+|---|---|---|---|---|---|
+| | 297 | 415 | 443 | 450 | 465 |
+
+So it nearly levelled off, but not quite. No node passed 508 MB, and the third's threads and descriptors did not grow. Other work starved the sale for a few minutes.
+
+A probe made a keyed hold every 30 s, and repeated them all every three minutes. Each got its first answer, up to an age of 98 minutes, and so across the start of a generation.
+No generation is deleted before 130 minutes. So we also ran a build whose keys live for 5 minutes, with a kill, a pause and cuts. Its keys were found forgotten at ages of 323 to 680 s, and none sooner.
+By reading, an object drops an expired generation's filter when it first uses a newer generation. At this rate the filters are too small to show in the heap.

@@ -70,7 +70,8 @@ The table counts their successful writes. Every counter that they were told was 
 
 - A data race in an author's code shows half-made changes, with or without a stop. The pause makes that last up to a second longer. State in the JDK's own static fields, or outside the process, is not reloaded.
 - What a stack overflow leaves half changed is used until the next reload, as after any exception in any JVM.
-- While stops keep coming, a turn that outlasts each load is repeated without end.
+- While stops keep coming, a turn that outlasts each load is repeated without end. `ReloadTest.aTurnThatOutlastsEachLoadEndsAllTheSame` is expected to fail.
+  Making stops wait for it would let paused hoarders add up to the heap. A load of its own for such turns might do. We built neither.
 - Threads that an application starts keep its load in memory, unless it is `AutoCloseable` and ends them. With 256 such loads, or a `define` that keeps failing, a stop waits a minute and then restarts the node. No test covers that restart.
 
 ## The tests

@@ -33,4 +33,9 @@ That alone would not do, because the node kept its first load for its routes. It
 
 - **Test.** `FullHeapIT.norDoesOneThatKeepsItInAStaticField` leaks twice the heap.
 - **Cost.** A full collection, at most every two seconds, while the old generation is that full. A correct application that fills the heap so far is reloaded once, and needs room for a second `define`.
-- **Left.** A leak that takes the last quarter of the heap before the reload has ended, one into the JDK's static fields, and a load that the application's own threads keep. `UncontainedTest` still imitates those.
+- **Left.** A leak into the JDK's static fields, and a load that the application's own threads keep. `UncontainedTest` still imitates those.
+
+**A fast leak** took the last quarter of the heap before the reload had ended. Turns now wait, for up to five seconds, from a shortage or the start of that reload until a collection after it (`LeakWatchTest`).
+One client leaked a megabyte with each request, as fast as it could, on nodes of 256 MB. The owner died after 379 MB before, and took 1,000 MB in each of three runs afterwards.
+Two narrower waits failed, both at the second filling: one only until the reload, and one only after a shortage. The heap refilled before it was seen empty, and so got no further reload.
+The cost is a pause of all turns, of a second or more, in a correct application that fills its heap that far.

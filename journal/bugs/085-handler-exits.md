@@ -27,3 +27,7 @@ It would also attach an agent to every correct application's node, and leave nat
 
 **The loader's half is now fixed,** for handlers, feeds and the authenticator. A node has an agent anyway, for [the JDK's arrays](091-greedy-fold.md#checkpoints-inside-the-jdk). `Runtime.exit` and `Runtime.halt` throw on the threads that run the application, unless `Halt` has begun.
 That takes no walk of the stack. `aClassThatTheApplicationLoadsItselfCannotEndTheProcess` now runs a JVM of its own, in which the node's halt must still work. Such a class on a thread of the application's own still gets past it.
+
+**A crash in native code** now counts like a full heap: `-XX:OnError` leaves the same note (`OutOfMemoryNoteTest`). On three real nodes, a timer wrote through a wild pointer.
+Without the flag it killed 19 nodes in 55 s, and its neighbour got no answer. With it there were two deaths, and then the object got 503 and its neighbour was served.
+The cost is that a crash of the node's own can count against an innocent slow turn. A call of `_exit` leaves no note, and stays open.

@@ -30,3 +30,6 @@ The cost is that such an object's timers are late while its backlog is full.
 
 **The backlog of a slowed loop** still grew by a thousand a second for each object. The rest now doubles with each two million messages that the object has open, so by arithmetic it has under 30 million after a year (`NeighboursTest.itsBacklogAllButLevelsOff`).
 An honest object with that many rests longer too, until its backlog is no longer full. Doubling with each half million held a flooding timer back for longer than its test allows.
+
+**An attempt at the loop that spreads.** In place of a chain, a scratch build rested a whole shard's deliveries to any handler that multiplies, ever more steeply from half of the bound on.
+The endless loop then made only 270 messages, and the neighbour's write got 200. But a correct broadcast of 2,000 had only 60 handled in a simulated minute, where without the brake all were. We did not keep it.

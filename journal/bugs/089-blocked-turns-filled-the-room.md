@@ -42,3 +42,6 @@ The turn of a large request takes a few more locks and hashes its body, which we
 **A tester's attack, at d6ab838.** The first case of B89 held, all 144 requests of 30 kB to another route got 200 beside 432 blocking ones of 200 kB, and 360 messages of 200 kB to slow receivers were handled once and in order across two kills, so one run found nothing.
 
 **A tester's attack, at ea777e01.** With overdue turns left their room in a scratch copy, the changed test failed at the innocent request's 429, which the old one had let through before it failed at a later assertion, so it was judged stricter; the tests that the other reviewed commits changed were read, and none was weaker.
+
+**An attempt at the stream.** A scratch build gave up turns that fill the room after one second, not ten. The bystander of `aStreamOfRequestsThatBlockLeavesRoomForOthers` was then served.
+But three of the seven correct turns in `turnsThatFillTheRoomAndEndInTimeAreLeftToFinish` were given up, so we did not keep it.

@@ -12,3 +12,5 @@
 Three real nodes also rehearsed over HTTP/2 with that setting, and logged no leak after forced collections. Nor did they in a sale of 100 holds a second for 90 s, in which the owner was paused twice and the provider went down. Nodes that were cut off were not tried.
 
 **If it shows again,** keep the whole warning, and run the node with that setting, which adds where the buffer was last used.
+
+A later sale with that setting had all its traffic cut for 20 s, and logged no leak either. It was starved of CPU and lasted about three minutes, so that says little.

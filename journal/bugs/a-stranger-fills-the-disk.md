@@ -1,6 +1,6 @@
 # A stranger can fill the disk with refusals
 
-**Fixed.** Refusals are kept only within the spare room of their owner's disk, and nodes refuse writes before their disks are full. No saved write was ever affected.
+**Fixed for disks of similar size.** Refusals are kept only within the spare room of their owner's disk, and nodes refuse writes before their disks are full. No saved write was ever affected.
 
 **How it showed.** A review suspected it, and tried it on three real nodes with 60 MB to spare. A stranger sent requests under new keys, whose handler repeated 14 kB of the query in a 404. Such a refusal is kept for an hour.
 After 3,717 of them, all three nodes stopped with "its disk has failed", since every copy fills at once. Started again on the full disks, they stopped again. Once room was made they came back, with every acknowledged write.
