@@ -40,7 +40,7 @@ final class Capacity {
    * now, since at the denial even those that calls were waiting for had only just opened.
    */
   synchronized boolean mayHaveRisen(int callsUnderWay, int pools, long nowNanos) {
-    long idleInEach = (limit - callsUnderWay / callsPerConnection) / pools;
+    long idleInEach = ((long) limit - callsUnderWay / callsPerConnection) / pools;
     long restNanos = Math.clamp(idleInEach * REST_NANOS_PER_IDLE, REST_NANOS_MIN, MEMORY_NANOS / 2);
     return isLimited(nowNanos) && nowNanos - deniedAtNanos >= restNanos;
   }
