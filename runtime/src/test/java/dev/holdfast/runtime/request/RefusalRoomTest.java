@@ -39,6 +39,19 @@ class RefusalRoomTest {
   }
 
   @Test
+  void alsoIfTheyAreSmall() {
+    ObjectRequest refused = rig.post("x", _ -> Reply.notFound("a".repeat(2000)));
+    int status = 0;
+
+    for (int i = 0; i < 25_000; i++) {
+      status = rig.a.send(refused.withKey("key" + i, true)).status;
+    }
+
+    assertThat(status).isEqualTo(429);
+    assertThat(rig.store.countRequestKeys() * 2000L).isLessThan(SPARE_BYTES * 2 / 3);
+  }
+
+  @Test
   void theRoomComesBackOnceTheKeysHaveExpired() {
     var room = new RefusalRoom(100, 0);
     room.onDiskChecked(SPARE_BYTES);
