@@ -41,3 +41,6 @@ So it nearly levelled off, but not quite. No node passed 508 MB, and the third's
 A probe made a keyed hold every 30 s, and repeated them all every three minutes. Each got its first answer, up to an age of 98 minutes, and so across the start of a generation.
 No generation is deleted before 130 minutes. So we also ran a build whose keys live for 5 minutes, with a kill, a pause and cuts. Its keys were found forgotten at ages of 323 to 680 s, and none sooner.
 By reading, an object drops an expired generation's filter when it first uses a newer generation. At this rate the filters are too small to show in the heap.
+
+The long sale had no wrong answer, but left 32,027 requests unanswered. We did not check that the starvation explains them all.
+The audit of the short one blamed 39 expiries after a timely 200, and 7 with no charge. All were granted just as one of two cuts began, which took the whole network away for 20 s, twice a hold's time. That fits the contract's exception for an answer that the network withholds, but no packets were recorded.

@@ -12,7 +12,7 @@
 | Go by the latest of all clocks, and never back. | One fast clock then spoils them all, until the whole cluster is stopped at once. |
 | Go by the coordinator's clock. | One wrong clock there reaches every node. |
 
-**An independent test broke the first version twice.** Every node asked the same first four, so three wrong clocks of seven misled them all. And a second with no readings, as after a pause, ended the correction. It is now kept, so a clock that is put right is miscorrected for a second longer.
+**An independent test broke the first version twice.** Every node asked the same first four, so three wrong clocks of seven misled them all. And a second with no readings, as after a pause, ended the correction. It is now kept, unless the clock has just been stepped by as much. Both cases then passed on real nodes.
 
 **Cost.** Eight small frames a second for each node, which wait for other packets, and two for each link while a clock is wrong. They can keep an idle link from closing. They are in link version 11.
 

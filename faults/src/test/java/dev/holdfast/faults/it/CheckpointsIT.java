@@ -60,7 +60,7 @@ class CheckpointsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"copies", "reference", "padding", "number", "range"})
+  @ValueSource(strings = {"copies", "reference", "padding", "number", "range", "linked"})
   void soDoesOneThatHasTheJdkFillIt(String mistake) {
     expect(500, node.ask(Call.get("/things/a?mistake=" + mistake)));
   }

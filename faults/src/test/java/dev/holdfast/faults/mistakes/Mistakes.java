@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -70,6 +71,7 @@ public final class Mistakes implements Application {
     }
   }
 
+  @SuppressWarnings("JdkObsolete")
   private static String make(String mistake) {
     switch (mistake) {
       case "throw" -> throw new IllegalStateException("a bug");
@@ -127,6 +129,13 @@ public final class Mistakes implements Application {
       }
       case "number" -> {
         return String.valueOf(BigInteger.ONE.shiftLeft(Integer.MAX_VALUE - 1).bitLength());
+      }
+      case "linked" -> {
+        return String.valueOf(
+            IntStream.range(0, 1 << 30)
+                .boxed()
+                .collect(Collectors.toCollection(LinkedList::new))
+                .size());
       }
       case "range" -> {
         return String.valueOf(

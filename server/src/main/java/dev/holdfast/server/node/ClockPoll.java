@@ -41,8 +41,12 @@ final class ClockPoll {
   /** Ends one poll and begins the next. Returns what must be added to this node's clock. */
   long next(Stream<NodeId> peers) {
     long nowMillis = wallMillis.getAsLong();
-    if (Math.abs(nowMillis - askedAtMillis) > ROUND_TRIP_MILLIS_MAX) {
+    long stepMillis = nowMillis - askedAtMillis;
+    if (Math.abs(stepMillis) > ROUND_TRIP_MILLIS_MAX) {
       peersMillisAhead.clear();
+      if (Math.abs(stepMillis - correctionMillis) <= ROUND_TRIP_MILLIS_MAX) {
+        correctionMillis = 0; // The clock has been put right.
+      }
     }
     boolean allAgree = peersMillisAhead.values().stream().allMatch(ahead -> ahead == 0);
     if (hasAskedAll && !peersMillisAhead.isEmpty()) {

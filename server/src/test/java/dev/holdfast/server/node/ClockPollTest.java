@@ -67,7 +67,7 @@ class ClockPollTest {
     assertThat(up).allMatch(Host::isRight);
 
     a.errorMillis = 0;
-    poll(2);
+    poll(1);
     assertThat(up).allMatch(Host::isRight);
   }
 
