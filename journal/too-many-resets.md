@@ -1,6 +1,6 @@
 # Too many resets
 
-**Decision.** An HTTP/2 connection carries 100 calls at most, and takes no new ones once 32 of its attempts have timed out.
+**Decision.** An HTTP/2 connection takes no new calls once 32 of its attempts have timed out, and resets 100 streams at most.
 
 ## The problem
 
@@ -26,19 +26,19 @@ A sale among 33 hosts had 90 late holds, and its successor logged a closed strea
 | | |
 |---|---|
 | Use only 100 streams of a connection | Not built then. The sale would need 45 connections, and a burst would be many small writes. |
-| Once the resets are spent, go on listening | Chosen at first. An overdue attempt stays open until the connection's last call ends, and closing it ends them all. The time-out can then be up to twice as long. No answer goes unheard meanwhile. |
+| Once the resets are spent, go on listening | Chosen. An overdue attempt stays open until the connection's last call ends, and closing it ends them all. The time-out can then be up to twice as long. No answer goes unheard meanwhile. |
 
 This had 595 late holds before the change, and none after it, in one run each:
 
     ./holdfast bench sale --nodes 3 --rate 4000 --duration 20s --watchers 0 --other-shows 100 \
       --other-rate 100 --abandoned 0.06 --provider-protocol h2c --at 4s:kill-owner:3s
 
-## Time-outs are kept to after all
+## A limit of 100 streams was tried, and undone
 
-An independent review of the promises counted the doubled time-out as a bug. Each call has since got a write of its own, which ended one reason against using only 100 streams.
-So that replaced the listening, and a connection now resets 131 streams at most. `MisbehavingServiceTest.allOfAConnectionsCallsEndAtTheirTimeOut` fails without it.
+An independent review of the promises counted the doubled time-out as a bug. With only 100 streams on a connection (4c016c5f), every attempt did end at its time-out.
+But connections were added at only about ten a second. The case of approvals behind a full socket could no longer be staged: 3,230 and 4,015 of its 5,000 charges had arrived after 3 s, where before all had within 20 ms.
+Late charges expire holds, which is worse, so the limit went. `MisbehavingServiceTest.allOfAConnectionsCallsEndAtTheirTimeOut` is expected to fail. Untried: the limit, with as many dials at once as the waiting calls need.
 
-The cost is a connection for each 100 calls under way. With 3,000 of those, three nodes took 2.36 cores where they had taken 2.40, in one run each on a busy machine. A service that offers thousands of streams, but only a few connections, gets fewer calls at once than before.
-An attempt still outlasts its time-out on a connection that answers no ping, until that connection's last call is overdue: [its request may yet arrive](bugs/expired-calls-are-sent-by-closed-sockets.md).
+An attempt also outlasts its time-out on a connection that answers no ping, until that connection's last call is overdue: [its request may yet arrive](bugs/expired-calls-are-sent-by-closed-sockets.md).
 
 We first took 91 such holds for [the stall of one thread](one-thread-that-stalls.md), which gives the same picture.

@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
  *
  * @param name what objects know it by
  * @param url the base of every call: {@code http}, {@code https}, or {@code h2c} for HTTP/2 without
- *     TLS. An HTTP/2 connection carries up to 100 calls at once.
+ *     TLS
  * @param timeout how long the service has to answer an attempt: a year at most. An attempt may
  *     first wait as long for a connection.
  * @param concurrency how many attempts a node may have under way. Each kind of call leaves an
