@@ -200,3 +200,4 @@ Read these first. The sections after this one list every file by topic, includin
 - [The work on batches](the-work-on-batches.md): a rewrite that never passed CI, where it is kept, and which of its fixes came over.
 - [The stories under new salts](bugs/salts-on-the-new-engine.md): three delays in the balancer, and stories that passed by luck.
 - [What the fixes cost](what-the-fixes-cost.md): speed, formats and availability, before and after those bugs were fixed.
+- [What the fixes since 0.1.0 cost](what-the-fixes-since-0.1.0-cost.md): the sale and plain holds, in turn with the release.

@@ -1,6 +1,6 @@
 # A few constructors that read much got other objects refused
 
-**Fixed.**
+**Narrowed.** At 55b194d8, beside six other cases, 4 of 77 requests to tiny objects still got 429. That is not traced, and no test shows it yet.
 
 **How it showed.** Two dozen busy ledgers added up 8 MB each in their constructors. On heaps of 256 MB, half of all requests to tiny objects got 429.
 
