@@ -41,3 +41,9 @@ Our first wrong guess was that one of the newest changes had broken it: the olde
 Our second was that 2 s would do. CI failed in the same way with that (206ce93e). The third set had probably flattered it: its sales began 20 s later, perhaps on a quieter machine. The fourth was disturbed by a heavy load that ended half way. Only in the fifth were the cores equally busy throughout, with loops of idle priority.
 
 In the profile the compilers had 36% of a node's time, and the rest was flat and mostly in interpreted or first-tier code. So the cure only moves that work ahead of the first client. **It costs a small machine up to a minute at each first start,** and the sale on two slow cores is still 20 s behind. The test and its two cores are unchanged.
+
+## It failed again at 043ff0b5
+
+`BenchIT.aSaleIsRightThroughFaultsAndAcrossDates` failed in a whole run of the tests, after passing in eight. No answer was wrong, but 2,119 buyers gave up. The show was a second behind from the start, and the nodes had about one core among them.
+We then ran that sale sixteen times at once, on two cores each: four times each at 965d927b, 10fb071f, 55b194d8 and 043ff0b5. None ended within 215 s. In their ten seconds they gave 14 to 110, 12 to 156, 29 to 85 and 10 to 51 answers.
+So the release collapses too when the machine is that crowded, and the runs do not show whether later code is worse. Nothing has been fixed.
