@@ -42,3 +42,9 @@ Late charges expire holds, which is worse, so the limit went. `MisbehavingServic
 An attempt also outlasts its time-out on a connection that answers no ping, until that connection's last call is overdue: [its request may yet arrive](bugs/expired-calls-are-sent-by-closed-sockets.md).
 
 We first took 91 such holds for [the stall of one thread](one-thread-that-stalls.md), which gives the same picture.
+
+## The case after the undoing
+
+On a crowded machine, its first round **expired 11 of 20 approved holds,** in a pause of 294 ms. That is not traced: the shaped link may have withheld the approvals, or a timer may have passed them.
+Its second round could not be staged, since the charges did not come in time. Nor could the first round of two more runs, on a quiet machine. So something besides the limit still holds charges back.
+At a52e3ee6, two rounds paid every hold, and the third could not be staged.
