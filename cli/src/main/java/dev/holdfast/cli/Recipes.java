@@ -30,6 +30,8 @@ record Recipes(
   /** With so many cores for each, nodes use their heaps as on a large host. Otherwise, half. */
   private static final int ROOMY_CORES = 4;
 
+  private static final int LARGE_HOST_CORES = 8;
+
   /** Starts a node again, by itself. */
   List<String> node(int number, String name) {
     return node(number, name, List.of());
@@ -51,6 +53,7 @@ record Recipes(
     var options = new ArrayList<>(shipped("node"));
     options.addAll(shipped("large-host"));
     options.addAll(heapSizes());
+    options.addAll(forSharing(Runtime.getRuntime().availableProcessors()));
     if (jvmOptions.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.add("-XX:-UseZGC");
     }
@@ -64,6 +67,11 @@ record Recipes(
     command.addAll(defaults);
     command.addAll(nodeOptions);
     return command;
+  }
+
+  /** Returns the flags that let a cluster's processes share a host with so many cores. */
+  static List<String> forSharing(int cores) {
+    return cores < LARGE_HOST_CORES ? shipped("shared-small-host") : List.of();
   }
 
   /** Returns the flags in a file of {@code deploy/jvm}. Of two that clash, the later wins. */
@@ -92,8 +100,9 @@ record Recipes(
   }
 
   List<String> coordinator(int id, String name) {
-    List<String> command =
-        holdfast(List.of("-Xmx512m", "-XX:+ExitOnOutOfMemoryError"), "coordinator", name);
+    var options = new ArrayList<>(List.of("-Xmx512m", "-XX:+ExitOnOutOfMemoryError"));
+    options.addAll(forSharing(Runtime.getRuntime().availableProcessors()));
+    List<String> command = holdfast(options, "coordinator", name);
     command.addAll(List.of("--members", shape.ensemble().connectString(), "--id", "" + id));
     return command;
   }

@@ -12,4 +12,11 @@ class RecipesTest {
     assertThat(Recipes.rehearsalSeconds(12, 32)).isEqualTo(20);
     assertThat(Recipes.rehearsalSeconds(5, 2)).isEqualTo(20);
   }
+
+  @Test
+  void onlyProcessesThatShareASmallHostDoWithoutTheSecondCompiler() {
+    assertThat(Recipes.forSharing(7))
+        .containsExactly("-XX:TieredStopAtLevel=1", "-XX:-AlwaysPreTouch");
+    assertThat(Recipes.forSharing(8)).isEmpty();
+  }
 }
