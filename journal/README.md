@@ -163,7 +163,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [One heap, one budget](one-heap.md): adding up all the bounds.
 - [An ordinary second](an-ordinary-second.md): a request's time hop by hop, the linger, and what makes a bad second.
 - [Tracing the sale's tail](tracing-the-tails.md): where slow requests wait, traps, pinned threads, and a rehearsal that ends by its work.
-- [Timing the release](timing-the-release.md): every last run, five new seeds, the peers, and why neither pinning nor a pipeline is in use.
+- [Timing the release](timing-the-release.md): every last run, five new seeds, the peers, and why neither pinning nor a pipeline is in use. [Figures of earlier builds](figures-of-earlier-builds.md) were not taken again.
 - [Huge pages](huge-pages.md): what a cache miss costs, and why ZGC stays.
 - [Memory outside the heap](memory-outside-the-heap.md): what grew in a long sale, and why `malloc` gets eight arenas.
 - [What a stranger can make a node hold](what-a-stranger-can-hold.md): connections, replies in transit, threads and descriptors, and whom to close.

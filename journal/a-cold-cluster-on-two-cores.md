@@ -1,6 +1,6 @@
 # A cold cluster on two cores
 
-**Decision.** `holdfast cluster` rehearses for its full 20 s even with under two cores for each node. It used not to rehearse there at all.
+**Decision.** `holdfast cluster` rehearses for its full 20 s even with under two cores for each node. It used not to rehearse there at all. With fewer than eight cores, its processes also use [only the first compiler](#the-first-compiler-everywhere).
 
 ## The problem
 
@@ -46,4 +46,18 @@ In the profile the compilers had 36% of a node's time, and the rest was flat and
 
 `BenchIT.aSaleIsRightThroughFaultsAndAcrossDates` failed in a whole run of the tests, after passing in eight. No answer was wrong, but 2,119 buyers gave up. The show was a second behind from the start, and the nodes had about one core among them.
 We then ran that sale sixteen times at once, on two cores each: four times each at 965d927b, 10fb071f, 55b194d8 and 043ff0b5. None ended within 215 s. In their ten seconds they gave 14 to 110, 12 to 156, 29 to 85 and 10 to 51 answers.
-So the release collapses too when the machine is that crowded, and the runs do not show whether later code is worse. Nothing has been fixed.
+So the release collapses too when the machine is that crowded, and the runs do not show whether later code is worse.
+
+## The first compiler everywhere
+
+That run also [failed `UnderLoadIT`](bugs/restarts-on-a-small-host-took-a-minute.md). We restarted one node of an idle cluster on two cores, once for each row.
+
+| flags | until ready, s | CPU, s |
+|---|---|---|
+| a large host's | 10.4 | 13.7 |
+| only the first compiler | 6.6 | 7.4 |
+| the same, with an untouched heap that begins at 64 MB | 5.1 | 6.1 |
+| only the first compiler, an untouched heap, and G1 | 5.5 | 5.9 |
+
+We took the first compiler and the untouched heap. We kept the heap's sizes and the collector, by which a node judges its memory.
+Set 2 above had tried the first compiler with mixed results, but before there was a rehearsal. More cores for the tests would only have hidden what a user of such a host meets.
