@@ -57,5 +57,4 @@ An outside record then took the settings that had broken the first engine: a pro
 Two more records, over plain HTTP/2 and HTTP/1.1, had the cores to themselves, steady clocks and no slow answers. They broke no promise.
 An independent run of 24 nodes on four cores had one late hold. Its show answered nothing for 660 ms, and the owner logged a stall just then.
 
-**The seven are open.** The node as a whole had not stood still, so it is arguable whether the contract's cause applies. We did not dare to expire such a hold, since its approval may lie behind a full socket.
-Trusting a socket that held little after the stall would end most of them. That is not built. `MisbehavingServiceTest.afterAStallAnAnswerMayBeStuckUntilASharedSocketHasDrained` pins the present rule.
+The rule that made those seven late [is gone](bugs/one-stalled-thread-made-holds-late.md).

@@ -1,6 +1,6 @@
 # One thread that stalls
 
-**Decision.** Only a stall of the whole node causes doubt by itself. After a stall of one thread, an HTTP/2 connection must first show that it has drained. [The last section](#the-cure) has the reasons.
+**Decision.** Only a stall of the whole node causes doubt by itself. After a stall of one thread, an HTTP/2 connection must first show that it has drained. [The last section](#the-cure) has the reasons. Its rule for HTTP/2 [has since been replaced](bugs/one-stalled-thread-made-holds-late.md).
 
 ## The problem
 

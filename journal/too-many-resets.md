@@ -45,6 +45,4 @@ We first took 91 such holds for [the stall of one thread](one-thread-that-stalls
 
 ## The case after the undoing
 
-On a crowded machine, its first round **expired 11 of 20 approved holds,** in a pause of 294 ms. That is not traced: the shaped link may have withheld the approvals, or a timer may have passed them.
-Its second round could not be staged, since the charges did not come in time. Nor could the first round of two more runs, on a quiet machine. So something besides the limit still holds charges back.
-At a52e3ee6, two rounds paid every hold, and the third could not be staged.
+It still could not be staged, and once reported that 11 of 20 approved holds had expired. [The case was wrong](bugs/a-case-took-repeats-for-charges.md).

@@ -7,7 +7,7 @@
 
 **Fix.** The transport says how long an answer may have been on its way, and a timer that guards an attempt under way waits until the sockets have been read that long after its time (`Watermark`, `Transit`).
 That is 300 ms for any connection, which covers one lost packet. An HTTP/2 socket that held 32 KiB at one look counts as unread from the look before, until a second ping has come back with little ahead of it.
-The wait ends at 750 ms, and the lack of evidence then counts as silence. So it causes no doubt, and the hold expires within its second.
+The wait ends at 750 ms, and the lack of evidence then counts as silence. So it causes no doubt, and the hold expires within its second. [The node's own stalls now lengthen it](one-stalled-thread-made-holds-late.md).
 
 **What else was considered.** Treating a full socket as a stall would put calls in doubt for a cause that the contract lacks. A ping for every timer would look like abuse to servers that count pings.
 A pause for each question makes the timers of a busy object twice as late, so a question names the timer's own time, and the waits overlap.

@@ -157,8 +157,8 @@ public interface CallTransport {
     SILENT,
 
     /**
-     * Anything else, so an answer may have been missed: the connection or stream broke, the answer
-     * was cut short, dropped or unusable, or it may be stuck behind others after a stall.
+     * Anything else, so an answer may have been missed: the connection or stream broke, or the
+     * answer was cut short, dropped or unusable.
      */
     BROKEN
   }

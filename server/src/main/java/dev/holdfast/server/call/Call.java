@@ -42,7 +42,6 @@ final class Call {
   private int status;
   private Headers headers = Headers.NONE;
   private @Nullable CharSequence coding;
-  private boolean mayBeStuck;
   private boolean responseBegun;
   private boolean foundNoRoom;
   private long missingBytes;
@@ -227,21 +226,7 @@ final class Call {
 
   /** The socket has been read since the deadline. */
   void timeOut() {
-    if (mayBeStuck) {
-      fail(Failure.BROKEN, "timed out waiting for the response, and the node had stalled");
-    } else {
-      fail(Failure.SILENT, "timed out waiting for the response");
-    }
-  }
-
-  /** Says whether its response may be waiting at the service, behind a socket that has filled. */
-  void setMayBeStuck(boolean may) {
-    mayBeStuck = may;
-    noteProgress();
-  }
-
-  boolean mayBeStuck() {
-    return mayBeStuck;
+    fail(Failure.SILENT, "timed out waiting for the response");
   }
 
   /** Gives the call up, unless it has ended, so that nothing more of its response is read. */
@@ -274,7 +259,7 @@ final class Call {
   }
 
   private void noteProgress() {
-    attempt.room().setAnswering((mayBeStuck || responseBegun || hasStatus()) && !hasRefusal());
+    attempt.room().setAnswering((responseBegun || hasStatus()) && !hasRefusal());
   }
 
   private boolean hasRefusal() {

@@ -21,6 +21,7 @@ final class CallThread {
 
   final Loop loop = new Loop("calls");
   final Looks looks = new Looks(loop.eventLoop());
+  final Stalls stalls = new Stalls(loop.eventLoop(), () -> callsUnderWay() > 0);
   private final List<Pool> pools = new CopyOnWriteArrayList<>();
 
   CallThread() {

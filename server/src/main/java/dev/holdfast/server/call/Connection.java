@@ -19,9 +19,6 @@ interface Connection {
 
   void flush();
 
-  /** Its thread has stood still. A socket with one call has room for that response's beginning. */
-  default void onStall() {}
-
   /** Returns how long ago the service may have written an answer that has yet to come. */
   default long transitNanos() {
     return Transit.NANOS_MIN;

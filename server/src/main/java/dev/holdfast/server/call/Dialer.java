@@ -48,6 +48,7 @@ final class Dialer {
   private final Endpoint endpoint;
   private final long timeoutNanos;
   private final EventLoop thread;
+  private final Stalls stalls;
   private final Resolver resolver;
   private final OutsideTls tls;
   private @Nullable Future<Lookup> lookup;
@@ -80,10 +81,17 @@ final class Dialer {
     }
   }
 
-  Dialer(Endpoint endpoint, Duration timeout, EventLoop thread, Resolver resolver, OutsideTls tls) {
+  Dialer(
+      Endpoint endpoint,
+      Duration timeout,
+      EventLoop thread,
+      Stalls stalls,
+      Resolver resolver,
+      OutsideTls tls) {
     this.endpoint = endpoint;
     this.timeoutNanos = timeout.toNanos();
     this.thread = thread;
+    this.stalls = stalls;
     this.resolver = resolver;
     this.tls = tls;
   }
@@ -224,7 +232,7 @@ final class Dialer {
     // A call that is overdue on a shared connection may have to wait for the others to end.
     CallSockets.limitDelivery(channel, http2 ? 2 * timeoutNanos : timeoutNanos);
     if (http2) {
-      var _ = new Http2Connection(channel, endpoint, onRoom, opened);
+      var _ = new Http2Connection(channel, endpoint, stalls, onRoom, opened);
     } else {
       opened.trySuccess(new Http1Connection(channel, endpoint, onRoom));
     }

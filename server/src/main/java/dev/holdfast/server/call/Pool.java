@@ -63,7 +63,6 @@ final class Pool {
 
   private final EventLoop thread;
   private final Looks looks;
-  private final Stalls stalls;
   private final Dialer dialer;
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final Failover failover = new Failover();
@@ -103,7 +102,6 @@ final class Pool {
   Pool(
       EventLoop thread,
       Looks looks,
-      Duration stallLimit,
       Dialer dialer,
       SocketBudget sockets,
       Capacity capacity,
@@ -117,7 +115,6 @@ final class Pool {
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
     solo = new SoloCalls(dialer, sockets, this::sendAlone, this::queueAgain);
-    stalls = new Stalls(thread, stallLimit, () -> !sent.isEmpty(), this::onStall);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
   }
 
@@ -165,20 +162,11 @@ final class Pool {
     return answerNanos;
   }
 
-  /** Tells its connections of any new stall. That must come before any report of silence. */
-  void noticeStall() {
-    stalls.count();
-  }
-
   /** Returns how long ago its service may have written an answer that has yet to come. */
   long transitNanos() {
     return dialer.mayMultiplex()
         ? open.stream().mapToLong(Connection::transitNanos).max().orElse(Transit.NANOS_MIN)
         : Transit.NANOS_MIN;
-  }
-
-  private void onStall() {
-    sent.stream().map(Call::connection).distinct().toList().forEach(Connection::onStall);
   }
 
   private void take(List<Call> calls) {
@@ -291,7 +279,6 @@ final class Pool {
 
   /** A6: each call is written by itself, so a pause finds at most one decided and not yet sent. */
   private void send(Call call, Connection connection) {
-    noticeStall();
     if (!call.mayLeave()) {
       return;
     }
@@ -432,11 +419,12 @@ final class Pool {
 
   private void expire(long dueNanos) {
     timerSet = false;
-    noticeStall();
     while (nanosLeft(unsent, dueNanos) <= 0) {
       unsent.remove().fail("timed out waiting for a connection");
     }
-    while (nanosLeft(sent, dueNanos) <= 0) {
+    // An answer that this thread's own stalls have kept behind a full socket was still in time.
+    long heldUpNanos = Math.max(0, transitNanos() - Transit.NANOS_MAX);
+    while (nanosLeft(sent, dueNanos - heldUpNanos) <= 0) {
       timeOut(sent.getFirst());
     }
     setTimer();

@@ -35,7 +35,6 @@ final class Probe {
       underWay = true;
       Runnable report =
           () -> {
-            pool.noticeStall();
             long transit = pool.transitNanos();
             loop.execute(() -> onReturn(nowNanos, transit));
           };

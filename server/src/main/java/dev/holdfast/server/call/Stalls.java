@@ -6,47 +6,44 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/**
- * Notices when a thread for calls stands still. A socket can fill meanwhile, so silence does not
- * then show that the service gave no answer. For that thread only.
- */
+/** Adds up the time for which a thread for calls has stood still. For that thread only. */
 final class Stalls {
-  static final Duration LIMIT = Duration.ofMillis(300);
-
-  /** A stall is known only to within a beat, so one that is this much shorter may count too. */
   private static final long BEAT_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** So much of a gap between beats does not count, so even a starved thread is seen to run. */
+  private static final long USUAL_GAP_NANOS = Duration.ofMillis(50).toNanos();
+
   private final EventLoop thread;
-  private final long limitNanos;
   private final BooleanSupplier hasCalls;
-  private final Runnable onStall;
   private boolean beating;
   private long beatAtNanos;
-  private long count;
+  private long totalNanos;
 
-  Stalls(EventLoop thread, Duration limit, BooleanSupplier hasCalls, Runnable onStall) {
+  Stalls(EventLoop thread, BooleanSupplier hasCalls) {
     this.thread = thread;
-    this.limitNanos = limit.toNanos();
     this.hasCalls = hasCalls;
-    this.onStall = onStall;
   }
 
-  /** Returns how many stalls there have been, and watches for more until there are no calls. */
-  long count() {
+  /** Includes a stall that has only just ended. */
+  long totalNanos() {
+    watch();
+    return totalNanos;
+  }
+
+  /** Watches for stalls until there are no calls. */
+  void watch() {
     long nowNanos = thread.ticker().nanoTime();
-    if (!beating) {
+    if (beating) {
+      totalNanos += Math.max(0, nowNanos - beatAtNanos - USUAL_GAP_NANOS);
+    } else {
       beating = true;
       scheduleBeat();
-    } else if (nowNanos - beatAtNanos >= limitNanos) {
-      count++;
-      onStall.run();
     }
     beatAtNanos = nowNanos;
-    return count;
   }
 
   private void beat() {
-    count();
+    watch();
     beating = hasCalls.getAsBoolean();
     if (beating) {
       scheduleBeat();

@@ -9,7 +9,8 @@ import java.time.Duration;
 /**
  * A1: how long an answer may have been on its way through an HTTP/2 connection. A socket that held
  * much when it was read may have been full, so that TCP kept further answers at the service, and
- * only round trips show that they have come. For the connection's thread only.
+ * only round trips show that they have come. Until then, each moment for which the thread left it
+ * full adds as much to the wait. For the connection's thread only.
  */
 final class Transit extends ChannelInboundHandlerAdapter {
   /** For any connection. Nothing shows that a packet was lost, and Linux repeats it in 200 ms. */
@@ -22,22 +23,36 @@ final class Transit extends ChannelInboundHandlerAdapter {
   private static final int FULL_BYTES = 32 << 10;
 
   private final Ticker clock;
+  private final Stalls stalls;
   private final Pings pings;
   private long bytesInLook;
   private long bytesInRoundTrip;
   private boolean isDraining;
-  private long lookedAtNanos;
-  private long heardThroughNanos;
 
-  Transit(Ticker clock, Pings pings) {
+  /** By how much this thread's stalls may have delayed the answers that have yet to come. */
+  private long heldUpNanos;
+
+  /** When that last grew, on a clock that stops during stalls. */
+  private long heldUpAtNanos;
+
+  // The total of the stalls at the last look, and of those that have been judged.
+  private long stalledAtLookNanos;
+  private long settledNanos;
+
+  Transit(Ticker clock, Stalls stalls, Pings pings) {
     this.clock = clock;
+    this.stalls = stalls;
     this.pings = pings;
-    lookedAtNanos = clock.nanoTime();
+    stalledAtLookNanos = stalls.totalNanos();
+    settledNanos = stalledAtLookNanos;
   }
 
   long nanos() {
-    long unprovenNanos = isDraining ? clock.nanoTime() - heardThroughNanos : 0;
-    return Math.clamp(unprovenNanos, NANOS_MIN, NANOS_MAX);
+    return isDraining ? NANOS_MAX + heldUpNanos() : NANOS_MIN;
+  }
+
+  void onSent() {
+    stalls.watch();
   }
 
   @Override
@@ -51,14 +66,38 @@ final class Transit extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (bytesInLook >= FULL_BYTES && !isDraining) {
+    long stalledNanos = stalls.totalNanos();
+    if (bytesInLook >= FULL_BYTES) {
+      onFull(stalledNanos - settledNanos);
+      settledNanos = stalledNanos;
+    } else {
+      // A stall may have begun after this look's last read, and then only the next can judge it.
+      settledNanos = stalledAtLookNanos;
+    }
+    stalledAtLookNanos = stalledNanos;
+    bytesInLook = 0;
+    context.fireChannelReadComplete();
+  }
+
+  private void onFull(long stalledNanos) {
+    if (!isDraining) {
       isDraining = true;
-      heardThroughNanos = lookedAtNanos;
+      heldUpNanos = 0;
       pings.afterNext(this::measureRoundTrip);
     }
-    bytesInLook = 0;
-    lookedAtNanos = clock.nanoTime();
-    context.fireChannelReadComplete();
+    if (stalledNanos > 0) {
+      heldUpNanos = heldUpNanos() + stalledNanos;
+      heldUpAtNanos = runningNanos();
+    }
+  }
+
+  /** It lapses once all that it delayed is overdue, since a busy socket is never seen to drain. */
+  private long heldUpNanos() {
+    return runningNanos() - heldUpAtNanos < NANOS_MAX + heldUpNanos ? heldUpNanos : 0;
+  }
+
+  private long runningNanos() {
+    return clock.nanoTime() - stalls.totalNanos();
   }
 
   /**

@@ -13,7 +13,6 @@ import dev.holdfast.runtime.port.CallTransport.Oversized;
 import dev.holdfast.runtime.port.CallTransport.Unproven;
 import dev.holdfast.server.process.SocketBudget;
 import java.net.InetAddress;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,16 +34,7 @@ final class Caller implements AutoCloseable {
   }
 
   Caller(int threads, int connectionsMax, Dialer.Resolver resolver, OutsideTls tls) {
-    this(threads, connectionsMax, resolver, tls, Stalls.LIMIT);
-  }
-
-  Caller(
-      int threads,
-      int connectionsMax,
-      Dialer.Resolver resolver,
-      OutsideTls tls,
-      Duration stallLimit) {
-    calls = new HttpCalls(loop, threads, sockets, connectionsMax, resolver, tls, stallLimit);
+    calls = new HttpCalls(loop, threads, sockets, connectionsMax, resolver, tls);
   }
 
   String call(Destination destination, String path) {
@@ -92,6 +82,10 @@ final class Caller implements AutoCloseable {
 
   long unreadNanos(Destination destination) {
     return CompletableFuture.supplyAsync(() -> calls.unreadNanos(destination), loop).join();
+  }
+
+  long transitNanos(Destination destination) {
+    return CompletableFuture.supplyAsync(() -> calls.transitNanos(destination), loop).join();
   }
 
   int capacity(Destination destination) {

@@ -24,7 +24,12 @@ class DialerTest {
       var endpoint = Endpoint.of(provider.destination().url());
       var dialer =
           new Dialer(
-              endpoint, Duration.ofMinutes(1), thread, Caller.LOOPBACK, new OutsideTls(null));
+              endpoint,
+              Duration.ofMinutes(1),
+              thread,
+              new Stalls(thread, () -> false),
+              Caller.LOOPBACK,
+              new OutsideTls(null));
 
       ChannelConfig config =
           thread.submit(() -> dialer.dial(_ -> {})).get().get().channel().config();

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class MisbehavingServiceTest {
   private static final Duration PATIENCE = Duration.ofSeconds(50);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STALL = Duration.ofMillis(300);
 
   private static Certificate certificate;
 
@@ -83,12 +84,11 @@ class MisbehavingServiceTest {
     }
   }
 
-  /** No pause of a busy test machine may pass for a stall here, so the limit is out of reach. */
   @ParameterizedTest
   @EnumSource
   void aTimeOutIsSilentOnlyIfNoResponseHadBegun(Wire wire) throws Exception {
     try (var provider = new Provider(wire, certificate);
-        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+        var caller = caller()) {
       Destination destination = provider.destination().withTimeout(TIMEOUT);
       var unanswered = caller.kindOf(destination, "/held");
       var halfApproved = caller.kindOf(destination, "/begun/200");
@@ -140,7 +140,7 @@ class MisbehavingServiceTest {
   @Test
   void hundredsOfTimeOutsDoNotProvokeAnHttp2ServiceToBreakOtherCalls() throws Exception {
     try (var provider = new Provider(Wire.HTTP_2, certificate);
-        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+        var caller = caller()) {
       Destination destination = provider.destination().withTimeout(Duration.ofSeconds(1));
       for (int round = 0; round < 6; round++) {
         var unanswered =
@@ -155,7 +155,7 @@ class MisbehavingServiceTest {
   @Test
   void allOfAConnectionsCallsEndAtTheirTimeOut() throws Exception {
     try (var provider = new Provider(Wire.HTTP_2, certificate);
-        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+        var caller = caller()) {
       provider.streamsMax = 1000;
       Destination destination = provider.destination().withTimeout(TIMEOUT);
       var early = Stream.generate(() -> caller.kindOf(destination, "/held")).limit(150).toList();
@@ -176,7 +176,7 @@ class MisbehavingServiceTest {
   @Test
   void norDoHundredsAtOnceOnOneConnection() throws Exception {
     try (var provider = new Provider(Wire.HTTP_2, certificate);
-        var caller = new Caller(1, 100, Caller.LOOPBACK, trust(), PATIENCE)) {
+        var caller = caller()) {
       provider.streamsMax = 1000;
       Destination destination = provider.destination().withTimeout(TIMEOUT);
       var unanswered = new ArrayList<CompletableFuture<String>>();
@@ -206,7 +206,7 @@ class MisbehavingServiceTest {
 
       var resume = stall(caller, destination);
       provider.held.remove().run();
-      Thread.sleep(Stalls.LIMIT);
+      Thread.sleep(STALL);
       resume.complete(true);
 
       assertThat(answered.join()).isEqualTo("200");
@@ -219,10 +219,13 @@ class MisbehavingServiceTest {
     try (var provider = new Provider(Wire.HTTP_2, certificate);
         var other = new Provider(Wire.HTTP_1, certificate);
         var caller = caller()) {
-      var unanswered = caller.kindOf(provider.destination().withTimeout(TIMEOUT), "/held");
-      await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
+      Destination destination = provider.destination().withTimeout(TIMEOUT);
+      holdLargeAnswer(provider, caller, destination);
+      var unanswered = caller.kindOf(destination, "/held");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 2);
       var resume = stall(caller, other.destination("other.test"));
-      Thread.sleep(Stalls.LIMIT);
+      provider.held.remove().run();
+      Thread.sleep(STALL);
       resume.complete(true);
 
       assertThat(unanswered.join()).isEqualTo("SILENT");
@@ -250,27 +253,44 @@ class MisbehavingServiceTest {
 
   @ParameterizedTest
   @EnumSource(names = {"HTTP_2", "HTTP_2_TLS"})
-  void afterAStallAnAnswerMayBeStuckUntilASharedSocketHasDrained(Wire wire) throws Exception {
+  void timersAndTimeOutsWaitForAsLongAsAStallHasKeptASocketFull(Wire wire) throws Exception {
     try (var provider = new Provider(wire, certificate);
+        var other = new Provider(Wire.HTTP_1, certificate);
         var caller = caller()) {
       Destination destination = provider.destination().withTimeout(TIMEOUT);
+      holdLargeAnswer(provider, caller, destination);
+      long sentAtNanos = System.nanoTime();
+      var unanswered = caller.kindOf(destination, "/held");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 2);
+
+      var resume = stall(caller, other.destination("other.test"));
+      provider.held.remove().run();
+      provider.stopReading();
+      Thread.sleep(TIMEOUT.plus(STALL));
+      resumeAndLook(resume, caller, destination);
+
+      assertThat(caller.transitNanos(destination)).isGreaterThan(TIMEOUT.plus(STALL).toNanos());
+      assertThat(unanswered.join()).isEqualTo("SILENT");
+      assertThat(System.nanoTime() - sentAtNanos).isGreaterThan(2 * TIMEOUT.toNanos());
+    }
+  }
+
+  @Test
+  void aStallThatFilledNoSocketCausesNeitherDoubtNorDelay() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = caller()) {
+      Destination destination = patient(provider);
       var room = new WatchedRoom();
-      var unanswered =
-          caller.start(
-              new Attempt(destination, "/held", "key", new byte[0], null, room), Caller::kindOf);
+      var _ = caller.start(new Attempt(destination, "/held", "key", new byte[0], null, room));
       await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
 
       var resume = stall(caller, destination);
       provider.stopReading();
-      Thread.sleep(Stalls.LIMIT);
-      long wokenAtNanos = System.nanoTime();
-      resume.complete(true);
-      await()
-          .atMost(PATIENCE)
-          .until(() -> System.nanoTime() - wokenAtNanos > caller.unreadNanos(destination));
+      Thread.sleep(STALL);
+      resumeAndLook(resume, caller, destination);
 
-      assertThat(room.isAnswering).as("by the time that a timer could fire").isTrue();
-      assertThat(unanswered.join()).isEqualTo("BROKEN");
+      assertThat(room.isAnswering).isFalse();
+      assertThat(caller.transitNanos(destination)).isEqualTo(Transit.NANOS_MIN);
     }
   }
 
@@ -349,6 +369,22 @@ class MisbehavingServiceTest {
             new Attempt(destination, "/size", "key", "1000".getBytes(ISO_8859_1), null, room));
     await().atMost(PATIENCE).until(stalled::isDone);
     return resume;
+  }
+
+  /** Returns once a timer could fire. */
+  private static void resumeAndLook(
+      CompletableFuture<Boolean> resume, Caller caller, Destination destination) {
+    long wokenAtNanos = System.nanoTime();
+    resume.complete(true);
+    await()
+        .atMost(PATIENCE)
+        .until(() -> System.nanoTime() - wokenAtNanos > caller.unreadNanos(destination));
+  }
+
+  /** Has the provider hold an answer that is enough for its socket to count as full. */
+  private static void holdLargeAnswer(Provider provider, Caller caller, Destination destination) {
+    var _ = caller.start(destination, "/held", "key", "x".repeat(40_000));
+    await().atMost(PATIENCE).until(() -> provider.held.size() == 1);
   }
 
   private static Destination patient(Provider provider) {

@@ -22,8 +22,7 @@ class OutsideTlsTest {
   void tlsIsSetUpBeforeTheFirstCallIfAnyWillNeedIt(String scheme, boolean needed) {
     var tls = new OutsideTls(new TrustManagerFactory(new Trust(), null, "none") {});
     var sockets = new SocketBudget(1);
-    try (var calls =
-        new HttpCalls(Runnable::run, 1, sockets, 1, Caller.LOOPBACK, tls, Stalls.LIMIT)) {
+    try (var calls = new HttpCalls(Runnable::run, 1, sockets, 1, Caller.LOOPBACK, tls)) {
       calls.preparedFor(List.of(Destination.at("service", URI.create(scheme + "://service"))));
     }
 

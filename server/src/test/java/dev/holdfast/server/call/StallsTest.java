@@ -10,32 +10,32 @@ import org.junit.jupiter.api.Test;
 class StallsTest {
   private final EmbeddedChannel thread = new EmbeddedChannel();
   private boolean hasCalls = true;
-  private final Stalls stalls =
-      new Stalls(thread.eventLoop(), Stalls.LIMIT, () -> hasCalls, () -> {});
+  private final Stalls stalls = new Stalls(thread.eventLoop(), () -> hasCalls);
 
   @BeforeEach
   void beginToWatch() {
     thread.freezeTime();
-    assertThat(stalls.count()).isZero();
+    assertThat(stalls.totalNanos()).isZero();
   }
 
   @Test
-  void aPauseOf300MillisecondsCountsButShorterOnesDoNotAddUp() {
-    runAfter(299);
-    runAfter(299);
-    assertThat(stalls.count()).isZero();
+  void pausesAddUpButForTheirFirst50Milliseconds() {
+    runAfter(50);
+    runAfter(50);
+    assertThat(stalls.totalNanos()).isZero();
 
-    runAfter(300);
-    assertThat(stalls.count()).isOne();
+    runAfter(250);
+    runAfter(250);
+    assertThat(stalls.totalNanos()).isEqualTo(MILLISECONDS.toNanos(400));
   }
 
   @Test
   void aStallCountsBeforeItsLateBeatHasRunAndNotAgainAfterwards() {
     thread.advanceTimeBy(300, MILLISECONDS);
-    assertThat(stalls.count()).isOne();
+    assertThat(stalls.totalNanos()).isEqualTo(MILLISECONDS.toNanos(250));
 
     runAfter(0);
-    assertThat(stalls.count()).isOne();
+    assertThat(stalls.totalNanos()).isEqualTo(MILLISECONDS.toNanos(250));
   }
 
   @Test
@@ -45,7 +45,7 @@ class StallsTest {
     assertThat(thread.runScheduledPendingTasks()).as("the next task's time").isEqualTo(-1);
 
     runAfter(60_000);
-    assertThat(stalls.count()).isZero();
+    assertThat(stalls.totalNanos()).isZero();
   }
 
   private void runAfter(long millis) {

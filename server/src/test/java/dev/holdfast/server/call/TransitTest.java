@@ -12,11 +12,13 @@ class TransitTest {
   private int pingsSent;
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final Pings pings = new Pings(() -> pingsSent++);
-  private final Transit transit = new Transit(channel.eventLoop().ticker(), pings);
+  private final Stalls stalls = new Stalls(channel.eventLoop(), () -> true);
+  private Transit transit;
 
   @BeforeEach
   void lookOnce() {
     channel.freezeTime();
+    transit = new Transit(channel.eventLoop().ticker(), stalls, pings);
     channel.pipeline().addLast(transit);
     readAfter(0, 100);
   }
@@ -35,7 +37,7 @@ class TransitTest {
     pings.onAcknowledged();
     readAfter(200, 128_000);
     pings.onAcknowledged();
-    assertThat(transit.nanos()).isEqualTo(MILLISECONDS.toNanos(440));
+    assertThat(transit.nanos()).isEqualTo(MILLISECONDS.toNanos(750 + 190 + 150));
 
     readAfter(10, 100);
     pings.onAcknowledged();
@@ -47,9 +49,44 @@ class TransitTest {
   @Test
   void aServiceThatAnswersNoPingIsTakenForSilentWithinASecond() {
     readAfter(240, 128_000);
-    channel.advanceTimeBy(5000, MILLISECONDS);
+    listenFor(1000);
 
     assertThat(transit.nanos()).isEqualTo(MILLISECONDS.toNanos(750));
+  }
+
+  @Test
+  void shortStallsThatEachLeaveTheSocketFullDoNotUseUpTheWait() {
+    for (int stall = 1; stall <= 8; stall++) {
+      readAfter(250, 128_000);
+      pings.onAcknowledged();
+
+      assertThat(transit.nanos()).isGreaterThan(MILLISECONDS.toNanos(300 + 250L * stall));
+    }
+  }
+
+  @Test
+  void aStallInTheMiddleOfALookCountsForTheNext() {
+    readAfter(4050, 100);
+    readAfter(0, 128_000);
+    listenFor(4700);
+
+    assertThat(transit.nanos()).isEqualTo(MILLISECONDS.toNanos(4750));
+  }
+
+  @Test
+  void aStallThatFilledNothingIsForgotten() {
+    readAfter(4000, 100);
+    readAfter(0, 100);
+    readAfter(0, 128_000);
+
+    assertThat(transit.nanos()).isEqualTo(Transit.NANOS_MAX);
+  }
+
+  private void listenFor(long millis) {
+    for (long left = millis; left > 0; left -= 20) {
+      channel.advanceTimeBy(20, MILLISECONDS);
+      channel.runPendingTasks();
+    }
   }
 
   private void readAfter(long millis, int bytes) {
