@@ -23,6 +23,8 @@ An independent test of the fix showed that with five replicas, in 3 of 3 runs: u
 The shard's head now lists each such object, in an entry ahead of the turn's (`Withdrawals`). Every owner holds the listed objects' outputs until its own wait is over, and then deletes the list.
 That costs one small entry for each object, and works only from format 7. A row of the object's own would have needed a further turn to delete it. One mark for the shard would have stalled its other objects.
 
-**Left, by reading.** A wait ends early once all members have acknowledged the owner. If the cut-off node were also removed from the shard between the two takeovers, the third owner would not count it. We did not stage that, and do not know that a removal can be so quick.
+**A removed owner.** A wait ends early once all members have acknowledged the owner. If the cut-off node was also removed from the shard between the two takeovers, the third owner did not count it. We found that by reading.
+The simulator then removed such a node 237 ms after the first takeover. Now an owner removes no voter that has not acknowledged it until it is 3.6 s old (`ReplicaChange`), which can delay the end of a move by as much.
+`ReplicaStoriesTest.aCutOffOwnerKeepsItsSeatForAsLongAsItCouldSendACall` fails without that. The late call itself was not staged.
 
 **Tests.** `FormerOwnersTest.anAcknowledgmentThatWasLongOnItsWayConfirmsNothing` and `aSuccessorConfirmsACancellationOnlyOnceNoFormerOwnerCanSendTheCall` fail without the fix, and `aLaterOwnerAlsoWaitsBeforeItShowsACancellation` without the list. On real nodes the first case now has no late attempt, twice. A new script for the second had 27 to 72 in each of three rounds without the list, and none with it.

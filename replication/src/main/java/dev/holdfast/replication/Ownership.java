@@ -11,6 +11,9 @@ public interface Ownership {
   /** No entry is larger. */
   int ENTRY_BYTES_MAX = 4 << 20;
 
+  /** A6: an owner that has not heard of its successor starts no call once that is so old. */
+  long FORMER_OWNER_NANOS_MAX = 3_600_000_000L;
+
   int shard();
 
   long epoch();
@@ -68,7 +71,7 @@ public interface Ownership {
 
   /**
    * True once every node that was a member as this ownership began has acknowledged it. None of
-   * them then believes itself the owner.
+   * them then believes itself the owner, and no earlier member can still start a call.
    */
   boolean isFollowedByAll();
 }

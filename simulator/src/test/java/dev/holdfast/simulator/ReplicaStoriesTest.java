@@ -229,4 +229,20 @@ class ReplicaStoriesTest extends Stories {
     a.kill();
     itEndsWell();
   }
+
+  /** A6: later owners ask only the members whether any still takes itself for the owner. */
+  @Test
+  void aCutOffOwnerKeepsItsSeatForAsLongAsItCouldSendACall() {
+    givenReplicasAndSpares(3, 1);
+    loseCoordinator(a);
+    partition(a);
+    awaitOwnerOtherThan(a);
+    long takenOverAt = world.scheduler.now();
+
+    insist(owner(), it -> it.move(0, List.of(b.replica(), c.replica(), d.replica())));
+    await(() -> !record().members().contains(a.id()));
+
+    assertThat(world.scheduler.now() - takenOverAt).isBetween(millis(3500), millis(4000));
+    itEndsWell();
+  }
 }

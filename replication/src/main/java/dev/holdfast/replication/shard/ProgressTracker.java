@@ -1,5 +1,6 @@
 package dev.holdfast.replication.shard;
 
+import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -39,6 +40,7 @@ final class ProgressTracker {
   /** The first members that have yet to acknowledge this epoch, even if they have left since. */
   private final List<NodeId> unheard;
 
+  private final long beganAt;
   private long countedWeight;
   private long countedAt;
   private boolean isBusy;
@@ -49,7 +51,8 @@ final class ProgressTracker {
     unheard = new ArrayList<>(replica.record().members());
     unheard.removeIf(host::isSelf);
     countedWeight = replica.copy.log().totalWeight();
-    countedAt = host.now();
+    beganAt = host.now();
+    countedAt = beganAt;
   }
 
   /** Ships to the record's members from now on, and tells those who were or are among them. */
@@ -71,6 +74,11 @@ final class ProgressTracker {
 
   boolean hasHeardFromAll() {
     return unheard.isEmpty();
+  }
+
+  /** Returns whether a node may yet take itself for the owner, and start a call. */
+  boolean mayStillCall(NodeId node) {
+    return unheard.contains(node) && !host.hasPassed(Ownership.FORMER_OWNER_NANOS_MAX, beganAt);
   }
 
   void onMessage(Peer from, Message.AboutShard message) {

@@ -143,7 +143,14 @@ final class ReplicaChange {
   }
 
   private boolean maySettle() {
-    return isCommittedInBoth() && isRecordSavedInBoth();
+    return isCommittedInBoth() && isRecordSavedInBoth() && !awaitsFormerOwner();
+  }
+
+  /** A6: once one had lost its seat, no later owner would wait for it to stop sending calls. */
+  boolean awaitsFormerOwner() {
+    ShardMetadata record = replica.record();
+    return !record.next().isEmpty() && record.voters().stream()
+        .anyMatch(it -> !record.next().contains(it) && tracker.mayStillCall(it.node()));
   }
 
   /** R2. Otherwise the old voters could tell a rebuild that they are still in charge. */

@@ -15,14 +15,15 @@ public final class Tenure {
   /** How long a confirmation counts from its arrival, so that a cut-off owner soon stops. */
   private static final long VALID_MILLIS = 500;
 
+  /** A margin for clocks that run at different rates. */
+  private static final long DRIFT_MILLIS = 100;
+
   /**
    * How long it counts from its question, which came before any successor. So a successor need only
    * wait this long. A shard whose majority takes longer to answer sends no calls.
    */
-  private static final long LEASE_MILLIS = 3500;
-
-  /** A lease, and a margin for clocks that run at different rates. */
-  private static final long FORMER_LEASE_NANOS = TimeUnit.MILLISECONDS.toNanos(LEASE_MILLIS + 100);
+  private static final long LEASE_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(Ownership.FORMER_OWNER_NANOS_MAX) - DRIFT_MILLIS;
 
   private static final long RENEWAL_MILLIS = 100;
 
@@ -82,7 +83,7 @@ public final class Tenure {
   public boolean becomesAlone() {
     boolean becomes =
         !isAlone
-            && (ranAt.nanos - beganAtNanos >= FORMER_LEASE_NANOS || ownership.isFollowedByAll());
+            && (ranAt.nanos - beganAtNanos >= Ownership.FORMER_OWNER_NANOS_MAX || ownership.isFollowedByAll());
     isAlone |= becomes;
     return becomes;
   }
