@@ -1,6 +1,6 @@
 # One node's slow clock let a late repeat run twice
 
-**Fixed for a minority of wrong clocks.**
+**Fixed for a minority of wrong clocks, and for any that are set back while their nodes run.**
 
 **Found by** a review of [how nodes judge a key's age](../a-keys-age.md). Each went by its own clock, so a slow one admitted a repeat whose key had been forgotten. It also ended honest changes in `OutcomeUnknown`.
 
@@ -16,7 +16,11 @@
 
 **Cost.** Eight small frames a second for each node, which wait for other packets, and two for each link while a clock is wrong. They can keep an idle link from closing. They are in link version 11.
 
-**Still open.** A repeat can run twice if most clocks go back by over five minutes, or in the few seconds after a node starts with a slow clock or has it set back. A node with no key on record cannot tell a new key from a forgotten one but by some clock.
+**Clocks that are set back** still misled their nodes for a few seconds, and all nodes if they were most. A node now leaves its wall clock's steps back out of its own vote (`ForwardClock`), and ignores them between polls (`KeyClock`).
+It follows such a step only towards the median, so one fast clock spoils nothing.
+That has a cost. If most clocks were fast and are put right, `Holdfast-Time` stays ahead until most nodes have restarted, which they may do in turn. Both clients follow it. A program that dates keys by its own clock gets 412 meanwhile, if the lead is over 50 minutes.
 
-**Tests.** `ClockPollTest`, in which `aMajorityOfClocksThatGoBackIsNoticedToo` is expected to fail.
+**Still open.** A restart forgets the lead. So a repeat can run twice if most nodes restart with clocks over five minutes behind their earlier time, or in the few seconds after one does. A node with no key on record cannot tell a new key from a forgotten one but by some clock.
+
+**Tests.** `KeyClockTest` and `ClockPollTest`, in which `aMajorityThatRestartsWithSlowClocksIsNoticedToo` is expected to fail.
 On three real nodes, one of them 30 minutes slow, 965d927b admitted a key of 65 minutes there and refused a new one. With the fix all three did the opposite.

@@ -7,7 +7,6 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -26,21 +25,21 @@ final class ClockPoll {
   private static final long ROUND_TRIP_MILLIS_MAX = 5_000;
 
   private final Network network;
-  private final LongSupplier wallMillis;
+  private final ForwardClock clock;
   private final Map<NodeId, Long> peersMillisAhead = new HashMap<>();
   private long askedAtMillis;
   private long correctionMillis;
   private long questions;
   private boolean hasAskedAll;
 
-  ClockPoll(Network network, LongSupplier wallMillis) {
+  ClockPoll(Network network, ForwardClock clock) {
     this.network = network;
-    this.wallMillis = wallMillis;
+    this.clock = clock;
   }
 
   /** Ends one poll and begins the next. Returns what must be added to this node's clock. */
   long next(Stream<NodeId> peers) {
-    long nowMillis = wallMillis.getAsLong();
+    long nowMillis = clock.millis();
     long stepMillis = nowMillis - askedAtMillis;
     if (Math.abs(stepMillis) > ROUND_TRIP_MILLIS_MAX) {
       peersMillisAhead.clear();
@@ -54,14 +53,17 @@ final class ClockPoll {
     }
 
     peersMillisAhead.clear();
-    askedAtMillis = nowMillis;
+    // A step back is believed as far as it is towards the others.
+    long backMillis = clock.goBack(-correctionMillis);
+    correctionMillis += backMillis;
+    askedAtMillis = nowMillis - backMillis;
     List<NodeId> linked = peers.filter(peer -> network.speaks(peer, LINK_VERSION)).toList();
     hasAskedAll = !allAgree || correctionMillis != 0 || linked.size() <= SAMPLE;
-    byte[] question = new Encoder().tag(PROTOCOL).number(nowMillis).toBytes();
+    byte[] question = new Encoder().tag(PROTOCOL).number(askedAtMillis).toBytes();
     for (int left = hasAskedAll ? linked.size() : SAMPLE; left > 0; left--) {
       network.sendLingering(linked.get(Math.floorMod(questions++, linked.size())), question);
     }
-    return correctionMillis;
+    return clock.aheadMillis() + correctionMillis;
   }
 
   /** An even number of clocks has two medians, and the last poll chooses between them. */
@@ -79,8 +81,7 @@ final class ClockPoll {
     in.tag();
     long questionMillis = in.number();
     if (!in.hasMore()) {
-      network.sendLingering(
-          from, new Encoder().raw(frame).number(wallMillis.getAsLong()).toBytes());
+      network.sendLingering(from, new Encoder().raw(frame).number(clock.millis()).toBytes());
     } else if (questionMillis == askedAtMillis) {
       long ahead = in.number() - questionMillis;
       peersMillisAhead.put(from, Math.abs(ahead) <= ROUND_TRIP_MILLIS_MAX ? 0 : ahead);

@@ -351,7 +351,9 @@ class ResponseDecodingTest {
     outcomes.clear();
     channel = new EmbeddedChannel();
     Promise<Connection> opened = channel.eventLoop().newPromise();
-    connection = new Http2Connection(channel, ENDPOINT, new Stalls(channel.eventLoop(), () -> false), _ -> {}, opened);
+    connection =
+        new Http2Connection(
+            channel, ENDPOINT, new Stalls(channel.eventLoop(), () -> false), _ -> {}, opened);
     receive(hex(SETTINGS));
     assertThat(opened.isSuccess()).isTrue();
     for (int i = 0; i < calls; i++) {

@@ -30,7 +30,7 @@ class ClockPollTest {
   @ParameterizedTest
   @ValueSource(longs = {-HOUR, HOUR})
   void oneWrongClockIsOutvotedAndMisleadsNobody(long error) {
-    a.errorMillis = error;
+    a.startWith(error);
     poll(2);
 
     assertThat(up).allMatch(Host::isRight);
@@ -39,7 +39,7 @@ class ClockPollTest {
   @Test
   void aMinorityIsOutvotedThoughItHasTheFirstNames() {
     IntStream.range(3, 13).forEach(it -> up.add(new Host("n" + it)));
-    up.subList(0, 6).forEach(it -> it.errorMillis = -HOUR);
+    up.subList(0, 6).forEach(it -> it.startWith(-HOUR));
     for (int second = 0; second < 6; second++) {
       poll(1);
       assertThat(up.subList(6, 13)).allMatch(Host::isRight);
@@ -50,7 +50,7 @@ class ClockPollTest {
 
   @Test
   void aCorrectionOutlastsAPause() {
-    a.errorMillis = -HOUR;
+    a.startWith(-HOUR);
     poll(2);
     trueMillis += 6_000;
     poll(1);
@@ -60,7 +60,7 @@ class ClockPollTest {
 
   @Test
   void twoThatDisagreeKeepWhatTheThirdLastDecided() {
-    a.errorMillis = -HOUR;
+    a.startWith(-HOUR);
     poll(2);
     up.remove(c);
     poll(3);
@@ -93,12 +93,38 @@ class ClockPollTest {
     assertThat(sent).containsExactly("f705", "f70506");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void clocksThatGoBackMisleadNobodyForAMomentAndNorDoesTheirRepair(int hosts) {
+    poll(2);
+    for (long error : new long[] {-HOUR, 0}) {
+      up.subList(0, hosts).forEach(it -> it.errorMillis = error);
+      for (int second = 0; second < 3; second++) {
+        poll(1);
+
+        assertThat(up).allMatch(Host::isRight);
+      }
+    }
+  }
+
+  @Test
+  void clocksThatWereFastOneAfterAnotherMakeNoMajority() {
+    for (Host host : up) {
+      host.errorMillis = HOUR;
+      poll(3);
+      host.errorMillis = 0;
+      poll(3);
+
+      assertThat(up).allMatch(Host::isRight);
+    }
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aMajorityOfClocksThatGoBackIsNoticedToo() {
+  void aMajorityThatRestartsWithSlowClocksIsNoticedToo() {
     poll(2);
-    a.errorMillis = -HOUR;
-    b.errorMillis = -HOUR;
+    a.startWith(-HOUR);
+    b.startWith(-HOUR);
     poll(3);
 
     assertThat(up).as("the known bug is gone").noneMatch(Host::isRight);
@@ -119,10 +145,20 @@ class ClockPollTest {
     final NodeId id;
     long errorMillis;
     long correctionMillis;
-    final ClockPoll poll = new ClockPoll(this, () -> trueMillis + errorMillis);
+    ClockPoll poll = newPoll();
 
     Host(String name) {
       id = new NodeId(name);
+    }
+
+    ClockPoll newPoll() {
+      return new ClockPoll(
+          this, new ForwardClock(() -> trueMillis + errorMillis, () -> trueMillis * 1_000_000));
+    }
+
+    void startWith(long error) {
+      errorMillis = error;
+      poll = newPoll();
     }
 
     void next() {
