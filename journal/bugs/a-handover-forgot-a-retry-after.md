@@ -10,6 +10,9 @@
 
 **What no fix can reach.** An owner that dies takes the refusal with it. And a successor repeats its calls at once, since it cannot know that an attempt is still under way elsewhere, so that one repeat can come before the refusal does.
 
+Take two runs in which the owner dies as a response reaches its socket. In one that is an approval, and in the other a refusal that asks for an hour. Every surviving disk is the same in both, so the successor acts alike.
+To be right in the second it must send nothing for an hour, and in the first the approved hold then stays `held` for that hour. So a fix would stop every call under way for an hour at each death. One early repeat only gets the refusal again, which is then kept.
+
 **Cost.** One small message for each such refusal.
 
-**Test.** `RetryAfterTest.aFormerOwnerTellsItsSuccessorOfAWaitThatItCouldNotSave` fails without the fix. The case on real nodes passes.
+**Test.** `RetryAfterTest.aFormerOwnerTellsItsSuccessorOfAWaitThatItCouldNotSave` fails without the fix. The case on real nodes passes. `aSuccessorKeepsToAWaitOfWhichOnlyADeadOwnerHeard` is expected to fail.

@@ -149,8 +149,9 @@ final class ReplicaChange {
   /** A6: once one had lost its seat, no later owner would wait for it to stop sending calls. */
   boolean awaitsFormerOwner() {
     ShardMetadata record = replica.record();
-    return !record.next().isEmpty() && record.voters().stream()
-        .anyMatch(it -> !record.next().contains(it) && tracker.mayStillCall(it.node()));
+    return !record.next().isEmpty()
+        && record.voters().stream()
+            .anyMatch(it -> !record.next().contains(it) && tracker.mayStillCall(it.node()));
   }
 
   /** R2. Otherwise the old voters could tell a rebuild that they are still in charge. */

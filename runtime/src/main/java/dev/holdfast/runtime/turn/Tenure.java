@@ -83,7 +83,8 @@ public final class Tenure {
   public boolean becomesAlone() {
     boolean becomes =
         !isAlone
-            && (ranAt.nanos - beganAtNanos >= Ownership.FORMER_OWNER_NANOS_MAX || ownership.isFollowedByAll());
+            && (ranAt.nanos - beganAtNanos >= Ownership.FORMER_OWNER_NANOS_MAX
+                || ownership.isFollowedByAll());
     isAlone |= becomes;
     return becomes;
   }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +159,25 @@ class RetryAfterTest {
     assertThat(attempts).isEmpty();
     rig.passMillis(150);
     assertThat(attempts).containsExactly("charge");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aSuccessorKeepsToAWaitOfWhichOnlyADeadOwnerHeard() {
+    Rig rig = rigWith(Limits.DEFAULTS);
+    Consumer<Rig.Call> refusing = rig.service;
+    rig.service = rig.calls::add;
+    rig.turn("x", x -> x.calls.post("/", "patient"));
+    rig.log.syncs = false;
+    rig.service = refusing;
+    refusing.accept(rig.calls.removeFirst());
+    rig.settle();
+
+    rig.takeOver(rig.b);
+    rig.passMillis(5_000);
+
+    assertThat(attempts).as("the known bug is gone").hasSizeGreaterThan(1);
+    Assumptions.abort("known bug: journal/bugs/a-handover-forgot-a-retry-after.md");
   }
 
   private Rig rigWith(Limits limits) {
