@@ -1,12 +1,20 @@
 # A sorted map reads back without its comparator
 
-**Open.** Its entries and their order are kept. A record that sorts its map in its constructor is not affected.
+**Fixed from format 7 for maps that ignore case, and for the natural order of decimals and records.** It is open for the rest, below. A record that sorts its map in its constructor was never affected.
 
 **Found by** an independent test of stored values, at 965d927b. A `TreeMap` that ignores case read back as a map in which `get("ann")` was null.
 
 **Cause.** A comparator is code, and cannot be stored.
 
-**What was tried.** We refused a sorted map whose order was not known to agree with `equals`. Two independent tests of an upgrade then showed right programs getting 500, and their saved timers failing, for a `TreeMap` of decimals or records.
-A map inside `Collections.unmodifiableMap` still got through. Nothing tells a harmless comparator from a harmful one, so the refusal was undone.
+**Tried first, and undone.** We refused a sorted map whose order was not known to agree with `equals`. Two independent tests of an upgrade then showed right programs getting 500, and their saved timers failing, for a `TreeMap` of decimals or records.
+A map inside `Collections.unmodifiableMap` still got through.
 
-**Test.** `CodecTest.aSortedMapStillFindsItsKeysByItsComparator` is expected to fail.
+**Fix.** We store what the map does. As it is written, it is asked for one of its keys in another case, or at another scale, which also works through a wrapper or a lambda. If it finds that key, or sorts records by their own order, it gets a mark and reads back as a `LooseMap`.
+That holds in cells, maps, calls, messages and feeds. The stored entries keep their order, and only a miss consults the comparison, so a later jar's `compareTo` can merge or lose none.
+
+**Cost.** Five bytes for such a map, and one look-up whenever a map of text or decimals is written. We did not time it. Other maps have the same bytes as before.
+
+**Still open.** A comparator that takes other keys for one, as by stripping spaces or accents or by comparing one component, and a wrapped map of records. No question finds every such rule, and no mark could say it.
+Refusing all unknown comparators would again stop programs that only wanted an order.
+
+**Tests.** `SortedMapsTest` and `LooseMapTest`, whose `aMapStillFindsItsKeysByAnyOtherComparator` is expected to fail.

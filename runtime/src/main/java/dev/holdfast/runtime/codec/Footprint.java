@@ -36,7 +36,10 @@ final class Footprint {
           COLLECTION_BYTES + ofAll(list.element(), (List<?>) value, REFERENCE_BYTES);
       case MapOf map ->
           COLLECTION_BYTES
-              + ofAll(map.key(), ((Map<?, ?>) value).keySet(), MAP_ENTRY_BYTES)
+              + ofAll(
+                  map.key(),
+                  ((Map<?, ?>) value).keySet(),
+                  value instanceof LooseMap ? 2 * MAP_ENTRY_BYTES : MAP_ENTRY_BYTES)
               + ofAll(map.value(), ((Map<?, ?>) value).values(), 0);
       case EnumType _ -> 0;
       default -> ofScalar(value);

@@ -78,8 +78,14 @@ sealed interface ValueType
   }
 
   record MapOf(ValueType key, ValueType value) implements ValueType {
+    /** No map is so long. It comes before one that reads back as a {@link LooseMap}. */
+    private static final long LOOSE = 1L << 31;
+
     @Override
     public void write(Object map, Encoder out, int depth) {
+      if (Codec.marksLooseMaps() && LooseMap.isLoose((Map<?, ?>) map, key)) {
+        out.number(LOOSE);
+      }
       out.list(
           ((Map<?, ?>) map).entrySet(),
           (entry, _) -> {
@@ -90,13 +96,18 @@ sealed interface ValueType
 
     @Override
     public Object read(Decoder in, int depth) {
+      long head = in.number();
+      long size = head == LOOSE ? in.number() : head;
+      if (size < 0 || size > in.remaining()) {
+        throw new MalformedException("a stored map is longer than its input");
+      }
       var map = new LinkedHashMap<>();
-      for (int left = in.length(); left > 0; left--) {
+      for (long left = size; left > 0; left--) {
         if (map.put(key.read(in, depth), value.read(in, depth)) != null) {
           throw new MalformedException("a stored map has one key twice");
         }
       }
-      return Collections.unmodifiableMap(map);
+      return head == LOOSE ? new LooseMap(map) : Collections.unmodifiableMap(map);
     }
 
     @Override

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -191,17 +190,6 @@ class CodecTest {
     var book = new Book(new TreeMap<>(Map.of(BigDecimal.TEN, 2L, BigDecimal.ONE, 1L)));
 
     assertThat(reread(book, Book.class).byPrice.values()).containsExactly(1L, 2L);
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void aSortedMapStillFindsItsKeysByItsComparator() {
-    record Guests(Map<String, Long> byName) {}
-
-    Guests read = reread(new Guests(ignoringCase(Map.of("Ann", 1L))), Guests.class);
-
-    assertThat(read.byName.get("ann")).as("the known bug is gone").isNull();
-    Assumptions.abort("known bug: journal/bugs/a-sorted-map-loses-its-comparator.md");
   }
 
   @Test

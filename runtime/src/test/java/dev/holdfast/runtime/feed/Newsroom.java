@@ -286,7 +286,8 @@ final class Newsroom implements Clock, Network {
   }
 
   static ObjectFeed.Stored nothingStored() {
-    return new ObjectFeed.Stored(new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0));
+    return new ObjectFeed.Stored(
+        new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0), () -> Integer.MAX_VALUE);
   }
 
   private static final class Slot implements Cell<Long> {

@@ -471,7 +471,12 @@ class WatchersTest {
             SIGN,
             ViewSource.of(() -> Optional.ofNullable(shown)),
             new Lineage(0, 0, 0, 0, Codec.of(String.class).schema()),
-            new ObjectFeed.Stored(new Tally(), new Tally(), new Forgetful(), new FixedNumber(0)),
+            new ObjectFeed.Stored(
+                new Tally(),
+                new Tally(),
+                new Forgetful(),
+                new FixedNumber(0),
+                () -> Integer.MAX_VALUE),
             Output::release,
             feeds.subscribers(),
             new RealClock());

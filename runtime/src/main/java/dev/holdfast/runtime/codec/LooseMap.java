@@ -1,0 +1,113 @@
+package dev.holdfast.runtime.codec;
+
+import java.math.BigDecimal;
+import java.util.AbstractMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a sorted map reads back as, if it found keys that are not equal: text in any case, or a
+ * decimal or a record by its {@code compareTo}. It cannot be changed.
+ *
+ * <p>Its entries and their order are the stored ones, so a jar with another {@code compareTo} loses
+ * none.
+ */
+final class LooseMap extends AbstractMap<Object, Object> {
+  private final Map<Object, Object> entries;
+
+  /** Made at the first miss, so that merely reading a value runs no author's {@code compareTo}. */
+  private volatile @Nullable Map<Object, Object> sorted;
+
+  LooseMap(Map<Object, Object> entries) {
+    this.entries = Collections.unmodifiableMap(entries);
+  }
+
+  /** A comparator is code, and a wrapper hides it, so the map is asked for a key that it lacks. */
+  static boolean isLoose(Map<?, ?> map, ValueType keys) {
+    if (map instanceof LooseMap) {
+      return true;
+    }
+    if (keys instanceof RecordType) {
+      return map instanceof SortedMap<?, ?> it && !it.isEmpty() && isNatural(it.comparator());
+    }
+    if (keys == Scalar.STRING || keys == Scalar.DECIMAL) {
+      for (var entry : map.entrySet()) {
+        Object twin = twinOf(entry.getKey());
+        if (twin != null) {
+          return findsBy(twin, entry.getValue(), map);
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public Set<Entry<Object, Object>> entrySet() {
+    return entries.entrySet();
+  }
+
+  @Override
+  public boolean containsKey(@Nullable Object key) {
+    return get(key) != null;
+  }
+
+  @Override
+  public @Nullable Object get(@Nullable Object key) {
+    Object value = entries.get(key);
+    if (value != null
+        || !(key instanceof Comparable)
+        || entries.isEmpty()
+        || !entries.keySet().iterator().next().getClass().isInstance(key)) {
+      return value;
+    }
+    Map<Object, Object> index = sorted;
+    if (index == null) {
+      index =
+          key instanceof String
+              ? new TreeMap<>(
+                  Comparator.comparing(String.class::cast, String.CASE_INSENSITIVE_ORDER))
+              : new TreeMap<>();
+      index.putAll(entries);
+      sorted = index;
+    }
+    return index.get(key);
+  }
+
+  private static boolean isNatural(@Nullable Comparator<?> order) {
+    return order == null
+        || order.equals(Comparator.naturalOrder())
+        || order.equals(Comparator.reverseOrder());
+  }
+
+  /** Returns the same text in another case, or the same number at another scale. */
+  private static @Nullable Object twinOf(@Nullable Object key) {
+    if (key instanceof String text) {
+      for (int at = 0; at < text.length(); at++) {
+        int letter = text.codePointAt(at);
+        int upper = Character.toUpperCase(letter);
+        int other = upper == letter ? Character.toLowerCase(letter) : upper;
+        if (other != letter) {
+          return text.replace(Character.toString(letter), Character.toString(other));
+        }
+      }
+    }
+    return key instanceof BigDecimal number && number.scale() < Integer.MAX_VALUE
+        ? number.setScale(number.scale() + 1)
+        : null;
+  }
+
+  private static boolean findsBy(Object twin, Object value, Map<?, ?> map) {
+    try {
+      return map.containsKey(twin)
+          && map.keySet().stream().noneMatch(twin::equals)
+          && value.equals(map.get(twin));
+    } catch (RuntimeException _) {
+      return false; // Its comparator knows only the keys that its author uses.
+    }
+  }
+}
