@@ -13,8 +13,9 @@ package dev.holdfast.api;
  *   <li><b>A turn that writes nothing costs no disk write.</b> If the owner changes or a link
  *       between nodes breaks, it may run again, and what it sends may be lost or arrive twice.
  *   <li>Every accepted socket's close is handled exactly once, whoever closed it. If its node dies,
- *       that takes up to 20 seconds, not counting time without an owner or a majority. The last
- *       messages of a socket that is lost may be lost too.
+ *       that takes up to 20 seconds. Time without an owner or a majority adds to that if it lasts
+ *       over 15 seconds, or ends with a new owner. The last messages of a socket that is lost may
+ *       be lost too.
  *   <li>If the handler of a message throws, its turn is undone and its socket is closed with 1011.
  *   <li>A client that sends faster than the object handles is slowed down. One that has 8 MiB left
  *       to read is disconnected, unless it soon gains ground and its node has memory to spare.

@@ -294,8 +294,7 @@ class SocketStoriesTest {
   @ValueSource(booleans = {false, true})
   void anOutageDoesNotPutOffTheCloseOfASocketWhoseNodeHasRestarted(boolean ownerDies) {
     var _ = join(entry);
-    List<Machine> others =
-        cluster.machines().stream().filter(it -> !it.equals(owner) && !it.equals(entry)).toList();
+    List<Machine> others = followers();
     List<Machine> down = List.of(entry, others.getFirst(), ownerDies ? owner : others.getLast());
     HallGuest unhurt = join(ownerDies ? others.getLast() : owner);
 
@@ -306,6 +305,55 @@ class SocketStoriesTest {
 
     assertThat(visits()).isEqualTo("2 came, 1 left");
     assertThat(unhurt.closeCode).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 12, 15})
+  void aShortOutageDoesNotPutOffTheCloseOfASocketWhoseNodeStaysAway(int outageSeconds) {
+    var _ = join(entry);
+    HallGuest unhurt = join(owner);
+
+    entry.cutPower();
+    followers().forEach(Machine::kill);
+    scheduler.runFor(seconds(outageSeconds));
+    followers().forEach(Machine::start);
+    scheduler.runFor(seconds(20 - outageSeconds));
+
+    assertThat(visitsAt(owner)).isEqualTo("2 came, 1 left");
+    assertThat(unhurt.closeCode).isZero();
+  }
+
+  @Test
+  @KnownBug("an-outage-put-off-a-dead-sockets-close")
+  void norDoesOneThatEndsWithAnotherOwner() {
+    var _ = join(entry);
+    List<Machine> down = List.of(owner, followers().getFirst());
+
+    entry.cutPower();
+    down.forEach(Machine::kill);
+    scheduler.runFor(seconds(12));
+    down.forEach(Machine::start);
+    scheduler.runFor(seconds(8));
+
+    assertThat(visitsAt(owner)).isEqualTo("1 came, 1 left");
+  }
+
+  @Test
+  void aNodeMayBeCutOffForNineSecondsAsAnOutageOfEightEnds() {
+    HallGuest guest = join(entry);
+    followers().getFirst().cutPower();
+
+    isolate(owner);
+    scheduler.runFor(seconds(8));
+    cluster.network().healAll();
+    isolate(entry);
+    scheduler.runFor(seconds(9));
+    cluster.network().healAll();
+    guest.say("post back 10");
+    scheduler.runFor(seconds(10));
+
+    assertThat(guest.heard).containsExactly("back");
+    assertThat(guest.closeCode).isZero();
   }
 
   @Test
@@ -447,10 +495,20 @@ class SocketStoriesTest {
     }
   }
 
+  private List<Machine> followers() {
+    return cluster.machines().stream()
+        .filter(it -> !it.equals(owner) && !it.equals(entry))
+        .toList();
+  }
+
   private String visits() {
+    return visitsAt(entry);
+  }
+
+  private String visitsAt(Machine machine) {
     var answers = new ArrayList<Response>();
     var routed = (Routed.ToObject) HALLS.router().route("GET", "/halls/h", NO_BODY, null);
-    entry.node().orElseThrow().post(node -> node.submit(routed.request(), answers::add));
+    machine.node().orElseThrow().post(node -> node.submit(routed.request(), answers::add));
     assertThat(scheduler.runUntil(() -> !answers.isEmpty(), seconds(60))).isTrue();
     return new String(answers.getFirst().body(), UTF_8);
   }

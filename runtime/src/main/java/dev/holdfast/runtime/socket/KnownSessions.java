@@ -23,6 +23,15 @@ final class KnownSessions {
   /** What is added to the time for which a handshake can come again. */
   private static final int MEMORY_SLACK_SECONDS = 4;
 
+  /**
+   * This much silence ends a session even if part of it was an outage, so that the next count comes
+   * within 20 s of its node's death. A node that lives is about to give the session up itself.
+   */
+  private static final long UNHEARD_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(18_750);
+
+  /** A later end of an outage would leave living nodes too little time to be heard. */
+  private static final long OUTAGE_END_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(16_750);
+
   private final ObjectHost host;
   private final SocketSessions node;
   private final Set<String> types;
@@ -36,8 +45,10 @@ final class KnownSessions {
    */
   private final long memorySeconds;
 
+  private final long beganAtNanos;
   private long awaitedRound;
   private long countedAtNanos;
+  private long outageEndedAtNanos;
 
   /** The seconds in which this owner could have heard a heartbeat. An outage counts as one. */
   private volatile long second;
@@ -56,7 +67,9 @@ final class KnownSessions {
     this.sweeper = sweeper;
     long repeatSeconds = 2 * TimeUnit.NANOSECONDS.toSeconds(host.limits().deadlineNanos());
     memorySeconds = Math.max(Silence.SECONDS_MAX, repeatSeconds) + MEMORY_SLACK_SECONDS;
-    countedAtNanos = host.ports().clock().nanos();
+    beganAtNanos = host.ports().clock().nanos();
+    countedAtNanos = beganAtNanos;
+    outageEndedAtNanos = beganAtNanos;
   }
 
   /** For the loop: returns the session of a batch that has just come. */
@@ -67,11 +80,12 @@ final class KnownSessions {
                 id,
                 _ -> {
                   // No worker may see it as silent since this ownership began.
-                  var fresh = new OwnerSession(id, 0);
+                  var fresh = new OwnerSession(id, 0, beganAtNanos);
                   fresh.silence.breakAt(second);
                   return fresh;
                 });
     session.silence.breakAt(second);
+    session.heardAtNanos = host.ports().clock().nanos();
     return session;
   }
 
@@ -81,7 +95,7 @@ final class KnownSessions {
         .computeIfAbsent(
             row.id(),
             id -> {
-              var inherited = new OwnerSession(id, row.silentSeconds());
+              var inherited = new OwnerSession(id, row.silentSeconds(), beganAtNanos);
               inherited.entry = row.entry();
               return inherited;
             });
@@ -119,6 +133,9 @@ final class KnownSessions {
         || ownership.isPaused()) {
       return;
     }
+    if (nowNanos - countedAtNanos >= TimeUnit.SECONDS.toNanos(2)) {
+      outageEndedAtNanos = nowNanos;
+    }
     countedAtNanos = nowNanos;
     long now = second + 1;
     boolean inherits = now == 1 && !types.isEmpty();
@@ -134,7 +151,7 @@ final class KnownSessions {
   }
 
   private void review(ObjectAddress object, Collection<OwnerSession> known, long now) {
-    known.forEach(it -> lookForRestart(it, now));
+    known.forEach(it -> lookForDeath(it, now));
     if (known.stream().anyMatch(it -> stageAt(it, now) > stageAt(it, it.sweptAtSecond))) {
       host.offer(object, sweeper.apply(() -> known.forEach(it -> it.sweptAtSecond = now)));
     } else if (known.stream().anyMatch(this::mayForget)) {
@@ -151,15 +168,18 @@ final class KnownSessions {
     }
   }
 
-  /** An outage counts as no silence, but a later run of its node proves a session dead. */
-  private void lookForRestart(OwnerSession session, long now) {
-    EntryRun entry = session.entry;
-    if (entry == null || session.silence.isTooLongAt(now)) {
+  /** An outage stops the count, but a session also ends by the clock, or with its node's run. */
+  private void lookForDeath(OwnerSession session, long now) {
+    if (session.silence.isTooLongAt(now)) {
       return;
     }
-    if (node.hasEnded(entry)) {
+    EntryRun entry = session.entry;
+    boolean isOverdue =
+        countedAtNanos - session.heardAtNanos >= UNHEARD_NANOS_MAX
+            && outageEndedAtNanos - session.heardAtNanos <= OUTAGE_END_NANOS_MAX;
+    if (isOverdue || (entry != null && node.hasEnded(entry))) {
       session.silence.makeFinalAt(now);
-    } else if (session.silence.toStoreAt(now) > 0) {
+    } else if (entry != null && session.silence.toStoreAt(now) > 0) {
       node.askAfter(entry);
     }
   }

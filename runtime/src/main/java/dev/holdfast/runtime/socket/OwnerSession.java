@@ -26,6 +26,9 @@ final class OwnerSession {
   /** The last {@link InputBatch#attachment} that has been acted on. */
   long attachment;
 
+  /** When its last batch came, or else when the ownership began. */
+  long heardAtNanos;
+
   private long released;
 
   // For the worker: the fewest deliveries that it has been behind by since it fell behind, and
@@ -33,7 +36,8 @@ final class OwnerSession {
   private long leastBehind;
   private long gainedAtSecond;
 
-  OwnerSession(long id, int inheritedSilentSeconds) {
+  OwnerSession(long id, int inheritedSilentSeconds, long heardAtNanos) {
+    this.heardAtNanos = heardAtNanos;
     this.id = id;
     stream = new OwnerStream(id);
     silence = new Silence(inheritedSilentSeconds);

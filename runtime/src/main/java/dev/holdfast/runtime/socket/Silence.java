@@ -30,9 +30,10 @@ final class Silence {
 
   void breakAt(long second) {
     brokenAtSecond = second;
+    finalFromSecond = Long.MAX_VALUE;
   }
 
-  /** The session is known to be dead, so there is nothing more to wait for. */
+  /** The session is taken for dead, whatever has been counted. */
   void makeFinalAt(long second) {
     finalFromSecond = second;
   }

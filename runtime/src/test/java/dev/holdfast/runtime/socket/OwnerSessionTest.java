@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class OwnerSessionTest {
-  private final OwnerSession session = new OwnerSession(1, 0);
+  private final OwnerSession session = new OwnerSession(1, 0, 0);
 
   @Test
   void aSessionMayBeBehindUntilItHasGainedNoGroundForAMinute() {
