@@ -12,7 +12,7 @@ record that was a map's key as its `toString()`.
 
 **Fix.** Settings remove a few of these. `StrictScalars` checks the token before Jackson's reader sees it, and stands aside for a time with a
 `@JsonFormat`. `MapKeys` refuses two spellings of one key, and a call whose key only `toString()` could write. `BoundedNumbers` refuses what is not
-finite. A decimal is still rounded to the nearest `double` if that is the declared type, or the type is `Object`.
+finite. A decimal is still rounded to the nearest `double` if that is the declared type.
 
 **Test.** `JsonCoercionTest`, and the Java client's `AnswersTest`.
 

@@ -5,7 +5,7 @@
 | what | cause | fix |
 |---|---|---|
 | The map key `Sku("a")` arrived as `Sku("Sku[code=a]")`. | Jackson writes a key by `toString()`, and gives all of that to a constructor that takes text. | `WrittenForms` takes the component out, if the record that it makes has that very text. A bare `"a"` is still read. |
-| An empty `Optional<Optional<T>>` arrived full. So did one of an `OptionalLong` or a `JsonNode`. | Two values were written as null. | A record leaves the empty one out, and an absent one reads as empty. Elsewhere it is refused. |
+| An empty `Optional<Optional<T>>` arrived full. So did one of an `OptionalLong` or a `JsonNode`. | Two values were written as null. | A record or a class leaves the empty one out, and an absent one reads as empty. Elsewhere it is refused. |
 | A `ZonedDateTime` lost its region. | Jackson writes only the offset. | The Java client sends the region. |
 
 Refusing `Optional.of(Optional.empty())` would have been less code, but would fail turns that serve browsers rightly today.

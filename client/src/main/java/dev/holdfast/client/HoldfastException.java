@@ -31,7 +31,7 @@ public abstract sealed class HoldfastException extends RuntimeException {
     /** Returns the problem's {@code code}, such as {@code seat_taken}, or else "". */
     public String code() {
       try {
-        return Holdfast.JSON.readTree(body).path("code").asString("");
+        return Holdfast.read(body, JsonNode.class).path("code").asString("");
       } catch (JacksonException notOurs) {
         return "";
       }
@@ -40,7 +40,7 @@ public abstract sealed class HoldfastException extends RuntimeException {
     /** A balancer that has no backend for a moment may say 404, but not in a node's form. */
     boolean isAProxysNotFound() {
       try {
-        JsonNode problem = Holdfast.JSON.readTree(body);
+        JsonNode problem = Holdfast.read(body, JsonNode.class);
         return status == 404
             && !(problem.path("code").isString() && problem.path("detail").isString());
       } catch (JacksonException notOurs) {
@@ -54,7 +54,7 @@ public abstract sealed class HoldfastException extends RuntimeException {
      * @throws JacksonException if it does not fit the type, or is not JSON, as a proxy's may not be
      */
     public <T> T as(Class<T> type) {
-      return Holdfast.JSON.readValue(body, type);
+      return Holdfast.read(body, type);
     }
   }
 

@@ -2,6 +2,9 @@ package dev.holdfast.client;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonKey;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,7 +18,10 @@ import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
+import tools.jackson.databind.deser.bean.BeanDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.ext.jdk8.Jdk8OptionalDeserializer;
 import tools.jackson.databind.jsontype.TypeDeserializer;
@@ -38,6 +44,16 @@ final class WrittenForms extends ValueDeserializerModifier {
   }
 
   @Override
+  public ValueDeserializer<?> modifyDeserializer(
+      DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
+    return usual instanceof BeanDeserializer fields
+            && fields.getPropertyCount() == 0
+            && bean.getBeanClass().getName().startsWith("java.")
+        ? new Formless(usual)
+        : usual;
+  }
+
+  @Override
   public ValueDeserializer<?> modifyEnumDeserializer(
       DeserializationConfig config,
       JavaType type,
@@ -52,21 +68,33 @@ final class WrittenForms extends ValueDeserializerModifier {
   public KeyDeserializer modifyKeyDeserializer(
       DeserializationConfig config, JavaType type, KeyDeserializer usual) {
     Class<?> raw = type.getRawClass();
-    return raw.isRecord() && raw.getRecordComponents().length == 1 && hasNoFormOfItsOwn(raw)
+    return raw.isRecord()
+            && raw.getRecordComponents().length > 0
+            && annotationsIn(raw).noneMatch(WrittenForms::namesAKeysForm)
         ? new RecordKey(usual, raw)
         : usual;
   }
 
   private static boolean hasNoFormOfItsOwn(Class<?> type) {
+    return annotationsIn(type)
+        .filter(it -> !(it instanceof JsonFormat))
+        .noneMatch(it -> it.annotationType().isAnnotationPresent(JacksonAnnotation.class));
+  }
+
+  private static boolean namesAKeysForm(Annotation it) {
+    return it instanceof JsonValue
+        || it instanceof JsonKey
+        || (it instanceof JsonSerialize own && own.keyUsing() != ValueSerializer.None.class);
+  }
+
+  private static Stream<Annotation> annotationsIn(Class<?> type) {
     return Stream.of(
             new AnnotatedElement[] {type},
             type.getDeclaredFields(),
             type.getDeclaredMethods(),
             type.getMethods())
         .flatMap(Stream::of)
-        .flatMap(it -> Stream.of(it.getAnnotations()))
-        .filter(it -> !(it instanceof JsonFormat))
-        .noneMatch(it -> it.annotationType().isAnnotationPresent(JacksonAnnotation.class));
+        .flatMap(it -> Stream.of(it.getAnnotations()));
   }
 
   /** Jackson shows its reader of {@link Optional} to no modifier, so that is replaced. */
@@ -136,23 +164,71 @@ final class WrittenForms extends ValueDeserializerModifier {
   /** A key such as {@code Sku[code=a]}, all of which Jackson would take for the code. */
   private static final class RecordKey extends KeyDeserializer {
     private final KeyDeserializer usual;
+    private final Class<?> type;
     private final String opening;
+    private final boolean hasOneComponent;
 
     RecordKey(KeyDeserializer usual, Class<?> type) {
       this.usual = usual;
+      this.type = type;
       opening = type.getSimpleName() + "[" + type.getRecordComponents()[0].getName() + "=";
+      hasOneComponent = type.getRecordComponents().length == 1;
     }
 
     @Override
     public Object deserializeKey(String text, DeserializationContext context) {
-      if (text.startsWith(opening) && text.endsWith("]")) {
-        Object key =
-            usual.deserializeKey(text.substring(opening.length(), text.length() - 1), context);
-        if (text.equals(String.valueOf(key))) {
-          return key;
-        }
+      Object inner = hasOneComponent ? between(opening, "]", text, context) : null;
+      if (inner != null) {
+        return inner;
       }
-      return usual.deserializeKey(text, context);
+      Object whole = usual.deserializeKey(text, context);
+      String shown = String.valueOf(whole);
+      if (shown.equals(text)) {
+        return whole;
+      }
+      // What its toString() has put around the text now, it may have put there before.
+      int at = shown.indexOf(text);
+      inner =
+          at < 0
+              ? null
+              : between(shown.substring(0, at), shown.substring(at + text.length()), text, context);
+      if (inner == null && text.startsWith(opening)) {
+        throw context.weirdKeyException(type, text, "no constructor makes that record of a text");
+      }
+      return inner == null ? whole : inner;
+    }
+
+    /**
+     * Returns the key that is made of the text between those two, if it is written as the whole.
+     */
+    private @Nullable Object between(
+        String start, String end, String text, DeserializationContext context) {
+      if (!text.startsWith(start) || !text.substring(start.length()).endsWith(end)) {
+        return null;
+      }
+      Object key =
+          usual.deserializeKey(
+              text.substring(start.length(), text.length() - end.length()), context);
+      return text.equals(String.valueOf(key)) ? key : null;
+    }
+  }
+
+  /** A class of the JDK's, such as a {@code BitSet}, that would be empty whatever was sent. */
+  private static final class Formless extends DelegatingDeserializer {
+    Formless(ValueDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
+      return new Formless(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser in, DeserializationContext context) {
+      return in.isExpectedStartObjectToken()
+          ? context.reportInputMismatch(this, "JSON has no form for %s", handledType().getName())
+          : super.deserialize(in, context);
     }
   }
 }

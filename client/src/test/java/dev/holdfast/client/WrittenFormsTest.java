@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.holdfast.runtime.app.Json;
 import java.math.BigDecimal;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.NullNode;
+import tools.jackson.databind.node.ValueNode;
 
 /** What one end writes, the other reads as the same value. */
 class WrittenFormsTest {
@@ -71,8 +76,54 @@ class WrittenFormsTest {
   record Regional(
       @JsonFormat(with = JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID) ZonedDateTime at) {}
 
+  record Patterned(@JsonFormat(pattern = "yyyy-MM-dd HH:mm:ssXXX") ZonedDateTime at) {}
+
+  record Marked(@JsonProperty("code") String code) {}
+
+  record Prefixed(String code) {
+    @Override
+    public String toString() {
+      return "SKU-" + code;
+    }
+  }
+
+  record Masked(String card) {
+    @Override
+    public String toString() {
+      return "****";
+    }
+  }
+
+  record Sized(String code, int size) {
+    public Sized(String code) {
+      this(code, 0);
+    }
+  }
+
+  record Keyed(
+      Map<Marked, Integer> marked, Map<Prefixed, Integer> prefixed, Map<Sized, Integer> sized) {}
+
+  record Row(Optional<JsonNode> extra, Optional<ValueNode> scalar) {
+    public Optional<JsonNode> getExtra() {
+      return extra;
+    }
+  }
+
+  record Tally(Map<String, Integer> byName) {}
+
+  record Untyped(Map<String, Object> fields, Number number, Object any) {}
+
   static Stream<Record> values() {
+    var fine = new BigDecimal("1.000000000000000001");
     return Stream.of(
+        new Tally(Map.of("cut \ud83d", 1, "\ude00 and \\ud83d", 2, "\ud83d\ude00", 3)),
+        new Patterned(IN_PARIS.withFixedOffsetZone()),
+        new Keyed(
+            Map.of(new Marked("a"), 1),
+            Map.of(new Prefixed("a"), 1, new Prefixed("SKU-a"), 2),
+            Map.of(new Sized("a"), 1)),
+        new Row(Optional.empty(), Optional.empty()),
+        new Untyped(Map.of("amount", fine), fine, new BigDecimal("1E-400")),
         new Patch(Optional.empty(), Optional.empty(), Optional.empty()),
         new Patch(
             Optional.of(Optional.empty()),
@@ -126,6 +177,43 @@ class WrittenFormsTest {
   }
 
   @Test
+  void whatCannotBeMadeAgainIsNotTakenForAnotherValue() {
+    record Flags(BitSet set) {}
+
+    for (Object value :
+        List.of(
+            new Keyed(Map.of(), Map.of(), Map.of(new Sized("a", 3), 1)),
+            new Flags(BitSet.valueOf(new long[] {5})))) {
+      assertThatIllegalArgumentException().isThrownBy(() -> atNode(value));
+      assertThatThrownBy(() -> atClient(value)).isInstanceOf(JacksonException.class);
+    }
+  }
+
+  @Test
+  void anyClassLeavesOutAnEmptyOptionalThatMayHoldNull() {
+    class Profile {
+      public Optional<JsonNode> getExtra() {
+        return Optional.empty();
+      }
+    }
+    var profile = new Profile();
+
+    assertThat(profile.getExtra()).isEmpty();
+    assertThat(Json.write(profile)).asString(UTF_8).isEqualTo("{}");
+    assertThat(Holdfast.JSON.writeValueAsString(profile)).isEqualTo("{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1", "1.50", "0.10000000000000001", "-0.0", "5e-324", "2e23"})
+  void aDoubleStaysOneWhereNoTypeIsDeclared(String text) {
+    byte[] json = "{\"number\":%s,\"any\":%s}".formatted(text, text).getBytes(UTF_8);
+
+    Untyped read = Json.read(json, Untyped.class);
+
+    assertThat(List.of(read.number, read.any)).containsOnly(Double.valueOf(text));
+  }
+
+  @Test
   void aTimeKeepsItsRegionOnItsWayToANode() {
     assertThat(atNode(new Zoned(IN_PARIS))).isEqualTo(new Zoned(IN_PARIS));
   }
@@ -139,14 +227,26 @@ class WrittenFormsTest {
   }
 
   @Test
+  void aMaskedKeyAndATimestampArriveUnchanged() {
+    record Cards(Map<Masked, Integer> all) {}
+    record Stamped(Timestamp at) {}
+
+    for (Object value :
+        List.of(
+            new Cards(Map.of(new Masked("4111"), 1)),
+            new Stamped(Timestamp.from(Instant.ofEpochSecond(1, 1000))))) {
+      assertThat(atClient(value)).as("the known bug").isNotEqualTo(value);
+    }
+    Assumptions.abort("known bug: journal/bugs/more-values-changed-in-json.md");
+  }
+
+  @Test
   void anyKeyThatANodeWritesIsRead() {
     record Seat(String row, String place) {}
     record Plan(Map<Seat, Integer> prices) {}
 
-    for (Object value : List.of(new Plan(Map.of(new Seat("a", "1"), 5)), Map.of("\ud83d", 1))) {
-      assertThatThrownBy(() -> atClient(value), "the known bug")
-          .isInstanceOf(JacksonException.class);
-    }
+    assertThatThrownBy(() -> atClient(new Plan(Map.of(new Seat("a", "1"), 5))), "the known bug")
+        .isInstanceOf(JacksonException.class);
     Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
   }
 
@@ -155,6 +255,6 @@ class WrittenFormsTest {
   }
 
   private static Object atClient(Object value) {
-    return Holdfast.JSON.readValue(Json.write(value), value.getClass());
+    return Holdfast.read(Json.write(value), value.getClass());
   }
 }

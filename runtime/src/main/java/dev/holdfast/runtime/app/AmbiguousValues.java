@@ -24,6 +24,7 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.ser.BeanPropertyWriter;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.std.DelegatingSerializer;
@@ -43,6 +44,10 @@ final class AmbiguousValues extends ValueSerializerModifier {
   @Override
   public List<BeanPropertyWriter> changeProperties(
       SerializationConfig config, BeanDescription.Supplier bean, List<BeanPropertyWriter> writers) {
+    writers.replaceAll(it ->
+        it.getClass() == BeanPropertyWriter.class && mayHoldNull(it.getType())
+            ? new AbsentIfEmpty(it, it.getFullName())
+            : it);
     if (!bean.getBeanClass().isRecord()) {
       return writers;
     }
@@ -56,10 +61,6 @@ final class AmbiguousValues extends ValueSerializerModifier {
         }
       }
     }
-    writers.replaceAll(it ->
-        it.getClass() == BeanPropertyWriter.class && mayHoldNull(it.getType())
-            ? new AbsentIfEmpty(it, it.getFullName())
-            : it);
     return writers;
   }
 
@@ -93,7 +94,8 @@ final class AmbiguousValues extends ValueSerializerModifier {
   static boolean mayHoldNull(JavaType type) {
     return type.hasRawClass(Optional.class)
         && (type.getContentType().isReferenceType()
-            || type.getContentType().hasRawClass(JsonNode.class));
+            || (type.getContentType().isTypeOrSubTypeOf(JsonNode.class)
+                && type.getContentType().isTypeOrSuperTypeOf(NullNode.class)));
   }
 
   private static boolean isUnmarkedHelper(Method getter, RecordComponent component) {
@@ -146,7 +148,7 @@ final class AmbiguousValues extends ValueSerializerModifier {
     }
   }
 
-  private static final class AbsentIfEmpty extends BeanPropertyWriter {
+  private static class AbsentIfEmpty extends BeanPropertyWriter {
     AbsentIfEmpty(BeanPropertyWriter usual, PropertyName name) {
       super(usual, name);
     }
@@ -159,7 +161,7 @@ final class AmbiguousValues extends ValueSerializerModifier {
     @Override
     public void serializeAsProperty(Object record, JsonGenerator out, SerializationContext context)
         throws Exception {
-      if (!Optional.empty().equals(get(record))) {
+      if (!mayHoldNull(getType()) || !Optional.empty().equals(get(record))) {
         super.serializeAsProperty(record, out, context);
       }
     }
@@ -187,7 +189,7 @@ final class AmbiguousValues extends ValueSerializerModifier {
   }
 
   /** A getter that only repeats its component, as for an interface, is harmless. */
-  private static final class Compared extends BeanPropertyWriter {
+  private static final class Compared extends AbsentIfEmpty {
     private final Method accessor;
 
     Compared(BeanPropertyWriter usual, RecordComponent component) {

@@ -1,6 +1,8 @@
 package dev.holdfast.runtime.app;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TreeNode;
@@ -74,9 +76,15 @@ final class BoundedNumbers extends JsonParserDelegate {
     }
   }
 
+  /** Jackson asks this for an {@code Object}, and would otherwise make any fraction a double. */
+  @Override
+  public NumberTypeFP getNumberTypeFP() {
+    return isNoDouble() ? NumberTypeFP.BIG_DECIMAL : super.getNumberTypeFP();
+  }
+
   @Override
   public Number getNumberValue() {
-    return checked(super.getNumberValue());
+    return isNoDouble() ? getDecimalValue() : checked(super.getNumberValue());
   }
 
   @Override
@@ -117,6 +125,28 @@ final class BoundedNumbers extends JsonParserDelegate {
   @SuppressWarnings("TypeParameterUnusedInFormals") // The signature is Jackson's.
   public <T extends TreeNode> T readValueAsTree() {
     return TREES.readValue(this);
+  }
+
+  /** A sender may print a double with the fewest digits that tell it apart, or with more. */
+  private boolean isNoDouble() {
+    if (!hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+      return false;
+    }
+    // The parser is not asked for a number, since it would then keep to that type.
+    double nearest = Double.parseDouble(getString());
+    if (!Double.isFinite(nearest)) {
+      return false;
+    }
+    BigDecimal sent;
+    try {
+      sent = new BigDecimal(getString());
+    } catch (NumberFormatException exponentOverflows) {
+      throw outOfBounds();
+    }
+    return sent.compareTo(BigDecimal.valueOf(nearest)) != 0
+        && sent.compareTo(
+                new BigDecimal(nearest, new MathContext(sent.precision(), RoundingMode.HALF_EVEN)))
+            != 0;
   }
 
   private <N extends Number> N checked(N number) {

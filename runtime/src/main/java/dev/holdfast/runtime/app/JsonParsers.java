@@ -18,6 +18,10 @@ final class JsonParsers {
     return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
   }
 
+  static BoundedNumbers of(String json) {
+    return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
+  }
+
   static BoundedNumbers of(InputStream json) {
     return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
   }

@@ -2,8 +2,6 @@ package dev.holdfast.runtime.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -12,7 +10,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads JSON that a node wrote, in which stored values may exceed the bounds on a stranger's. */
 public final class OwnJson {
-  private static final Pattern ESCAPE = Pattern.compile("(?i)\\\\(?:u(d[89a-f]..)|.)");
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
               JsonFactory.builder()
@@ -29,13 +26,8 @@ public final class OwnJson {
 
   private OwnJson() {}
 
-  /** Jackson refuses half a surrogate pair in a name only if it is escaped, so none is left so. */
+  /** Reads a whole document. */
   public static JsonNode treeOf(byte[] json) {
-    return MAPPER.readTree(ESCAPE.matcher(new String(json, UTF_8)).replaceAll(OwnJson::unescaped));
-  }
-
-  private static String unescaped(MatchResult escape) {
-    String surrogate = escape.group(1);
-    return surrogate == null ? "$0" : Character.toString(Integer.parseInt(surrogate, 16));
+    return MAPPER.readTree(HalfPairs.unescaped(new String(json, UTF_8)));
   }
 }
