@@ -261,6 +261,14 @@ public final class Replicator {
   }
 
   /**
+   * These nodes, and no others, are out of disk. A shard that has a majority without them writes
+   * nothing more there, and replaces them if it can.
+   */
+  public void spareDisksOf(Set<NodeId> nodes) {
+    host.setOutOfDisk(nodes);
+  }
+
+  /**
    * While this node's disk hangs, the node counts as stalled, even if its log has nothing to sync.
    */
   public void setDiskHung(boolean isHung) {

@@ -1,5 +1,16 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Time.millis;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.Trust;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +51,127 @@ class AilingDiskStoriesTest extends Stories {
   }
 
   @Test
+  void theBalancerOffersNothingToANodeThatIsShort() {
+    shards = 8;
+    givenMachines(4, 3, 1);
+    List.of(a, b, c).forEach(Machine::start);
+    givenTheShow();
+    restart(d);
+    d.node().orElseThrow().replicator().giveNoCopiesTo(Set.of(d.id()));
+
+    pass(settings.repairGraceNanos());
+
+    assertThat(d.node().orElseThrow().replicator().records()).isEmpty();
+    d.node().orElseThrow().replicator().giveNoCopiesTo(Set.of());
+    await(() -> !d.node().orElseThrow().replicator().records().isEmpty());
+    itEndsWell();
+  }
+
+  @Test
+  void aFollowerThatIsOutOfDiskIsSentNothingUntilItHasRoom() {
+    givenReplicas(3);
+    beOutOfDisk(c);
+    LogPoint end = status(c).end();
+
+    holdSeats(a, 20);
+
+    assertThat(status(c).end()).isEqualTo(end);
+    assertThat(status(a).isAtFullStrength()).isFalse();
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @Test
+  void anOwnerThatIsOutOfDiskHandsOverAndIsThenSentNothing() {
+    givenReplicas(3);
+    beOutOfDisk(a);
+    Machine successor = awaitOwnerOtherThan(a);
+    pass(seconds(1));
+    LogPoint end = status(a).end();
+
+    holdSeats(a, 20);
+
+    assertThat(status(a).end()).isEqualTo(end);
+    assertThat(owner()).isSameAs(successor);
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @ParameterizedTest(name = "it is the owner that dies: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFollowerThatWasSparedIsCalledBackWhenAnotherVoterDies(boolean ownerDies) {
+    givenReplicas(3);
+    beOutOfDisk(c);
+    String hold = hold(a, 1);
+
+    (ownerDies ? a : b).kill();
+    pass(seconds(3));
+
+    assertThat(holder(c, 1)).isEqualTo(hold);
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @Test
+  void butNotWhenTheOthersRunOutOfDiskToo() {
+    givenReplicas(3);
+    beOutOfDisk(c);
+    LogPoint end = status(c).end();
+    String hold = hold(a, 1);
+
+    beOutOfDisk(a, b, c);
+
+    assertThat(holder(a, 1)).isEqualTo(hold);
+    assertThat(status(c).end()).isEqualTo(end);
+  }
+
+  @Test
+  void aShardKeepsItsOwnerAndItsFollowersIfMostRunOutOfDiskTogether() {
+    givenReplicas(3);
+
+    beOutOfDisk(a, b);
+    pass(seconds(5));
+
+    assertThat(status(a).isAtFullStrength()).isTrue();
+  }
+
+  @Test
+  void aVoterThatIsOutOfDiskIsReplacedAndItsCopyIsFreed() {
+    givenReplicasAndSpares(3, 1);
+    holdSeats(a, 5);
+
+    beOutOfDisk(c);
+
+    await(() -> c.status(0).isEmpty());
+    assertThat(record().voters()).containsExactlyInAnyOrder(a.replica(), b.replica(), d.replica());
+    itEndsWell();
+  }
+
+  @ParameterizedTest(name = "a follower sends it: {0}")
+  @ValueSource(booleans = {false, true})
+  void aVotersSnapshotStopsWhenItRunsOutOfDisk(boolean isOwnerBusy) {
+    settings = Tuning.with(Tuning.with(settings, "batchBytes", 128), "windowBytes", 4096L);
+    settings = settings.withRepair(settings.repairGraceNanos(), 2_000);
+    givenReplicas(3);
+    IntStream.range(0, 200).forEach(seat -> hold(a, seat));
+    pass(isOwnerBusy ? millis(300) : seconds(5));
+    List<Frame> parts = overhear(any(Message.SnapshotPart.class));
+    c.wipeDisk();
+    restart(c);
+    awaitNext(Moment.SNAPSHOT_STAGED);
+
+    beOutOfDisk(c);
+    long staged = world.story.countOf(Moment.SNAPSHOT_STAGED);
+    pass(seconds(10));
+
+    assertThat(parts).allMatch(from(isOwnerBusy ? b : a));
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STAGED)).isEqualTo(staged);
+    assertThat(status(c).trust()).isEqualTo(Trust.LOST);
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @Test
   void anIdleShardIsNotAtFullStrengthWhileADiskHangs() {
     givenReplicas(3);
 
@@ -53,5 +185,16 @@ class AilingDiskStoriesTest extends Stories {
 
   private void beShort(NodeId... nodes) {
     a.node().orElseThrow().replicator().giveNoCopiesTo(Set.of(nodes));
+  }
+
+  private void beOutOfDisk(Machine... exhausted) {
+    Set<NodeId> nodes = Set.copyOf(Stream.of(exhausted).map(Machine::id).toList());
+    machines().forEach(each -> each.node().ifPresent(it -> it.replicator().spareDisksOf(nodes)));
+    pass(seconds(1));
+  }
+
+  private void holdSeats(Machine node, int count) {
+    IntStream.range(0, count).forEach(seat -> hold(node, seat));
+    pass(seconds(5));
   }
 }

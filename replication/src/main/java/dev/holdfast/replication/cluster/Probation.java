@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 /**
  * The nodes that have lately stalled or been taken for dead, and so should be given no more work. A
  * full host looks well between its stalls, and would otherwise get back each shard that it loses. A
- * node that is still warming up, is starved of CPU or is about to stop, serves a term for as long
+ * node that is still warming up, is short of CPU or of disk, or is about to stop, serves a term for as long
  * as that lasts.
  *
  * <p>Each node judges itself, and tells the others. It is only a preference: such a node still
@@ -33,6 +33,7 @@ public final class Probation {
   private final Map<NodeId, Long> endTimes = new HashMap<>();
   private long termNanos;
   private boolean isUnready;
+  private boolean isShortOfDisk;
   private boolean isStarved;
   private long recoversAt;
   private long shedsAt;
@@ -62,6 +63,10 @@ public final class Probation {
   /** Says whether this node is warming up or stopping. That is no lapse, and lengthens no term. */
   public void setUnready(boolean unready) {
     isUnready = unready;
+  }
+
+  public void setShortOfDisk(boolean shortOfDisk) {
+    isShortOfDisk = shortOfDisk;
   }
 
   public void setStarved(boolean starved) {
@@ -104,7 +109,7 @@ public final class Probation {
   }
 
   public long nanosLeft(NodeId node) {
-    boolean isUnfit = isUnready || isStarved || clock.getAsLong() < recoversAt;
+    boolean isUnfit = isUnready || isShortOfDisk || isStarved || clock.getAsLong() < recoversAt;
     long leastNanos = isUnfit && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
     return Math.max(leastNanos, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
   }
