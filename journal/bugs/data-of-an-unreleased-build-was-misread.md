@@ -13,6 +13,6 @@
 **So that it does not recur,** tests now pin bytes and name their version. The release itself wrote the expected bytes of `ZnodeBytesTest`, `FolderBytesTest` and `StoredClientsTest`, which has a socket and deferred replies.
 `StoredFormatTest` pins the rows that this build writes in formats 6 and 7. The coordinator's `synced` file has a version (`SyncedFileTest`). The runtime's frames are still pinned only by their fields.
 
-**The tests.** `DataFolderTest.rowsFromBeforeTheReleaseOfFormatSixAreRefused`. Both scripts that showed the bug on real processes pass, and bc375ac0 serves its folder again after the refusal.
+**The tests.** `DataFolderTest.rowsFromBeforeTheReleaseOfFormatSixAreRefused`, and `PreReleaseFolderIT`, which starts a whole node and fails if that skips the check. Both scripts that showed the bug on real processes pass, and bc375ac0 serves its folder again after the refusal.
 
 **The cost.** A node on format 6 reads 16 rows at its start, or its log once more if its store has none. A cluster with link version 8 or 9 must stop whole to upgrade.
