@@ -136,22 +136,24 @@ class CatchUpStoriesTest extends Stories {
     restart(c);
     c.drive().slowDown(slowdown);
 
-    var errands = new ArrayList<Errand>();
-    for (int seat = holds.size(); seat < 900 && !status(a).inSync().contains(c.id()); seat++) {
-      errands.add(ask(a, seat));
-      pass(millis(5));
-    }
+    offerHoldsUntilCIsInSync();
 
-    assertThat(status(a).inSync()).contains(c.id());
-    assertThat(errands).as("holds beside the copy").anyMatch(it -> it.outcome().isPresent());
-    for (Errand errand : errands) {
-      await(() -> errand.latest().isPresent());
-      assertThat(errand.latest().orElseThrow().status()).isIn(201, 429);
-      holds.add(answer(errand.persist()).json().required("hold").stringValue());
-    }
     cHasEveryHold();
   }
 
+  @ParameterizedTest(name = "it is slowed by a factor of {0}")
+  @ValueSource(ints = {1, 4})
+  void writesYieldToTheSnapshotOfASoundVoterThatCouldNotBeFilledOtherwise(int slowdown) {
+    cMissesMoreThanCanBeKept();
+    c.start();
+    c.drive().slowDown(slowdown);
+
+    offerHoldsUntilCIsInSync();
+
+    cHasEveryHold();
+  }
+
+  /** This one allows no write to be refused. */
   @Test
   @KnownBug("054-snapshot-starts-over")
   void andSoIsAVoterThatHasKeptItsDisk() {
@@ -317,6 +319,23 @@ class CatchUpStoriesTest extends Stories {
       assertThat(holds).as("holds, with the replica still behind").hasSizeLessThan(900);
       sell(1);
       pass(millis(5));
+    }
+  }
+
+  /** Some may be refused meanwhile, and those are repeated in the end. */
+  private void offerHoldsUntilCIsInSync() {
+    var errands = new ArrayList<Errand>();
+    for (int seat = holds.size(); seat < 900 && !status(a).inSync().contains(c.id()); seat++) {
+      errands.add(ask(a, seat));
+      pass(millis(5));
+    }
+
+    assertThat(status(a).inSync()).contains(c.id());
+    assertThat(errands).as("holds beside the copy").anyMatch(it -> it.outcome().isPresent());
+    for (Errand errand : errands) {
+      await(() -> errand.latest().isPresent());
+      assertThat(errand.latest().orElseThrow().status()).isIn(201, 429);
+      holds.add(answer(errand.persist()).json().required("hold").stringValue());
     }
   }
 

@@ -340,6 +340,22 @@ class SeedingStoriesTest extends Stories {
   }
 
   @Test
+  void norWhenItsEntriesAreLostAgainAndAgainForWantOfRoom() {
+    settings = Tuning.with(settings, "retainedBytesMax", 1L << 30);
+    BoxOffice busy =
+        givenAVoterThatIsBehind(() -> {
+          List.of(a, b).forEach(it -> it.node().orElseThrow().archive().setFull(true));
+          c.drive().slowDown(600);
+        });
+
+    for (int step = 0; step < 8; step++) {
+      assertThat(versionsIn(busy, seconds(5))).as("in step %d", step).isGreaterThan(750);
+    }
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isGreaterThan(3);
+  }
+
+  @Test
   void aSoundVoterCatchesUpThoughEachApplyIsMoreThanItsPipelineHolds() {
     settings =
         Tuning.with(Tuning.withBounds(Settings.DEFAULTS, 1 << 20, 256), "applyNanos", millis(300));

@@ -53,7 +53,9 @@ final class FollowerProgress {
   /** Whether it is waiting for other traffic to the member (see {@link Piggyback}). */
   private boolean isLingering;
 
-  /** Whether it is sent nothing, for the sake of its disk (see {@link ProgressTracker#maySpare}). */
+  /**
+   * Whether it is sent nothing, for the sake of its disk (see {@link ProgressTracker#maySpare}).
+   */
   private boolean isSpared;
 
   private long excusedUntil;
@@ -203,7 +205,9 @@ final class FollowerProgress {
     }
     switch (state) {
       case Probe(long askedAt) -> {
-        if (!isSpared && host.liveness.isUp(node) && host.hasPassed(host.settings.retryNanos(), askedAt)) {
+        if (!isSpared
+            && host.liveness.isUp(node)
+            && host.hasPassed(host.settings.retryNanos(), askedAt)) {
           probe();
         }
       }
@@ -377,8 +381,8 @@ final class FollowerProgress {
     if (seeding != null && contact != null && seeding.hasLostEntriesAfter(needsAfter())) {
       contact.wasNewcomer = isNewcomer();
       contact.setbacks++;
-      // No write yields to a voter, so one that fails even in a hurry is best replaced.
-      contact.isLeftBehind |= contact.setbacks > 1 && !isNewcomer();
+      // No write yields to a slow voter, so one that fails even in a hurry is best replaced.
+      contact.isLeftBehind |= contact.setbacks > 1 && !isNewcomer() && seeding.wasOutrun();
     }
     seeding = null;
   }
@@ -405,20 +409,33 @@ final class FollowerProgress {
     long takenThrough =
         state instanceof Delegated(var snapshot) ? snapshot.expectedPosition() : needsAfter();
     long backlog = retained.weight(takenThrough, log.end());
-    underWay.tick(seedingPhase(), backlog, isNewcomer() && !isCloseBehind());
+    boolean areEntriesLost = needsAfter() < log.base().position();
+    if (!areEntriesLost) { // Or they would count as taken.
+      underWay.tick(seedingPhase(), backlog, mayThrottle());
+    }
 
     boolean hasSucceeded = state instanceof Replicate && needsAfter >= replica.copy.applied();
     boolean isLeftBehind = !isCopying() && !isNewcomer() && underWay.isLeftBehind();
     if (underWay.isLosingGround() && !isNewcomer() && contact != null) {
       contact.isLeftBehind = true;
     }
-    boolean isHopeless = underWay.isStuck() || needsAfter() < log.base().position() || isLeftBehind;
+    boolean isHopeless = underWay.isStuck() || areEntriesLost || isLeftBehind;
     if (hasSucceeded || isHopeless) {
       endSeeding();
       if (isCopying()) {
         probe();
       }
     }
+  }
+
+  /**
+   * A voter that is quicker than its shard needs help only with its snapshot, and only if the
+   * entries that are written meanwhile have proved more than can be kept.
+   */
+  private boolean mayThrottle() {
+    return isNewcomer()
+        ? !isCloseBehind()
+        : isCopying() && contact != null && contact.setbacks > 1 && !contact.isLeftBehind;
   }
 
   private boolean isCopying() {

@@ -40,6 +40,7 @@ final class Seeding {
   // Weights of entries, as of the last tick.
   private long written;
   private long backlog;
+  private long backlogMax;
 
   /** The size of the snapshot's rows that have been confirmed since the last tick. */
   private long confirmedBytes;
@@ -66,7 +67,8 @@ final class Seeding {
   /**
    * {@code setbacks} says how often the member's entries were lost before it got to them, as on a
    * disk with little room. The same pace would have the same end, so after one the member waits for
-   * no credit, and each further one leaves a newcomer's shard a third as many writes.
+   * no credit, and each further one leaves the shard a third as many writes, unless the member is a
+   * voter that it has outrun.
    */
   Seeding(Replica replica, NodeId node, int setbacks) {
     this.host = replica.host;
@@ -98,6 +100,7 @@ final class Seeding {
     phase = newPhase;
     written += newlyWritten;
     backlog = newBacklog;
+    backlogMax = Math.max(backlogMax, backlog);
     confirmedBytes = 0;
 
     switch (phase) {
@@ -136,6 +139,11 @@ final class Seeding {
   /** Whether most of the member's backlog is ground that it has lost. */
   boolean isLeftBehind() {
     return isLosingGround() && leadBytes > backlog / 2;
+  }
+
+  /** Whether it was the member's pace, more than the size of its snapshot, that kept it behind. */
+  boolean wasOutrun() {
+    return leadBytes > backlogMax / 2;
   }
 
   /** Whether the shard's writes are throttled for this member. */
