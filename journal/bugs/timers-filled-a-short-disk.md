@@ -15,7 +15,6 @@ With 24 clients that wrote until they were refused, no disk was exhausted, in on
 
 **The cost.** In an exhausted shard, timers are late until an operator makes room, even those that delete, and so are the reads of their objects. Link version 11 has one more frame.
 
-**What is left.** A disk that no majority needs still fills, and its node stops, which is how it gets replaced. A voter's own snapshot is not held back, since a takeover may need it. Neither has a test.
-A restart allows another 64 MB. The balancer does not know of short disks, so it can propose a move again that was called off.
+**What is left.** A restart allows another 64 MB. A disk that no majority needs was [mended later](one-small-disk-filled-up.md), and so was [the balancer](a-short-node-was-given-copies.md).
 
 **The tests** are `ShortOfDiskTest.butOnlyReadsDoOnceItIsOutOfDiskAndThenNothingIsLost`, `RollbackTest.aTimerSavesNoMoreCopiesOnceItsShardIsOutOfDisk`, `AilingDiskStoriesTest` and the last of `HeadroomTest`.

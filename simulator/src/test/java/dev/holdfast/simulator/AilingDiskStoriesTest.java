@@ -1,23 +1,23 @@
 package dev.holdfast.simulator;
 
 import static dev.holdfast.simulator.core.Time.millis;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.holdfast.simulator.world.Machine;
-import dev.holdfast.simulator.world.FakeNetwork.Frame;
-import dev.holdfast.simulator.core.Moment;
-import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.replication.recovery.Trust;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Trust;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.world.FakeNetwork.Frame;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What replication does with a server's word that a disk is short of room, or hangs. */
 class AilingDiskStoriesTest extends Stories {
@@ -31,6 +31,20 @@ class AilingDiskStoriesTest extends Stories {
     assertThat(d.status(0)).isEmpty();
 
     beShort();
+    await(() -> record().voters().contains(d.replica()));
+    itEndsWell();
+  }
+
+  @Test
+  void aSpareThatIsShortTakesNoSeatFromAnOwnerThatHasYetToHearOfThat() {
+    givenReplicasAndSpares(3, 1);
+    d.node().orElseThrow().replicator().giveNoCopiesTo(Set.of(d.id()));
+
+    beginMove(a, b, d);
+    pass(seconds(2));
+    assertThat(record().electors()).doesNotContain(d.id());
+
+    d.node().orElseThrow().replicator().giveNoCopiesTo(Set.of());
     await(() -> record().voters().contains(d.replica()));
     itEndsWell();
   }
@@ -169,6 +183,23 @@ class AilingDiskStoriesTest extends Stories {
     assertThat(status(c).trust()).isEqualTo(Trust.LOST);
     beOutOfDisk();
     itEndsWell();
+  }
+
+  @Test
+  @KnownBug("one-small-disk-filled-up")
+  void aVoterThatIsOutOfDiskTakesNoSnapshotEvenIfTheMajorityNeedsIt() {
+    givenReplicas(3);
+    holdSeats(a, 5);
+    Withheld promises = withhold(from(c).and(any(Message.Promise.class)));
+    c.wipeDisk();
+    restart(c);
+    beOutOfDisk(c);
+
+    b.kill();
+    promises.release();
+    pass(seconds(5));
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STAGED)).isZero();
   }
 
   @Test

@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 /**
  * The nodes that have lately stalled or been taken for dead, and so should be given no more work. A
  * full host looks well between its stalls, and would otherwise get back each shard that it loses. A
- * node that is still warming up, is short of CPU or of disk, or is about to stop, serves a term for as long
- * as that lasts.
+ * node that is still warming up, is short of CPU or of disk, or is about to stop, serves a term for
+ * as long as that lasts.
  *
  * <p>Each node judges itself, and tells the others. It is only a preference: such a node still
  * votes, keeps what it owns unless it is starved, and claims what nobody else can.

@@ -78,7 +78,9 @@ final class Follower implements Role {
 
   /** T2. The promise was made on learning the record; what is left is to report the log. */
   private void onFence(NodeId candidate) {
-    if (copy.isInstalling() || !replica.rewindCheck.mayReport(() -> onFence(candidate))) {
+    if (copy.isInstalling()
+        || declinesSeat()
+        || !replica.rewindCheck.mayReport(() -> onFence(candidate))) {
       return;
     }
     var promise =
@@ -91,6 +93,12 @@ final class Follower implements Role {
             replica.rewindCheck.trust());
     // Sync first: the candidate counts what is reported as a copy on this disk.
     copy.afterSync(() -> host.send(candidate, promise));
+  }
+
+  /** A small shard would have moved here before its owner heard that this disk is short. */
+  private boolean declinesSeat() {
+    NodeId self = host.self.node();
+    return host.isShortOfDisk(self) && !replica.record().electors().contains(self);
   }
 
   private void onAppend(NodeId from, Message.Append append) {

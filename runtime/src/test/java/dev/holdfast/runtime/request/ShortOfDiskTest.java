@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.Set;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** A shard that is short of disk takes no new write from a client, and goes on with all else. */
@@ -72,6 +73,20 @@ class ShortOfDiskTest {
     assertThat(rig.diary("x")).containsExactly("due");
     assertThat(rig.diary("y")).containsExactly("note");
     assertThat(rig.diary("z")).containsExactly("call=ok");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anObjectIsReadThoughItsTimerWaitsForRoom() {
+    rig.turn("x", x -> x.timers.set("due", Duration.ofSeconds(1)));
+    rig.a.shards.holdAllWritesIn(Set.of(rig.shardOf("x")));
+    ObjectRequest read = rig.get("x", x -> x.count.get());
+    assertThat(rig.a.send(read).status).isEqualTo(200);
+
+    rig.passMillis(2000);
+
+    assertThat(rig.a.send(read).status).as("the known bug is gone").isNotEqualTo(200);
+    Assumptions.abort("known bug: journal/bugs/reads-wait-on-an-exhausted-disk.md");
   }
 
   @Test

@@ -44,7 +44,10 @@ enum Condition {
       "They lack their copy on %s.",
       "Bring %s back, or wait: it is replaced when the repair's grace period is over."),
   MOVING(false, "A copy is being made on %s.", "Wait."),
-  CATCHING_UP(false, "A copy is behind.", "Wait. If it lasts, look for a slow disk or link."),
+  CATCHING_UP(
+      false,
+      "A copy is behind.",
+      "Wait. If it lasts, look for a full or slow disk, or a slow link."),
   CROWDED_IN_A_ZONE(
       false,
       "Their copies on %s share a zone, though another zone has room for one.",
@@ -52,7 +55,8 @@ enum Condition {
           + " rebuild."),
   SHORT_OF_DISK(
       false,
-      "They refuse writes, since too many of their disks are short of room.",
+      "They refuse writes, since too many of their disks are short of room. Once that runs"
+          + " out, their timers, messages and answers wait, and so do those objects' reads.",
       "Give the disks more room. Each node's log says how much it should have.");
 
   /** Whether requests to such a shard go unanswered. */
