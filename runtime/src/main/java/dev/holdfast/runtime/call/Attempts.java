@@ -118,8 +118,10 @@ final class Attempts {
     }
 
     private boolean isWanted() {
+      long nowMillis = clock.wallMillis();
       return call.isAwaited()
-          && clock.wallMillis() < call.stored().deadlineMillis()
+          && nowMillis >= call.notBeforeMillis()
+          && nowMillis < call.stored().deadlineMillis()
           && call.caller().isConfirmed();
     }
 
@@ -267,17 +269,18 @@ final class Attempts {
   }
 
   private void start(UnderWay attempt) {
+    Trouble trouble = Trouble.of(attempt.call.entry());
     if (ranAtMillis >= attempt.call.stored().deadlineMillis()) {
       slots.giveBack(attempt.slot);
-      tell(
-          attempt.call.caller(),
-          Answer.to(attempt.call, CallResults.EXPIRED, attempt.room, courier));
+      byte[] result = trouble.answer().length > 0 ? trouble.answer() : CallResults.EXPIRED;
+      tell(attempt.call.caller(), Answer.to(attempt.call, result, attempt.room, courier));
       return;
     }
-    int expectedBytes = Trouble.of(attempt.call.entry()).expectedBytes();
-    if (!attempt.room.tryHold(expectedBytes)) {
+    int expectedBytes = trouble.expectedBytes();
+    boolean isPutOff = ranAtMillis < attempt.call.notBeforeMillis();
+    if (isPutOff || !attempt.room.tryHold(expectedBytes)) {
       slots.giveBack(attempt.slot);
-      retryLater(attempt.call, NO_ROOM, expectedBytes);
+      retryLater(attempt.call, isPutOff ? Postponement.REASON : NO_ROOM, expectedBytes);
       return;
     }
     underWay.add(attempt);

@@ -289,8 +289,8 @@ final class CallLane implements Runner {
   }
 
   /**
-   * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits the present
-   * one, so the call must be in doubt, as one that has changed hands is.
+   * Keeps to a wait that the service asked of an earlier attempt. The present one may have left,
+   * and may yet bring the answer, so its call waits only once it has ended.
    */
   void putOff(ItemNumber number, long series, long notBeforeMillis) {
     PendingCall call = rows.findUnanswered(number);
@@ -299,14 +299,18 @@ final class CallLane implements Runner {
     }
     long nowMillis = turn.wallMillis();
     Trouble before = Trouble.of(call.entry());
-    if (notBeforeMillis > Math.max(nowMillis, before.notBeforeMillis())) {
+    if (notBeforeMillis
+        > Math.max(nowMillis, Math.max(before.notBeforeMillis(), call.notBeforeMillis()))) {
       Trouble trouble =
           before
-              .after("the service asked for a pause", before.expectedBytes())
+              .after(Postponement.REASON, before.expectedBytes())
               .afterAttempt(true, notBeforeMillis)
               .asOf(nowMillis);
-      backOff(call, trouble);
-      turn.emit(call::withdraw);
+      if (awaits(call)) {
+        call.putOff(trouble.notBeforeMillis());
+      } else {
+        backOff(call, trouble);
+      }
     }
   }
 
@@ -376,7 +380,9 @@ final class CallLane implements Runner {
         && !outbox.hasRoomForNew();
   }
 
-  private void backOff(PendingCall attempt, Trouble trouble) {
+  private void backOff(PendingCall attempt, Trouble latest) {
+    Trouble trouble =
+        latest.afterAttempt(false, Math.max(latest.notBeforeMillis(), attempt.notBeforeMillis()));
     rows.backOff(attempt, trouble);
     urgent.onFailed(
         attempt.number(), outbox.backoff(), Math.max(turn.wallMillis(), trouble.notBeforeMillis()));

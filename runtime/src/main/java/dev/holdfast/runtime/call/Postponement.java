@@ -14,6 +14,8 @@ record Postponement(PendingCall call, Trouble trouble, Courier courier) implemen
   /** Until then, the next owner may be of a release that would take it for an answer. */
   static final int FIRST_FORMAT = 7;
 
+  static final String REASON = "the service asked for a pause";
+
   /** Stands where an answer that is passed on has its lane. */
   private static final String MARK = "";
 

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param unusable how many answers had an {@link UnusableBody}
  * @param expectedBytes if the last answer found no room, how much to set aside for the next
  * @param answer is kept while it is parked, and not asked for again, because by the time of a retry
- *     the service may have forgotten the call's idempotency key
+ *     the service may have forgotten the call's idempotency key. It is kept as well if the call has
+ *     a deadline, after which it could not be asked for.
  * @param mayHaveRun whether the service may have acted on any attempt that failed
  * @param notBeforeMillis the wall-clock time that the last refusal's {@link RetryAfter} named, or 0
  */
@@ -71,6 +72,11 @@ record Trouble(
   Trouble afterUnhandledAnswer(int moreThrown, int moreUnusable) {
     String failure = "the answer could not be read or handled";
     return new Trouble(thrown + moreThrown, unusable + moreUnusable, 0, failure, answer, true, 0);
+  }
+
+  Trouble keeping(byte[] unhandled) {
+    return new Trouble(
+        thrown, unusable, expectedBytes, lastFailure, unhandled, mayHaveRun, notBeforeMillis);
   }
 
   byte[] encode() {

@@ -1,0 +1,22 @@
+# A call that had been answered was reported as expired
+
+**Fixed, but for an answer that finds no room.**
+
+**How it showed.** An independent test of the core had a service answer every attempt with a whole 200. Handlers were still told `Expired`, with `mayHaveTakenEffect`: after they had thrown, after a rollback, and for 73 of 100 answers of 200 kB that came together on a heap of 512 MB.
+
+**Cause.** An answer that could not be handled was dropped, to be asked for again. After the deadline, that repeat became an expiry.
+
+**Fix.** A call with a deadline keeps such an answer with its retry, and gets it in place of the expiry (`Answer.handleLater`). That field was there for parked answers, so the format is the same.
+An answer of over 32 KiB is not kept so, since a page of retries could take 128 MiB. It is parked at once if its deadline is under 10 s away.
+
+**Cost.** Such a large answer needs an operator after one throw or one wait.
+
+**Still open.** An answer that finds no room is never read whole, so there is nothing to keep. A former owner's answer is not kept either, if its handler then throws. Nor is a large one with time to spare, though the service may then fail until the deadline. We built none of these:
+
+| | why not |
+|---|---|
+| Ask again after the deadline. | Authors are promised that no attempt begins then. |
+| Set a whole MiB aside before each attempt. | A node could have only some dozens under way. |
+| Stop reading the socket. | Answers that each hold a part of the room would wait for each other, and over HTTP/2 others would wait behind them. |
+
+**Tests.** In `DeadlinesTest`, `anAnswerWhoseHandlerThrewIsHandledAgainWithNoLateAttempt` and `oneThatCannotBeHandledIsParkedInPlaceOfAnExpiry` fail without the fix. `anAnswerThatFindsNoRoomIsNotTakenForAnExpiry` is expected to fail.

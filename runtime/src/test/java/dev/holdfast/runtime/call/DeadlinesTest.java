@@ -1,0 +1,136 @@
+package dev.holdfast.runtime.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.CallRequest;
+import dev.holdfast.api.CallResult;
+import dev.holdfast.api.Headers;
+import dev.holdfast.api.HttpCaller;
+import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A call expires only if it has had no answer, and can have none. */
+class DeadlinesTest {
+  /** It has 4 MiB for answers. */
+  private final Rig rig =
+      new Rig(Limits.DEFAULTS.withMemory(128 << 20, 256 << 20, 8 << 20, 0), Rig.SERVICE);
+
+  private final List<String> results = new ArrayList<>();
+  private HttpCaller<String> charges;
+  private int throwsLeft;
+
+  @BeforeEach
+  void declare() {
+    rig.declarations =
+        self -> charges = self.httpCaller("charge", "service", String.class, (_, it) -> handle(it));
+  }
+
+  @Test
+  void anAttemptUnderWayOutlastsAWaitThatAFormerOwnerPassesOn() {
+    charge();
+    rig.takeOver(rig.b);
+    rig.passMillis(100);
+    refuseFor30Seconds();
+    rig.passMillis(3000);
+
+    answer("approved");
+
+    assertThat(results).containsExactly("approved");
+  }
+
+  @Test
+  void butOneThatHasNotLeftKeepsToIt() {
+    charge();
+    rig.takeOver(rig.b);
+    rig.passMillis(100);
+    assertThat(rig.calls.getLast().attempt().isWanted().getAsBoolean()).isTrue();
+
+    refuseFor30Seconds();
+
+    assertThat(rig.calls.getLast().attempt().isWanted().getAsBoolean()).isFalse();
+  }
+
+  @Test
+  void anAnswerWhoseHandlerThrewIsHandledAgainWithNoLateAttempt() {
+    throwsLeft = 2;
+    charge();
+    rig.passMillis(2000);
+
+    answer("approved");
+    rig.passMillis(5000);
+
+    assertThat(results).containsExactly("approved");
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 500_000})
+  void oneThatCannotBeHandledIsParkedInPlaceOfAnExpiry(int bytes) {
+    throwsLeft = Integer.MAX_VALUE;
+    charge();
+    rig.passMillis(2000);
+
+    answer("x".repeat(bytes));
+    rig.takeOver(rig.b);
+    rig.passMillis(10_000);
+    assertThat(results).isEmpty();
+    assertThat(rig.parked()).hasSize(1);
+
+    throwsLeft = 0;
+    rig.retry("x");
+    assertThat(results).singleElement().asString().hasSize(bytes);
+    assertThat(rig.calls).isEmpty();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void anAnswerThatFindsNoRoomIsNotTakenForAnExpiry() {
+    for (int i = 0; i < 4; i++) {
+      charge();
+    }
+    rig.passMillis(2000);
+
+    rig.calls.forEach(it -> it.done().accept(new Answered(200, new byte[900_000])));
+    rig.passMillis(5000);
+
+    assertThat(results.contains("expired")).as("the known bug is gone").isTrue();
+    Assumptions.abort("known bug: journal/bugs/an-answered-call-expired.md");
+  }
+
+  private void charge() {
+    CallRequest request = CallRequest.post("/").withDeadline(Duration.ofSeconds(1));
+    rig.turn("x", _ -> charges.start(request, "memo"));
+  }
+
+  private void answer(String body) {
+    rig.calls.removeFirst().done().accept(new Answered(200, body.getBytes(UTF_8)));
+    rig.settle();
+  }
+
+  private void refuseFor30Seconds() {
+    Headers wait = Headers.NONE.with("Retry-After", "30");
+    rig.calls.removeFirst().done().accept(new Answered(429, new byte[0], wait));
+    rig.passMillis(20);
+  }
+
+  private void handle(CallResult result) {
+    switch (result) {
+      case CallResult.Answered _ when throwsLeft > 0 -> {
+        throwsLeft--;
+        throw new IllegalStateException("a bug in handling a success");
+      }
+      case CallResult.Answered it -> results.add(new String(it.bytes(), UTF_8));
+      case CallResult.Expired _ -> results.add("expired");
+    }
+  }
+}
