@@ -47,11 +47,13 @@ public final class Child {
   }
 
   /** Starts all of a worker's children, and hands them the worker's own flags. */
-  static List<Process> startAll(Plan plan, InetSocketAddress hub, List<String> flags)
+  static List<Process> startAll(
+      Plan plan, InetSocketAddress hub, List<String> flags, boolean besideCluster)
       throws IOException {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long heapMbMax = Math.min((memory >> 20) * 6 / 10, HEAP_MB_MAX);
+    int cores = Runtime.getRuntime().availableProcessors();
     var roles = Role.allFor(plan);
     var children = new ArrayList<Process>();
     for (int i = 0; i < roles.size(); i++) {
@@ -78,7 +80,7 @@ public final class Child {
                   Integer.toString(i - roles.indexOf(role)),
                   hub.getHostString(),
                   Integer.toString(hub.getPort())));
-      command.addAll(1, role.compilerOptions());
+      command.addAll(1, role.compilerOptions(besideCluster, cores));
       Trust.bequest().ifPresent(option -> command.add(1, option));
       command.addAll(flags);
       children.add(new ProcessBuilder(command).inheritIO().start());
