@@ -89,6 +89,9 @@ final class KindQueues {
       CallQueue queue = inPlaceOf(turns.get(turn));
       turn = (turn + 1) % turns.size();
       if (!(queue.isBacklog() && isCrowded(nowNanos)) && queue.hasNext() && hasSlot.test(queue)) {
+        if (queue == newCalls) {
+          pacing.onTurn();
+        }
         return queue;
       }
     }
@@ -158,7 +161,7 @@ final class KindQueues {
         isAnswering(nowNanos)
             && (hasFewConnections
                 || newCalls.callers().stream().anyMatch(it -> Pacing.appliesTo(it, false)));
-    pacing.review(isPaced ? (double) answerNanos / capacity : 0, hasFewConnections);
+    pacing.review(isPaced ? answerNanos : 0, capacity, hasFewConnections);
     long intervalNanos =
         isDown() && hasFailedSinceReview
             ? REVIEW_NANOS_WHILE_DOWN

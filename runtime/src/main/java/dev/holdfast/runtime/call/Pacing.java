@@ -22,6 +22,11 @@ final class Pacing {
   private final List<Caller> paced = new ArrayList<>();
   private boolean hasCallersBehind;
 
+  /** The part of the latest turns that a caller would have had, if it always had a call waiting. */
+  private double share = 1;
+
+  private int turnsAveraged = 1;
+
   Pacing(CallQueue newCalls) {
     this.newCalls = newCalls;
   }
@@ -42,9 +47,20 @@ final class Pacing {
     return paced.isEmpty();
   }
 
-  /** Callers take turns, so each of a caller's calls waits for one of every other's. */
-  void review(double nanosPerCall, boolean hasFewConnections) {
-    double roundMillis = nanosPerCall * newCalls.callers().size() / 1e6;
+  /** A new call is about to be taken. */
+  void onTurn() {
+    share += (1.0 / newCalls.callers().size() - share) / turnsAveraged;
+  }
+
+  /**
+   * Callers take turns, so each of a caller's calls waits for at most one of every other's. But
+   * many callers with one call each are soon gone, so none is behind while its share of the turns
+   * would clear the whole queue in time. With {@code answerNanos} of 0, none is paced.
+   */
+  void review(long answerNanos, int capacity, boolean hasFewConnections) {
+    turnsAveraged = capacity;
+    double turnMillis = answerNanos / 1e6 / capacity;
+    double roundMillis = turnMillis * newCalls.callers().size();
     Predicate<Caller> isPaced =
         it -> roundMillis > 0 && appliesTo(it, hasFewConnections) && newCalls.countOf(it) > 0;
     paced.stream().filter(isPaced.negate()).forEach(it -> it.setRoom(Caller.UNPACED));
@@ -53,9 +69,11 @@ final class Pacing {
     if (roundMillis > 0) {
       newCalls.callers().stream().filter(isPaced).forEach(paced::add);
     }
+    int waiting = newCalls.callers().stream().mapToInt(newCalls::countOf).sum();
     for (Caller caller : paced) {
-      int waitingMax = (int) (waitMillisMax(caller, hasFewConnections) / roundMillis);
-      int room = waitingMax - newCalls.countOf(caller);
+      long waitMillis = waitMillisMax(caller, hasFewConnections);
+      int roomInRounds = (int) (waitMillis / roundMillis) - newCalls.countOf(caller);
+      int room = Math.max(roomInRounds, (int) (share * waitMillis / turnMillis) - waiting);
       hasCallersBehind |= caller.isBehind() || room < 0;
       caller.setRoom(room);
     }

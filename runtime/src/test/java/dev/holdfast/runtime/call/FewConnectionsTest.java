@@ -196,6 +196,38 @@ class FewConnectionsTest {
     assertThat(sent.size()).as("with another kind's call").isEqualTo(1000 - 63);
   }
 
+  @Test
+  void aMomentsCallsOfQuietObjectsDoNotShutABusyOne() {
+    connections = 200;
+    rig.capacity = connections;
+    sell(1);
+    rig.turn("x", x -> IntStream.range(0, 250).forEach(i -> x.calls.post("/", "" + i)));
+    callOnceEach(0, 20);
+    step();
+
+    assertPrompt(sell(1), 100, 500);
+  }
+
+  @Test
+  void aBusyObjectTakesOnOnlyWhatAStreamOfQuietOnesLeavesIt() {
+    connections = 200;
+    rig.capacity = connections;
+    var granted = new ArrayList<Long>();
+    for (int i = 0; i < 500; i++) {
+      callOnceEach(7 * i, 7);
+      rig.turn("x", x -> IntStream.range(0, 4).forEach(_ -> x.calls.post("/", "0")));
+      sellOne(granted);
+    }
+
+    assertThat(granted).hasSizeBetween(100, 300);
+    assertPrompt(granted, granted.size(), 1500);
+  }
+
+  private void callOnceEach(int first, int objects) {
+    IntStream.range(first, first + objects)
+        .forEach(i -> rig.turn("quiet" + i, it -> it.calls.post("/", "0")));
+  }
+
   private void takeOverWithOpenCalls() {
     rig.turn("x", x -> IntStream.range(0, 64).forEach(i -> x.calls.post("/", "" + i)));
     unsent.clear();
@@ -231,15 +263,19 @@ class FewConnectionsTest {
   private List<Long> sell(int seconds) {
     var granted = new ArrayList<Long>();
     for (int i = 0; i < seconds * 1000 / STEP_MILLIS; i++) {
-      long nowMillis = rig.wallMillis();
-      int status = rig.turn("x", x -> x.calls.post("/", "" + nowMillis)).status;
-      assertThat(status).isIn(200, 429);
-      if (status == 200) {
-        granted.add(nowMillis);
-      }
-      step();
+      sellOne(granted);
     }
     return granted;
+  }
+
+  private void sellOne(List<Long> granted) {
+    long nowMillis = rig.wallMillis();
+    int status = rig.turn("x", x -> x.calls.post("/", "" + nowMillis)).status;
+    assertThat(status).isIn(200, 429);
+    if (status == 200) {
+      granted.add(nowMillis);
+    }
+    step();
   }
 
   private void pass(int seconds) {
