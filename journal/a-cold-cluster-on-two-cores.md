@@ -61,3 +61,24 @@ That run also [failed `UnderLoadIT`](bugs/restarts-on-a-small-host-took-a-minute
 
 We took the first compiler and the untouched heap. We kept the heap's sizes and the collector, by which a node judges its memory.
 Set 2 above had tried the first compiler with mixed results, but before there was a rehearsal. More cores for the tests would only have hidden what a user of such a host meets.
+
+## The load's compilers
+
+In the run that failed, the host had withheld 35% of each core. A real-time loop that takes 7 ms in every 20 on both cores repeats that failure closely: 7 answers a second, and buyers who give up.
+Nine JVMs share those cores. In the sale's ten seconds their second compilers took a quarter of all CPU, and their first an eighth. The rehearsals had managed 0 to 479 requests each.
+With only the nodes changed, the load's second compilers still took 22%. So beside a cluster of its own on fewer than four cores, the load uses only the first too. What it sends and checks is unchanged.
+
+These are the slowest buyer's waits, in seconds, for every run. Buyers give up after 30. The machine's other cores were busy.
+
+| part of the cores taken | 0 | 20% | 35% | 50% | 57% | 65% |
+|---|---|---|---|---|---|---|
+| 01fc2879 | 12 | 28 | gave up | | | |
+| the first compiler in the nodes | | | 28 | 28, and [8 wrong](#what-is-left) | | |
+| in every process | 1.2 | | 7.4 | 29 | | gave up |
+| in all but the benchmark's first, with untouched heaps | | | | 22 | 22 | |
+| **in every process, with untouched heaps** | | | 5.9; 14 | 19; gave up | | |
+| the serial collector in the nodes too | | | | 10; 20 | 25 | gave up |
+
+### What is left
+
+With half of two cores the sale can still fail. Once, eight holds of two seconds, from its first second, expired before their charges reached the provider.
