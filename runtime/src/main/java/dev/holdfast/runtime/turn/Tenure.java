@@ -2,6 +2,7 @@ package dev.holdfast.runtime.turn;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.port.Clock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ public final class Tenure {
    * wait this long. A shard whose majority takes longer to answer sends no calls.
    */
   private static final long LEASE_MILLIS =
-      TimeUnit.NANOSECONDS.toMillis(Ownership.FORMER_OWNER_NANOS_MAX) - DRIFT_MILLIS;
+      Duration.ofNanos(Ownership.FORMER_OWNER_NANOS_MAX).toMillis() - DRIFT_MILLIS;
 
   private static final long RENEWAL_MILLIS = 100;
 
