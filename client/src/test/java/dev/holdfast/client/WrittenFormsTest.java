@@ -192,6 +192,7 @@ class WrittenFormsTest {
   @Test
   void anyClassLeavesOutAnEmptyOptionalThatMayHoldNull() {
     class Profile {
+      @SuppressWarnings("EffectivelyPrivate") // Jackson finds only public getters.
       public Optional<JsonNode> getExtra() {
         return Optional.empty();
       }
