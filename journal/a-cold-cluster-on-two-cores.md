@@ -77,8 +77,10 @@ These are the slowest buyer's waits, in seconds, for every run. Buyers give up a
 | in every process | 1.2 | | 7.4 | 29 | | gave up |
 | in all but the benchmark's first, with untouched heaps | | | | 22 | 22 | |
 | **in every process, with untouched heaps** | | | 5.9; 14 | 19; gave up | | |
-| the serial collector in the nodes too | | | | 10; 20 | 25 | gave up |
+| the same, with a quarter of the nodes' thresholds for compiling, and small first heaps | | | | gave up; 19 | | |
+| the first compiler, untouched heaps, and the serial collector in the nodes | | | | 10; 20 | 25 | gave up |
 
 ### What is left
 
-With half of two cores the sale can still fail. Once, eight holds of two seconds, from its first second, expired before their charges reached the provider.
+With half of two cores the sale can still fail. A show that sheds then answers several times fewer than once it has stopped, but runs with no refusal were nearly as far behind, so we left admission alone.
+Once, eight holds of two seconds, from its first second, expired before their charges reached the provider.

@@ -36,7 +36,7 @@ Each commit ran its own generator and audit; the newer audit has one more rule. 
 ## What this shows
 - **CPU.** 14.4 to 14.7 cores, against 13.7 in both old sales that kept up, whether the host was quiet or not.
 - **The tail is worse, by an uncertain factor.** Only run 3 of the old commit had comparable steal: p99 90 ms, against 403 to 1,147. Run 4 had less steal than run 3, and 4.7 times its p99.
-- **429s.** Every new sale had thousands. The two old ones that kept up had none. Their reason and their seconds were not printed, and no fix was singled out.
+- **429s.** Every new sale had thousands. The two old ones that kept up had none. They were [traced later](bugs/quiet-objects-shut-a-busy-one.md).
 - **The new commit never had a quiet host.** So the README's quiet figures (p99 8.1 and 11.6 ms, 12.7 cores) are not confirmed for it.
 - Run 1 collapsed while the host withheld half of the cores. That is the known issue, and does not show that the new commit does better.
 
