@@ -224,8 +224,9 @@ final class Connection implements AutoCloseable {
     threads.shutdownNow();
     questions.shutdownNow();
     // Ending the session waits for the ensemble, which must not hold up a node that is stopping.
+    Duration patience = isConnected() ? TIMEOUT : Duration.ZERO;
     try {
-      Errands.start("coordinator", curator::close).join(TIMEOUT);
+      Errands.start("coordinator", curator::close).join(patience);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
