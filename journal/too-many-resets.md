@@ -36,8 +36,10 @@ This had 595 late holds before the change, and none after it, in one run each:
 ## A limit of 100 streams was tried, and undone
 
 An independent review of the promises counted the doubled time-out as a bug. With only 100 streams on a connection (4c016c5f), every attempt did end at its time-out.
-But connections were added at only about ten a second. The case of approvals behind a full socket could no longer be staged: 3,230 and 4,015 of its 5,000 charges had arrived after 3 s, where before all had within 20 ms.
-Late charges expire holds, which is worse, so the limit went. `MisbehavingServiceTest.allOfAConnectionsCallsEndAtTheirTimeOut` is expected to fail. Untried: the limit, with as many dials at once as the waiting calls need.
+The case of approvals behind a full socket could then no longer be staged: 3,230 and 4,015 of its 5,000 charges had arrived after 3 s. We blamed slow dials, and undid the limit.
+
+That was probably wrong, since [the case had a flaw](bugs/a-case-took-repeats-for-charges.md). With the limit put back and the sale on 16 connections, all 5,000 charges came within 21 ms in two rounds, on 50 connections. A third round was spoiled when the case hung up on repeats.
+The limit still stays out. By reading, a service that allows few connections would get only 100 calls on each, and we could not try it at the full rate. `MisbehavingServiceTest.allOfAConnectionsCallsEndAtTheirTimeOut` is expected to fail.
 
 An attempt also outlasts its time-out on a connection that answers no ping, until that connection's last call is overdue: [its request may yet arrive](bugs/expired-calls-are-sent-by-closed-sockets.md).
 

@@ -10,4 +10,4 @@
 
 **Cost.** A further takeover before then forgets the wait.
 
-**Test.** `DeadlinesTest.anAttemptUnderWayOutlastsAWaitThatAFormerOwnerPassesOn` fails without the fix.
+**Test.** `DeadlinesTest.anAttemptUnderWayOutlastsAWaitThatAFormerOwnerPassesOn` fails without the fix. The case on real nodes passes.

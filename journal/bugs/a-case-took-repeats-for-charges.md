@@ -11,6 +11,6 @@ The case only counted attempts. So it either waited in vain, or took repeats for
 **Evidence.** The failed round wrote 297,714 bytes, which is 5,046 approvals for 5,020 holds, so it had repeats. It kept no names, so the rest is an inference.
 We then drew the sale out to 11.5 s, and noted each approval's hold. The case reported 18 of 20 as expired after their approval. It had approved two, and both were paid.
 
-**Fix.** The case waits for each charge by its hold's name, and sells its crowd on 16 connections.
+**Fix.** The case waits for each charge by its hold's name, and sells its crowd on 16 connections. All six rounds then paid every hold. With the sale on one connection, 965d927b still expired holds whose charges had all come.
 
 **Wrong guesses.** We suspected [a limit on streams](../too-many-resets.md), and then the pacing of calls. The search did find [a real gap](one-stalled-thread-made-holds-late.md) in the wait for a full socket.

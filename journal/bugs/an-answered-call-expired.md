@@ -19,4 +19,4 @@ An answer of over 32 KiB is not kept so, since a page of retries could take 128 
 | Set a whole MiB aside before each attempt. | A node could have only some dozens under way. |
 | Stop reading the socket. | Answers that each hold a part of the room would wait for each other, and over HTTP/2 others would wait behind them. |
 
-**Tests.** In `DeadlinesTest`, `anAnswerWhoseHandlerThrewIsHandledAgainWithNoLateAttempt` and `oneThatCannotBeHandledIsParkedInPlaceOfAnExpiry` fail without the fix. `anAnswerThatFindsNoRoomIsNotTakenForAnExpiry` is expected to fail.
+**Tests.** In `DeadlinesTest`, `anAnswerWhoseHandlerThrewIsHandledAgainWithNoLateAttempt` and `oneThatCannotBeHandledIsParkedInPlaceOfAnExpiry` fail without the fix. `anAnswerThatFindsNoRoomIsNotTakenForAnExpiry` is expected to fail. The cases of the throw and the rollback pass on real nodes.

@@ -18,3 +18,4 @@ Now its stream is reset, or its connection closed, which is one of the contract'
 
 **Tests.** In `CallsInDoubtTest`, `anUnfinishedResponseIsNotDoubtedForATimerThatDoesNotGuardIt` and `aConnectionThatDrainsWithinTheSecondCausesNoDoubt` fail without the fix.
 `everyTimeOutOfASilentCallIsUnderASecondLateAmongUnfinishedResponses` bounds the cost. `anUnfinishedResponseIsCutOffOnlyOnceAndAsItsTimerBeginsToWait` fails without the cut.
+Three outside records in which one first 200 in a hundred took two seconds to end, two over HTTP/2 and one over HTTP/1.1, had no hold that was late without a cause, and none that expired after its approval.
