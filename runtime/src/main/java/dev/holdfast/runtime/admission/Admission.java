@@ -96,6 +96,16 @@ public final class Admission {
   }
 
   /**
+   * The same, before a batch has ended. An instance that lacks room is dropped as the batch ends,
+   * so until then it gets no other object refused.
+   */
+  public void expectBusyBytes(long instanceBytes, long objectBytes) {
+    if (!lacksRoomForInstance(instanceBytes, objectBytes)) {
+      setBusyBytes(objectBytes);
+    }
+  }
+
+  /**
    * For any thread: returns whether a busy object should rather build its instance again than keep
    * others from being loaded. That is so only if the instance is large, and much of the object.
    */

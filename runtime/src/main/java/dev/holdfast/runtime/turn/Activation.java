@@ -49,6 +49,7 @@ final class Activation implements Postbox, Supervised {
   private long loggedSections;
   private volatile long appliedSections;
   private long objectBytes;
+  private long instanceBytes;
   private long usedAtNanos;
   private long turns;
   private long arrivals;
@@ -141,7 +142,7 @@ final class Activation implements Postbox, Supervised {
     }
     if (intake.add(letter) == Receipt.SEND_WORKER) {
       usedAtNanos = nowNanos;
-      admission.setBusyBytes(objectBytes);
+      admission.expectBusyBytes(instanceBytes, objectBytes);
       sendWorker();
     } else {
       resumeIfRoom();
@@ -360,6 +361,7 @@ final class Activation implements Postbox, Supervised {
     arrivals += batch.queuedArrivals;
     pinned = batch.pinned;
     resize(batch.objectBytes);
+    instanceBytes = batch.instanceBytes;
     admission.queue().onWork(batch.busyNanos, batch.queuedArrivals);
     RuntimeMetrics metrics = ports.metrics();
     metrics.count(Count.WRITE_TURNS, batch.writingTurns);

@@ -37,6 +37,7 @@ final class Batch {
   // What the loop must know of the activation, as it was after the last turn. If the loop had to
   // seal the batch, it is as of the first, and the worker will seal another before it leaves.
   long objectBytes;
+  long instanceBytes;
   boolean pinned;
 
   // What the batch waits for at the gate. No log reaches this position before it is given its own.

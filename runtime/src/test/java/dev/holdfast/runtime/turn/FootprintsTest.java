@@ -31,6 +31,25 @@ class FootprintsTest {
   }
 
   @Test
+  void andSoDoIdleOnesThatAllWakeAtOnce() {
+    long[] allocated = {0};
+    rig.allocatedBytes = () -> allocated[0];
+    rig.declarations = self -> allocated[0] += self.id().equals("till") ? 0 : 8 << 20;
+    for (int i = 0; i < 4; i++) {
+      rig.turn("ledger" + i, it -> it.count.next());
+    }
+    var delayed = new ArrayList<Runnable>();
+    rig.delaysWork = delayed::add;
+    for (int i = 0; i < 4; i++) {
+      rig.turn("ledger" + i, it -> it.count.next());
+    }
+    rig.delaysWork = _ -> false;
+
+    assertThat(delayed).hasSize(4);
+    assertThat(rig.turn("till", it -> it.count.next()).status).isEqualTo(200);
+  }
+
+  @Test
   void aDeletedObjectIsChargedForTheArraysThatItsLargestBatchLeft() {
     rig.turn("x", it -> LongStream.range(0, 2000).forEach(key -> it.items.put(key, "")));
     rig.turn("x", it -> it.self.delete());
