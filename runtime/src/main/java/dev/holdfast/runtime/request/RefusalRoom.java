@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * Bounds what a node keeps under keys for requests that changed nothing, since anybody can make any
- * number of those. They take no more than its disk has to spare, so they never use that up. And no
- * one holder takes more than it leaves for the others. Any thread may use it.
+ * number of those. They take no more than its replicas have to spare, so they never use that up.
+ * And no one holder takes more than it leaves for the others. Any thread may use it.
  */
 public final class RefusalRoom {
   /** An owner whose own disk is short still serves, if its followers have room. */
@@ -31,9 +31,14 @@ public final class RefusalRoom {
     periodBeganAtNanos = nowNanos;
   }
 
-  /** Takes what the disk has free beyond the point at which writes are refused. */
+  /** Takes what the disks have free beyond the point at which writes are refused. */
   public synchronized void onDiskChecked(long spareBytes) {
     roomBytes = Math.max(ROOM_BYTES_MIN, spareBytes);
+  }
+
+  /** Returns whether so much is kept that the size of the room may soon matter. */
+  public synchronized boolean keepsMuch() {
+    return keptBytes > ROOM_BYTES_MIN / 16;
   }
 
   /** Forgets what has expired. */

@@ -67,11 +67,13 @@ class RefusalRoomTest {
   }
 
   private void flood(IntFunction<String> ids) {
+    assertThat(rig.a.shards.refusalRoom().keepsMuch()).isFalse();
     long kept = 0;
     for (int i = 0; i < 999; i++) {
       kept += refuse(ids.apply(i), "key" + i) == 404 ? 1 : 0;
     }
 
+    assertThat(rig.a.shards.refusalRoom().keepsMuch()).isTrue();
     assertThat(refuse(ids.apply(999), "key999")).isEqualTo(429);
     assertThat(kept * LONG_REASON.length()).isBetween(SPARE_BYTES / 3, SPARE_BYTES * 2 / 3);
     assertThat(rig.store.countRequestKeys()).isLessThan(999);
