@@ -2,9 +2,12 @@ package dev.holdfast.runtime.containment;
 
 import dev.holdfast.runtime.admission.Budget;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +30,16 @@ public final class Bulkhead {
   /** A turn that spins takes a share of the cores from the whole node, and not only a thread. */
   static final int TURNS_WHILE_SPINNING_MAX = 16;
 
-  /** Nothing gives up timers and answers that spin, so others may pass up to this many of them. */
+  /** So many of a handler's timers and answers may spin for as long as they like. */
   private static final int PASSED_TURNS_MAX = 128;
+
+  /**
+   * Beyond those, places are lent until a deadline. The node has so few that it need not halt even
+   * if none of their turns can be stopped.
+   */
+  private static final int LOANS_MAX = 8;
+
+  private static final int DEBTORS_MAX = 4096;
 
   /** One passes at a time, and the next after this long if that one spins too. */
   private static final long PASSING_NANOS_MAX = TimeUnit.SECONDS.toNanos(2);
@@ -42,6 +53,10 @@ public final class Bulkhead {
   /** By handler, the last turn that was let past those that spin, while it runs. */
   private final Map<String, Passing> passing = new HashMap<>();
 
+  /** Hashes of handler and object, for each loan whose turn has not been seen to finish. */
+  private final SequencedSet<Integer> debtors = new LinkedHashSet<>();
+
+  private int loans;
   private int free = Limits.TURNS_AT_ONCE_MAX - UNCOUNTED_MAX;
 
   /**
@@ -56,6 +71,7 @@ public final class Bulkhead {
   public final class Place {
     private final AtomicInteger turns;
     private final Budget body;
+    private volatile @Nullable Integer debtor;
 
     private Place(AtomicInteger turns, Budget body) {
       this.turns = turns;
@@ -67,6 +83,20 @@ public final class Bulkhead {
       body.set(0);
     }
 
+    /** Returns whether its turn must be given up once it is overdue. */
+    public boolean isLent() {
+      return debtor != null;
+    }
+
+    /** The turn has finished and was not given up, so its object may borrow again. */
+    public void onFinished() {
+      if (isLent()) {
+        synchronized (Bulkhead.this) {
+          debtors.remove(debtor);
+        }
+      }
+    }
+
     /** Call it once, when the turn has ended. */
     public void leave() {
       releaseBody();
@@ -74,6 +104,7 @@ public final class Bulkhead {
         turns.decrementAndGet();
         passing.values().removeIf(it -> it.place == this);
         free++;
+        loans -= isLent() ? 1 : 0;
       }
     }
   }
@@ -118,17 +149,32 @@ public final class Bulkhead {
   }
 
   /** For an event that cannot be refused, and found no place: returns one if it may pass now. */
-  public synchronized @Nullable Place pass(String name, boolean objectIsInUse, long nowNanos) {
+  public synchronized @Nullable Place pass(
+      String name, ObjectAddress object, boolean objectIsInUse, long nowNanos) {
     Handler handler = Objects.requireNonNull(handlers.get(name));
     Passing last = passing.get(name);
-    if (handler.ofUsedObjects.get() + handler.ofNewObjects.get() >= PASSED_TURNS_MAX
+    boolean borrows = handler.ofUsedObjects.get() + handler.ofNewObjects.get() >= PASSED_TURNS_MAX;
+    int borrower = Objects.hash(name, object.id());
+    if ((borrows && (loans == LOANS_MAX || debtors.contains(borrower)))
         || (last != null && nowNanos - last.sinceNanos < PASSING_NANOS_MAX)) {
       return null;
     }
     Place place = enter(name, objectIsInUse, 0, false);
     if (place != null) {
       passing.put(name, new Passing(place, nowNanos));
+      if (borrows) {
+        lend(place, borrower);
+      }
     }
     return place;
+  }
+
+  private void lend(Place place, int borrower) {
+    place.debtor = borrower;
+    loans++;
+    debtors.add(borrower);
+    if (debtors.size() > DEBTORS_MAX) {
+      debtors.removeFirst();
+    }
   }
 }

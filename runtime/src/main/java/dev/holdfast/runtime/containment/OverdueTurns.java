@@ -11,7 +11,7 @@ import java.util.List;
  * need it. Their senders have been told to try again by then. For the loop only.
  *
  * <p>Such a turn may be correct and only slow. So the oldest are always left to finish, and no turn
- * is given up while little is held, or if it is a timer's or an answer's.
+ * is given up while little is held, or if it is a timer's or an answer's and its place is not lent.
  */
 final class OverdueTurns {
   /** Large requests share half of the node's room, and overdue ones may keep half of that. */
@@ -38,6 +38,9 @@ final class OverdueTurns {
       Supervised.Work turn = supervisor.object.currentWork();
       long bytes = turn == null ? 0 : turn.weightBytes();
       if (bytes == 0) {
+        if (supervisor.object.hasLentPlace()) {
+          supervisor.quarantine.suspendBriefly(supervisor.object.address());
+        }
         continue;
       }
       boolean shutsRoute = keptTurns + 1 >= Bulkhead.TURNS_WHILE_SPINNING_MAX && workersSpin;

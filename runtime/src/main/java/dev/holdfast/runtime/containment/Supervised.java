@@ -31,6 +31,9 @@ public interface Supervised {
   /** Returns the turn that is running, or is about to. */
   @Nullable Work currentWork();
 
+  /** Returns whether the {@link Bulkhead} has only lent that turn its place. */
+  boolean hasLentPlace();
+
   /** Called at each tick while it has work. */
   void tick(long nowNanos);
 

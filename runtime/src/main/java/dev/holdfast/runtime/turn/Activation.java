@@ -317,6 +317,11 @@ final class Activation implements Postbox, Supervised {
     return mailbox.current();
   }
 
+  @Override
+  public boolean hasLentPlace() {
+    return runner.hasLentPlace();
+  }
+
   Supervisor supervisor() {
     return supervisor;
   }

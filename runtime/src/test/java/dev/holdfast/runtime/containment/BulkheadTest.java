@@ -3,6 +3,8 @@ package dev.holdfast.runtime.containment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class BulkheadTest {
@@ -23,6 +25,22 @@ class BulkheadTest {
       assertThat(place).isNotNull();
       place.leave();
     }
+  }
+
+  /** A node halts once 16 turns that were given up still spin. */
+  @Test
+  void spinnersThatCannotBeStoppedAreLentOnlyEightPlacesAmongAllHandlers() {
+    int lent = 0;
+    for (int i = 0; i < 1000; i++) {
+      String handler = "spins " + i % 3;
+      if (bulkhead.enter(handler, true, 0, true) == null) {
+        var object = new ObjectAddress("thing", "x" + i);
+        Bulkhead.Place place = bulkhead.pass(handler, object, true, TimeUnit.SECONDS.toNanos(i));
+        lent += place != null && place.isLent() ? 1 : 0;
+      }
+    }
+
+    assertThat(lent).isEqualTo(8);
   }
 
   @Test

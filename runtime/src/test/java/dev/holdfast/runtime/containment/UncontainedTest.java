@@ -74,7 +74,41 @@ class UncontainedTest {
 
   @Test
   void norDoOverAHundredOfThem() {
-    expectBug(!aQuickTimerFiresBeside(160), "088-spinning-turns-shut-a-route");
+    assertThat(aQuickTimerFiresBeside(160)).isTrue();
+  }
+
+  @Test
+  void aFurtherSpinnerIsGivenUpOnceAndThenWaitsWhileQuickTimersGoOn() {
+    var lines = new ArrayList<String>();
+    var linesWhileSpinning = new ArrayList<String>();
+    rig.onLine =
+        line -> {
+          lines.add(line);
+          if (line.equals("spin") && lines.size() < 160) {
+            rig.passMillis(200);
+          } else if (line.equals("spin")) {
+            rig.workersSpin = true;
+            rig.passMillis(120_000);
+            linesWhileSpinning.addAll(lines.subList(160, lines.size()));
+            rig.workersSpin = false;
+          } else if (line.equals("further") && rig.workersSpin) {
+            rig.passMillis(15_000);
+          }
+        };
+    rig.turn("further", it -> it.timers.set("further", Duration.ofSeconds(30)));
+    rig.turn("innocent", it -> it.timers.set("first", Duration.ofSeconds(90)));
+    rig.turn("another", it -> it.timers.set("second", Duration.ofSeconds(100)));
+    for (int i = 1; i <= 160; i++) {
+      Duration delay = Duration.ofMillis(100L * i);
+      rig.turn("spinner" + i, it -> it.timers.set("spin", delay));
+    }
+    rig.takeOver(rig.b); // So that all count as new objects, as one that was given up does.
+
+    rig.passMillis(60_000);
+
+    assertThat(linesWhileSpinning).containsExactly("further", "first", "second");
+    assertThat(lines).filteredOn("further"::equals).hasSize(2);
+    assertThat(rig.diary("further")).containsExactly("further");
   }
 
   private boolean aQuickTimerFiresBeside(int spinners) {
