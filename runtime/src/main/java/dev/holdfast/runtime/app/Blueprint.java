@@ -37,8 +37,8 @@ public final class Blueprint {
   private final ClassLoader classLoader;
   private final LongSupplier build;
 
-  /** Gives the newest load of the application. It is null where there is only ever one. */
-  private final @Nullable Supplier<Blueprint> newest;
+  /** It is null where there is only ever one load of the application. */
+  private final @Nullable Loads loads;
 
   private Blueprint(Declarations declared, ClassLoader classLoader, long build) {
     constructors = new TreeMap<>(declared.constructors);
@@ -52,7 +52,7 @@ public final class Blueprint {
     doorkeeper = declared.authenticator == null ? null : new Doorkeeper(declared.authenticator);
     this.classLoader = classLoader;
     this.build = () -> build;
-    newest = null;
+    loads = null;
   }
 
   private Blueprint(
@@ -60,11 +60,11 @@ public final class Blueprint {
       Map<String, Destination> destinations,
       @Nullable Doorkeeper doorkeeper,
       Predicate<String> checkedState,
-      @Nullable Supplier<Blueprint> newest,
+      @Nullable Loads loads,
       LongSupplier build) {
-    this.newest = newest;
+    this.loads = loads;
     // One that follows reloads must not keep the first load, and all that its static fields hold.
-    boolean follows = newest != null;
+    boolean follows = loads != null;
     types = original.types;
     constructors = follows ? Map.of() : original.constructors;
     this.destinations = destinations;
@@ -116,7 +116,7 @@ public final class Blueprint {
         replaced,
         doorkeeper == null ? null : new Doorkeeper(authenticator),
         checkedState,
-        newest,
+        loads,
         build);
   }
 
@@ -125,7 +125,7 @@ public final class Blueprint {
    * that pass a test. Any thread may apply it, and its answers change as other jars start.
    */
   public Blueprint withCheckedState(Predicate<String> isChecked) {
-    return new Blueprint(this, destinations, doorkeeper, isChecked, newest, build);
+    return new Blueprint(this, destinations, doorkeeper, isChecked, loads, build);
   }
 
   /** Returns whether the check at start would have noticed a rename of {@code type/name}. */
@@ -134,17 +134,17 @@ public final class Blueprint {
   }
 
   /**
-   * Returns the same application, for a node that may load it afresh. Any thread may ask {@code
-   * newest}. If the application has an authenticator, {@code authenticator} takes its place.
+   * Returns the same application, for a node that may load it afresh. If the application has an
+   * authenticator, {@code authenticator} takes its place.
    */
-  public Blueprint withReloads(Supplier<Blueprint> newest, Authenticator authenticator) {
+  public Blueprint withReloads(Loads loads, Authenticator authenticator) {
     Doorkeeper keeper = doorkeeper == null ? null : new Doorkeeper(authenticator);
-    return new Blueprint(this, destinations, keeper, checkedState, newest, build);
+    return new Blueprint(this, destinations, keeper, checkedState, loads, build);
   }
 
   /** Returns the same application, for a node whose settings may change while it runs. */
   public Blueprint withBuild(LongSupplier newestBuild) {
-    return new Blueprint(this, destinations, doorkeeper, checkedState, newest, newestBuild);
+    return new Blueprint(this, destinations, doorkeeper, checkedState, loads, newestBuild);
   }
 
   /**
@@ -152,7 +152,12 @@ public final class Blueprint {
    * still the newest afterwards, because an older load's shared state may be half changed.
    */
   public Blueprint newest() {
-    return newest == null ? this : newest.get();
+    return loads == null ? this : loads.newest();
+  }
+
+  /** Runs work that reloads keep overtaking, as {@link Loads#aside} does. */
+  public <R> R aside(Supplier<R> work) {
+    return loads == null ? work.get() : loads.aside(work);
   }
 
   /** Returns the application's sample traffic, if it has any. */

@@ -16,6 +16,9 @@ final class Transactor {
   private static final Logger LOG = LoggerFactory.getLogger(TurnRunner.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** One reload can overtake any turn, and a load for it alone would be dear. */
+  private static final int OVERTAKINGS_MAX = 2;
+
   /** What became of a letter. */
   enum Result {
     /** The open batch has its turn, or the turn that took the place of one that threw. */
@@ -35,6 +38,9 @@ final class Transactor {
   private @Nullable Long reportedAtNanos;
   private int heapShortages;
 
+  /** How many turns in a row a reload has overtaken. */
+  private int overtakings;
+
   /** The last letter whose turn was interrupted to free its thread. */
   private volatile @Nullable Letter interrupted;
 
@@ -53,6 +59,15 @@ final class Transactor {
 
   /** Runs the turn that has begun, in which {@code action} is done with the letter's event. */
   Result run(Letter letter, BiConsumer<Event, Turn> action) {
+    Result result =
+        overtakings < OVERTAKINGS_MAX
+            ? attempt(letter, action)
+            : turn.runAside(() -> attempt(letter, action));
+    overtakings = result == Result.RELOADED ? overtakings + 1 : 0;
+    return result;
+  }
+
+  private Result attempt(Letter letter, BiConsumer<Event, Turn> action) {
     int writtenBytes;
     try {
       writtenBytes = Guard.call(() -> apply(letter.event, action));

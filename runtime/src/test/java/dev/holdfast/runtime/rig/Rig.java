@@ -19,6 +19,7 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.Loads;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Outcome;
@@ -54,6 +55,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,7 +191,7 @@ public final class Rig implements Clock {
     newestLoad = Blueprint.of(app -> define(app, true).destination(destination), Map.of());
     application =
         newestLoad
-            .withReloads(() -> newestLoad, _ -> Optional.empty())
+            .withReloads(new HandLoads(), _ -> Optional.empty())
             .withCheckedState(_ -> isStateChecked);
     List<ReplicaId> voters =
         List.of(new ReplicaId(new NodeId("a"), 1), new ReplicaId(new NodeId("b"), 1));
@@ -558,6 +560,23 @@ public final class Rig implements Clock {
     @Override
     public boolean hasRoom(NodeId to) {
       return true;
+    }
+  }
+
+  private final class HandLoads implements Loads {
+    private @Nullable Blueprint sideLoad;
+
+    @Override
+    public Blueprint newest() {
+      return sideLoad == null ? newestLoad : sideLoad;
+    }
+
+    @Override
+    public <R> R aside(Supplier<R> turn) {
+      sideLoad = newestLoad.withCheckedState(_ -> isStateChecked);
+      R result = turn.get();
+      sideLoad = null;
+      return result;
     }
   }
 

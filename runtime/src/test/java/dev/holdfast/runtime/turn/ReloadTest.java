@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** Nothing that a turn computes with a replaced load of the application is used. */
@@ -66,19 +65,20 @@ class ReloadTest {
     assertThat(rig.diary("x")).containsExactly("first", "second");
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aTurnThatOutlastsEachLoadEndsAllTheSame() {
     rig.turn(
         "x",
-        _ -> {
+        x -> {
+          x.fieldInMemory++;
+          x.count.next();
           if (++runs < 100) {
             rig.reload();
           }
         });
 
-    assertThat(runs).as("the known bug is gone").isEqualTo(100);
-    Assumptions.abort("known bug: journal/reloading-after-a-stop.md");
+    assertThat(runs).isEqualTo(3);
+    assertThat(advance()).as("a new instance, and one write").isEqualTo("[1,2]");
   }
 
   private void reloadInFirstRun() {

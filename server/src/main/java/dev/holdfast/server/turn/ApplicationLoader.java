@@ -49,19 +49,20 @@ public final class ApplicationLoader extends URLClassLoader {
   private final URLClassLoader files;
 
   private final CountDownLatch stopWanted = new CountDownLatch(1);
-  private final CountDownLatch retired = new CountDownLatch(1);
+  private final CountDownLatch retired;
 
   /** The call of the authenticator that has overflowed its stack here, or this if several have. */
   private volatile @Nullable Object spoiler;
 
   /** Reads only these jars and folders, whatever else their manifests name. */
   public ApplicationLoader(List<URL> classPath, ClassLoader parent) {
-    this(new URLClassLoader(classPath.toArray(URL[]::new), null), parent);
+    this(new URLClassLoader(classPath.toArray(URL[]::new), null), parent, true);
   }
 
-  private ApplicationLoader(URLClassLoader files, ClassLoader parent) {
+  private ApplicationLoader(URLClassLoader files, ClassLoader parent, boolean needsSuccessor) {
     super("application", files.getURLs(), parent);
     this.files = files;
+    retired = needsSuccessor ? new CountDownLatch(1) : stopWanted;
   }
 
   /** Returns how many loaders this process has retired. */
@@ -71,7 +72,12 @@ public final class ApplicationLoader extends URLClassLoader {
 
   /** Returns a loader of the same code that has loaded nothing yet. */
   ApplicationLoader successor() {
-    return new ApplicationLoader(files, getParent());
+    return new ApplicationLoader(files, getParent(), true);
+  }
+
+  /** The same for a {@link SideLoad}. Nothing need replace that, so to ask is to retire it. */
+  ApplicationLoader sibling() {
+    return new ApplicationLoader(files, getParent(), false);
   }
 
   /** Returns whether some code of this loader's waits to be stopped, or comes to within a time. */

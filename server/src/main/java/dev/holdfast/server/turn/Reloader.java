@@ -4,6 +4,7 @@ import dev.holdfast.api.Application;
 import dev.holdfast.host.thread.Errands;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.Loads;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.runtime.guard.Guard;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +81,10 @@ public final class Reloader implements AutoCloseable {
   private final LeakWatch leaks =
       new LeakWatch(StoppableThread::keptBytes, HeapReserve.INSTANCE::shortages);
   private final Thread thread;
-  private final Set<ApplicationLoader> lingering = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Set<ApplicationLoader> lingering =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+  private final SideLoad side =
+      new SideLoad(this::tryToLoadAside, this::isUsableAside, this::retire);
   private volatile Load newest;
 
   /**
@@ -99,7 +104,7 @@ public final class Reloader implements AutoCloseable {
     first =
         newest
             .blueprint
-            .withReloads(() -> enterNewest().blueprint, new SoundAuthenticator(this::enterNewest))
+            .withReloads(new ThreadsLoads(), new SoundAuthenticator(this::enterNewest))
             .withBuild(() -> newest.blueprint.build());
     int overflows = Guard.overflows();
     thread = Thread.ofPlatform().daemon().name("reload").start(() -> run(overflows));
@@ -121,14 +126,32 @@ public final class Reloader implements AutoCloseable {
   }
 
   private Load enterNewest() {
-    if (Thread.currentThread() instanceof TurnThread) {
+    Load aside = null;
+    if (Thread.currentThread() instanceof TurnThread worker) {
       leaks.awaitRoom();
+      aside = worker.sideLoad;
     }
-    Load load = newest;
+    Load load = aside != null && isUsableAside(aside) ? aside : newest;
     if (Thread.currentThread() instanceof CheckedThread checked) {
       checked.enter(load.loader);
     }
     return load;
+  }
+
+  private boolean isUsableAside(Load load) {
+    return !load.loader.isRetired() && load.settings.equals(newest.settings);
+  }
+
+  private @Nullable Load tryToLoadAside() {
+    try {
+      requireFewLingering(LINGERING_MAX);
+      Load load = Guard.call(() -> loadAfresh(newest.loader.sibling(), newest.settings));
+      log.warn("Loaded the application once more, for a long turn that reloads keep overtaking");
+      return load;
+    } catch (ApplicationException failure) {
+      log.error("Failed to load the application for a turn that reloads keep overtaking", failure);
+      return null;
+    }
   }
 
   private void run(int overflowsAtStart) {
@@ -156,6 +179,7 @@ public final class Reloader implements AutoCloseable {
   }
 
   private void reloadForLeak() throws InterruptedException {
+    side.condemn();
     tryToReload(
         "the heap has filled. Does a static field keep growing?", LINGERING_MAX, newest.settings);
   }
@@ -198,7 +222,7 @@ public final class Reloader implements AutoCloseable {
     long beganAtNanos = System.nanoTime();
     try {
       requireFewLingering(lingeringMax);
-      replaceWith(Guard.call(() -> loadAfresh(settings)));
+      replaceWith(Guard.call(() -> loadAfresh(newest.loader.successor(), settings)));
       long millis = Duration.ofNanos(System.nanoTime() - beganAtNanos).toMillis();
       log.warn("Reloaded the application in {} ms, because {}", millis, why);
     } catch (ApplicationException failure) {
@@ -218,8 +242,7 @@ public final class Reloader implements AutoCloseable {
     }
   }
 
-  private Load loadAfresh(Map<String, String> settings) {
-    ApplicationLoader loader = newest.loader.successor();
+  private Load loadAfresh(ApplicationLoader loader, Map<String, String> settings) {
     Application application;
     try {
       application = finder.find(loader);
@@ -259,6 +282,10 @@ public final class Reloader implements AutoCloseable {
     Load old = newest;
     // In this order, whoever has seen the effect of a stop also sees that its load is replaced.
     newest = fresh;
+    retire(old);
+  }
+
+  private void retire(Load old) {
     old.loader.retire();
     lingering.add(old.loader);
     Json.forgetClasses();
@@ -285,6 +312,28 @@ public final class Reloader implements AutoCloseable {
       application.close();
     } catch (Exception failure) {
       throw new IllegalStateException(failure);
+    }
+  }
+
+  private final class ThreadsLoads implements Loads {
+    @Override
+    public Blueprint newest() {
+      return enterNewest().blueprint;
+    }
+
+    @Override
+    public <R> R aside(Supplier<R> work) {
+      if (!(Thread.currentThread() instanceof TurnThread worker
+          && side.enter() instanceof Load load)) {
+        return work.get();
+      }
+      worker.sideLoad = load;
+      try {
+        return work.get();
+      } finally {
+        worker.sideLoad = null;
+        side.leave(load);
+      }
     }
   }
 }

@@ -16,6 +16,9 @@ final class TurnThread extends CheckedThread {
   /** Ordinary turns make kilobytes of garbage, which is still nothing beside a greedy one's. */
   private static final long CALM_BYTES = Math.max(LITTLE_BYTES, GREEDY_BYTES / 1024);
 
+  /** The {@link SideLoad} that its turn has entered, if any. Only this thread uses it. */
+  Reloader.@Nullable Load sideLoad;
+
   private volatile boolean stopped;
 
   /** The task, until it has been found greedy. */

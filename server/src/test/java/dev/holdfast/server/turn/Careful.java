@@ -75,6 +75,7 @@ public final class Careful implements Consumer<String> {
       case "overflowUnderALock" -> overflowUnderALock();
       case "overflowUnderTheJdksLock" ->
           unwindSlowly(() -> Collections.synchronizedList(List.of(1)).forEach(this::overflowLate));
+      case "overflowWithinTheJdk" -> overflowWithinTheJdk();
       case "goOn" -> steps.release();
       case "checkAtFirstStep" -> assertThat(stepsReached.sum()).isOne();
       case "checkAtSecondStep" -> assertThat(stepsReached.sum()).isEqualTo(2);
@@ -159,6 +160,14 @@ public final class Careful implements Consumer<String> {
       lock.unlock();
       awaitStep();
     }
+  }
+
+  /** Closing the inner stream holds the overflow up before it has reached a frame of this class. */
+  private void overflowWithinTheJdk() {
+    awaitStep();
+    Stream.of(1)
+        .flatMap(token -> Stream.of(List.of(token, endlessList())).onClose(this::awaitStep))
+        .forEach(Collections.synchronizedSet(revoked)::removeAll);
   }
 
   private void overflowLate(int depth) {

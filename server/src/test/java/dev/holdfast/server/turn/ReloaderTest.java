@@ -22,7 +22,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +157,18 @@ class ReloaderTest {
   @ParameterizedTest
   @ValueSource(strings = {"InAMethod", "InABlock", "UnderALock", "UnderTheJdksLock"})
   void nobodyIsJudgedByWhatASlowCallLeavesAsItOverflows(String where) {
+    assertThat(statusesBesideAndOfASlowCall(where)).containsExactly(200, 500);
+  }
+
+  @Test
+  void norIfItOverflowsWhollyWithinALockOfTheJdks() {
+    assertThat(statusesBesideAndOfASlowCall("WithinTheJdk").getFirst())
+        .as("the known bug still shows")
+        .isEqualTo(401);
+    Assumptions.abort("known bug: journal/bugs/an-overflow-admitted-revoked-tokens.md");
+  }
+
+  private List<Integer> statusesBesideAndOfASlowCall(String where) {
     Consumer<String> code = newestCode;
     var slow = new Call("overflow" + where);
     var _ = slow.start();
@@ -165,10 +179,10 @@ class ReloaderTest {
     code.accept("goOn");
     await().untilAsserted(() -> code.accept("checkAtSecondStep"));
 
-    assertThat(statusOf("check")).isEqualTo(200);
+    int status = statusOf("check");
     slow.thread.markUnawaited();
     code.accept("goOn");
-    assertThat(slow.status.join()).isEqualTo(500);
+    return List.of(status, slow.status.join());
   }
 
   @Test
@@ -197,6 +211,64 @@ class ReloaderTest {
     assertThat(loads).hasValue(3);
     expectNothingHalfChanged();
     await().untilAsserted(() -> assertThat(closed).containsExactlyInAnyOrder(1, 2));
+  }
+
+  @Test
+  void longTurnsShareALoadThatOtherStopsLeaveAloneAndTheLastClosesIt() {
+    Blueprint running = reloader.blueprint();
+    runAside(() -> {
+      Blueprint own = running.newest();
+      runAside(() -> assertThat(running.newest()).isSameAs(own));
+
+      assertThat(statusOf("huge")).isEqualTo(500);
+
+      assertThat(running.newest()).isSameAs(own);
+    });
+
+    assertThat(loads).hasValue(3);
+    await().untilAsserted(() -> assertThat(closed).containsExactlyInAnyOrder(1, 2));
+  }
+
+  @Test
+  void aStopInThatLoadTakesItFromTheOtherLongTurnsAndReloadsNothingElse() {
+    Blueprint running = reloader.blueprint();
+    Blueprint usual = running.newest();
+    runAside(() -> {
+      Blueprint own = running.newest();
+      runAside(() -> {
+        assertThat(running.newest()).isSameAs(own);
+        ((TurnThread) Thread.currentThread()).stopTask();
+      });
+
+      assertThat(running.newest()).isNotSameAs(own);
+      runAside(() -> assertThat(running.newest()).isNotIn(own, usual));
+    });
+
+    assertThat(running.newest()).isSameAs(usual);
+  }
+
+  @Test
+  void soDoesAChangedSecret() {
+    Blueprint running = reloader.blueprint();
+    runAside(() -> {
+      long before = running.newest().build();
+
+      reloader.changeSettings(Map.of("key", "new"));
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> running.build() != before);
+      assertThat(running.newest().build()).isNotEqualTo(before);
+    });
+  }
+
+  private void runAside(Runnable turn) {
+    Supplier<Boolean> work =
+        () -> {
+          turn.run();
+          return true;
+        };
+    CompletableFuture.supplyAsync(
+            () -> reloader.blueprint().aside(work), task -> new TurnThread(task, "turn").start())
+        .join();
   }
 
   private void expectNothingHalfChanged() {

@@ -1,0 +1,17 @@
+package dev.holdfast.runtime.app;
+
+import java.util.function.Supplier;
+
+/** The loads of an application that a node may load afresh. Any thread may use it. */
+public interface Loads {
+  /** Returns the load that the calling thread must use now. */
+  Blueprint newest();
+
+  /**
+   * Runs work for which {@link #newest} is, if the node can make one, a load that only such work
+   * uses. Stops of other code do not replace that.
+   */
+  default <R> R aside(Supplier<R> work) {
+    return work.get();
+  }
+}
