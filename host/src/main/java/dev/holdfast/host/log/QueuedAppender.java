@@ -14,13 +14,7 @@ public final class QueuedAppender extends AsyncAppender {
 
   @Override
   protected void append(ILoggingEvent event) {
-    descend(SPARE_FRAMES);
+    StackRoom.require(SPARE_FRAMES);
     super.append(event);
-  }
-
-  private static void descend(int frames) {
-    if (frames > 0) {
-      descend(frames - 1);
-    }
   }
 }
