@@ -50,7 +50,7 @@ The table counts their successful writes. Every counter that they were told was 
 
 ## The parts
 
-- **Turns.** A turn takes the newest load as it begins, and drops an instance of any other. If the load is replaced meanwhile, the turn is undone and repeated in its place in the mailbox. That is two checks in `Turn`, and no tenure ends.
+- **Turns.** A turn takes the newest load as it begins, and drops an instance of any other. If the load is replaced meanwhile, the turn is undone and repeated in its place in the mailbox. That is two checks in `Turn`, and no tenure ends. One that is overtaken twice gets [a further load](bugs/a-long-turn-was-repeated-without-end.md).
 - **Feeds.** A relay fetches the view again, and sends it whole. Closing the watchers was simpler, but one request a second would then have kept all of them out.
 - **Freeing the old classes.** Jackson's caches, idle instances and thread-locals would each keep a loader. So a reload drops the caches, evicts idle objects, and retires the threads that ran the application.
 - **The same code.** All loads read the jars that the first one opened, since an upgrade may have replaced the files.
@@ -70,8 +70,6 @@ The table counts their successful writes. Every counter that they were told was 
 
 - A data race in an author's code shows half-made changes, with or without a stop. The pause makes that last up to a second longer. State in the JDK's own static fields, or outside the process, is not reloaded.
 - What a stack overflow leaves half changed is used until the next reload, as after any exception in any JVM.
-- While stops keep coming, a turn that outlasts each load is repeated without end. `ReloadTest.aTurnThatOutlastsEachLoadEndsAllTheSame` is expected to fail.
-  Making stops wait for it would let paused hoarders add up to the heap. A load of its own for such turns might do. We built neither.
 - Threads that an application starts keep its load in memory, unless it is `AutoCloseable` and ends them. With 256 such loads, or a `define` that keeps failing, a stop waits a minute and then restarts the node. No test covers that restart.
 
 ## The tests

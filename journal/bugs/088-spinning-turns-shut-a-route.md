@@ -13,7 +13,7 @@ Not sooner: a hoarding turn may get its owner deposed first, and would never be 
 
 The node halts once turns that were given up ten seconds ago include 16 that spin, or hold an eighth of the heap or 1,250 threads. Fenced turns do not count, because their events run again at the next owner, and each move of a shard would stop a node.
 
-**What is left.** Timers and answers that spin have no deadline, and cannot be told from long work. They hold their handler until an operator suspends them.
+**What is left.** Timers and answers that spin have no deadline, and cannot be told from long work. They keep their threads until an operator suspends them, and [others pass them](#lent-places).
 
 **The tests.** `WatchdogTest`, and `OverdueTurnsTest.requestsThatSpinAreGivenUpUntilTheirRouteIsOpen`. `aTurnThatCountsIsNeverStoppedHoweverLongItTakes` is the correct use.
 
@@ -21,11 +21,22 @@ The node halts once turns that were given up ten seconds ago include 16 that spi
 
 **Review.** The checkpoints spared a class's initializer, but the interrupt did not. One that was waiting failed, and its class was then unusable for every object of the node.
 Such a turn is no longer interrupted (`WatchdogTest.aTurnThatIsStoppedWhileItInitializesAClassLeavesThatClassUsable`). A wait under a lock still is, since nothing else could end it.
-The tests of a fenced turn and of the halt fail without `stopIfOver`. For what is left, `UncontainedTest.timersThatSpinDoNotKeepTheirHandlerFromOtherObjects` is expected to fail.
+The tests of a fenced turn and of the halt fail without `stopIfOver`.
 
 **An attempt that failed.** We had `OverdueTurns` give up timers and answers too, once they shut their handler. Unlike a request, a timer comes back, on this owner and on the next.
 With 40 timers that spin [where they cannot be stopped](stopped-half-way.md), two of three real nodes halted within 77 s. That turns one shut handler into owners that die in turn, so it was taken out.
 We weighed two other ways, and built neither. Counting the stop as a failure would park correct timers that are only long. Pausing old spinners to admit new ones would let each wave of them take the cores from all other handlers.
 
 **Narrowed since.** A timer or an answer whose handler is shut may pass the spinning turns, one at a time (`Bulkhead.pass`). If it spins too, the next passes two seconds later, by when it has been demoted. So no wave takes the cores.
-`timersThatSpinDoNotKeepTheirHandlerFromOtherObjects` now passes. Each spinner keeps a thread, so this ends at 128 of them, and `norDoOverAHundredOfThem` is expected to fail. We did not try it on real nodes.
+`timersThatSpinDoNotKeepTheirHandlerFromOtherObjects` now passes. Each spinner keeps a thread, so this ends at 128 of them.
+
+## Lent places
+
+Beyond those 128, a place is lent. A turn that is still in it after ten seconds is given up, and its object gets no second loan for that handler, so further spinners do not keep the node reloading.
+A place comes back only when its thread ends, and a node lends eight. So spinners that cannot be stopped never reach the 16 at which it halts, which is where the first attempt failed.
+
+- **Tests.** `UncontainedTest.norDoOverAHundredOfThem` and `aFurtherSpinnerIsGivenUpOnceAndThenWaitsWhileQuickTimersGoOn`, and `BulkheadTest` for the eight.
+- **Real nodes.** One owner had 160 timers that slept and 56 that spun, all of one handler. Ten quick ones fired within 0 to 12 s while the spinners were being sifted, beside six reloads and 27 suspensions. No node died.
+  When 160 began to spin at once, three nodes on three cores starved each other and shards moved, so those runs show only that no node died.
+- **Cost.** A correct timer of over ten seconds that borrows is given up once, and its object gets 503 for ten seconds. It then waits, as all did before.
+- **Limit.** If eight borrowers spin where they cannot be stopped, the handler is shut as before.

@@ -1,6 +1,6 @@
 # A stranger can fill the disk with refusals
 
-**Fixed for disks of similar size.** Refusals are kept only within the spare room of their owner's disk, and nodes refuse writes before their disks are full. No saved write was ever affected.
+**Fixed.** Refusals are kept only within the spare room of their shards' disks, and nodes refuse writes before their disks are full. No saved write was ever affected.
 
 **How it showed.** A review suspected it, and tried it on three real nodes with 60 MB to spare. A stranger sent requests under new keys, whose handler repeated 14 kB of the query in a 404. Such a refusal is kept for an hour.
 After 3,717 of them, all three nodes stopped with "its disk has failed", since every copy fills at once. Started again on the full disks, they stopped again. Once room was made they came back, with every acknowledged write.
@@ -32,4 +32,20 @@ We rejected a fixed bound. By arithmetic, a sold-out show's own refusals come to
 
 - **Test.** `RefusalRoomTest`.
 - **Cost.** A lock for each kept refusal. A holder whose refusals have taken a third of the spare disk gets 429 in their place, for up to 2.7 hours. Without an authenticator, that includes the honest clients of an object that a stranger aims at.
-- **Limits.** The owner knows only its own disk, so followers with far smaller ones can still run short. A restart forgets the count. A route that lets strangers write is the application's to guard.
+- **Limits.** The room is at least 64 MB, so refusals can tip disks that are within some hundreds of megabytes of being short. A restart forgets the count. A route that lets strangers write is the application's to guard.
+
+## Followers with smaller disks
+
+An owner knew only its own disk. Once it keeps 4 MB of refusals, it now asks its followers each second, and takes the least that a majority of any of its shards has to spare (`SpareDisks`).
+The least of all followers would let one crowded disk turn a sale's own refusals into 429s.
+
+On three real nodes, a stranger sent refusals of 14 kB for 70 s, and an honest client wrote five times a second. One node had a large disk. Each row is one run:
+
+| the other two disks | owners aimed at | asks followers | honest writes refused | MB left |
+|---|---|---|---|---|
+| 400 MB | the large one | no | 281 of 316 | 297 |
+| 400 MB | the large one | yes | 0 of 318 | 309 |
+| 1,200 MB | all three | yes | 0 of 314 | 785 |
+
+- **Test.** `SpareDisksTest`.
+- **Cost.** A frame in link version 11, and a look at all shards each second, only while refusals are kept. A follower of the last release is taken to have as much room as its owner.

@@ -1,6 +1,6 @@
 # A stack overflow in the authenticator admitted revoked tokens
 
-**Fixed.**
+**Fixed, but for an instant after a slow call overflows wholly within the JDK.**
 
 **How it showed.** An authenticator overflowed its stack half way through refilling its set of revoked tokens. The node used the half-filled set until its next reload, up to a minute later.
 
@@ -21,7 +21,8 @@ We rejected a reload for every slow call, since a slow token service would then 
 
 That costs a handler in most methods, which we did not time. A note does not name its thread, so a handler's overflow beside a slow call also brings a reload.
 
-**What is left,** by reading. An overflow that has no frame of the application's inside its lock, as within one call of a synchronized collection, is noted only at the next such frame.
-No test can hold a thread between the two.
+**What is left.** An overflow that has no frame of the application's inside its lock, as within one call of a synchronized collection, is noted only at the next such frame.
+`ReloaderTest.norIfItOverflowsWhollyWithinALockOfTheJdks` holds a thread between the two as a stream closes, and is expected to fail.
+Closing that gap needs a note in each lock of the JDK's, or a wait for every slow call, and one hanging call would then stop all threads. We built neither.
 
 **Tests.** `CheckpointsIT.noCallerIsJudgedByWhatAnOverflowLeftHalfChanged` and `ReloaderTest.nobodyIsJudgedByWhatASlowCallLeavesAsItOverflows`.

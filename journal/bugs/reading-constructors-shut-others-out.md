@@ -1,6 +1,6 @@
 # A few constructors that read much got other objects refused
 
-**Narrowed.** At 55b194d8, beside six other cases, 4 of 77 requests to tiny objects still got 429. That is not traced, and no test shows it yet.
+**Fixed.**
 
 **How it showed.** Two dozen busy ledgers added up 8 MB each in their constructors. On heaps of 256 MB, half of all requests to tiny objects got 429.
 
@@ -15,3 +15,12 @@
 **Cost.** Objects that do not fit run their constructors for each batch, where they and their neighbours used to be refused.
 
 **Test.** `FootprintsTest.busyObjectsWithCostlyConstructorsLeaveRoomToLoadASmallOne`.
+
+## Objects that woke
+
+At 55b194d8, 4 of 77 requests to tiny objects still got 429. A build that listed all charges at each refusal showed four ledgers with 8 MB each, all charged as a request arrived.
+An idle object is charged nothing, so many kept their instances. Each that woke was charged its last known size, whether or not that fitted, until its batch ended and it dropped the instance.
+
+Now only the end of a batch charges for an instance that lacks room, and by then it is gone (`Admission.expectBusyBytes`). The cost is that such an instance counts only against the node's cache while that batch lasts.
+
+**Test.** `FootprintsTest.andSoDoIdleOnesThatAllWakeAtOnce`.
