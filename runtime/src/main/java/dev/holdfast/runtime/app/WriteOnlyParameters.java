@@ -38,8 +38,7 @@ final class WriteOnlyParameters extends ValueSerializerModifier {
   }
 
   private static boolean statesItsOwnAccess(BeanPropertyWriter writer) {
-    return writer.getMember().getAnnotated().getAnnotation(JsonProperty.class)
-            instanceof JsonProperty own
-        && own.access() != Access.AUTO;
+    JsonProperty own = writer.getMember().getAnnotated().getAnnotation(JsonProperty.class);
+    return own != null && own.access() != Access.AUTO;
   }
 }
