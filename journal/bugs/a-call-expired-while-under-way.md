@@ -6,8 +6,8 @@
 
 **Cause.** The successor put each call back among its retries, although its own attempt had not ended.
 
-**Fix.** A call has one attempt at a time. The wait is noted on that attempt, keeps it from leaving if it has not left, and is stored when it ends.
+**Fix.** A call with a deadline has one attempt at a time. The wait is noted on that attempt, keeps it from leaving if it has not left, and is stored when it ends.
 
-**Cost.** A further takeover before then forgets the wait.
+**Cost.** A further takeover before then forgets the wait. An independent test of the fix showed that, so a call with no deadline stores it at once again (`RetryAfterTest.aWaitThatWasPassedOnOutlastsAFurtherTakeover`).
 
 **Test.** `DeadlinesTest.anAttemptUnderWayOutlastsAWaitThatAFormerOwnerPassesOn` fails without the fix. The case on real nodes passes.

@@ -7,7 +7,7 @@
 **Cause.** An answer that could not be handled was dropped, to be asked for again. After the deadline, that repeat became an expiry.
 
 **Fix.** A call with a deadline keeps such an answer with its retry, and gets it in place of the expiry (`Answer.handleLater`). That field was there for parked answers, so the format is the same.
-An answer of over 32 KiB is not kept so, since a page of retries could take 128 MiB. It is parked at once if its deadline is under 10 s away.
+An answer of over 32 KiB is not kept so, since a page of retries could take 128 MiB. It is parked at once if its deadline is under a second away. With ten seconds, an independent test of the fix had 20 of 20 answers parked that a repeat would have brought.
 
 **Cost.** Such a large answer needs an operator after one throw or one wait.
 
@@ -18,5 +18,7 @@ An answer of over 32 KiB is not kept so, since a page of retries could take 128 
 | Ask again after the deadline. | Authors are promised that no attempt begins then. |
 | Set a whole MiB aside before each attempt. | A node could have only some dozens under way. |
 | Stop reading the socket. | Answers that each hold a part of the room would wait for each other, and over HTTP/2 others would wait behind them. |
+
+An independent test of the fix also had a successor expire ten calls whose attempts were still under way at the former owner. It cannot know of those, and would have to wait out their time-out. That is not built, and `anAnswerToAFormerOwnerIsAwaited` is expected to fail.
 
 **Tests.** In `DeadlinesTest`, `anAnswerWhoseHandlerThrewIsHandledAgainWithNoLateAttempt` and `oneThatCannotBeHandledIsParkedInPlaceOfAnExpiry` fail without the fix. `anAnswerThatFindsNoRoomIsNotTakenForAnExpiry` is expected to fail. The cases of the throw and the rollback pass on real nodes.

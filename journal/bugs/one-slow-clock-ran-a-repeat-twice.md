@@ -17,7 +17,7 @@
 **Cost.** Eight small frames a second for each node, which wait for other packets, and two for each link while a clock is wrong. They can keep an idle link from closing. They are in link version 11.
 
 **Clocks that are set back** still misled their nodes for a few seconds, and all nodes if they were most. A node now leaves its wall clock's steps back out of its own vote (`ForwardClock`), and ignores them between polls (`KeyClock`).
-It follows such a step only towards the median, so one fast clock spoils nothing.
+It follows such a step only towards the median, so one fast clock spoils nothing. An independent test found that it did not when it had only one peer, so of two medians it now takes the one nearer its wall clock.
 That has a cost. If most clocks were fast and are put right, `Holdfast-Time` stays ahead until most nodes have restarted, which they may do in turn. Both clients follow it. A program that dates keys by its own clock gets 412 meanwhile, if the lead is over 50 minutes.
 
 **Still open.** A restart forgets the lead. So a repeat can run twice if most nodes restart with clocks over five minutes behind their earlier time, or in the few seconds after one does. A node with no key on record cannot tell a new key from a forgotten one but by some clock.

@@ -289,8 +289,9 @@ final class CallLane implements Runner {
   }
 
   /**
-   * Keeps to a wait that the service asked of an earlier attempt. The present one may have left,
-   * and may yet bring the answer, so its call waits only once it has ended.
+   * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits the present
+   * one, so the call must be in doubt, as one that has changed hands is. A call with a deadline
+   * would expire beside that attempt, so its wait is stored only once the attempt has ended.
    */
   void putOff(ItemNumber number, long series, long notBeforeMillis) {
     PendingCall call = rows.findUnanswered(number);
@@ -306,10 +307,11 @@ final class CallLane implements Runner {
               .after(Postponement.REASON, before.expectedBytes())
               .afterAttempt(true, notBeforeMillis)
               .asOf(nowMillis);
-      if (awaits(call)) {
+      if (awaits(call) && call.stored().deadlineMillis() != CallOptions.NO_DEADLINE) {
         call.putOff(trouble.notBeforeMillis());
       } else {
         backOff(call, trouble);
+        turn.emit(call::withdraw);
       }
     }
   }

@@ -92,6 +92,19 @@ class DeadlinesTest {
     assertThat(rig.calls).isEmpty();
   }
 
+  @Test
+  void aLargeOneIsAskedForAgainWhileThereIsTime() {
+    throwsLeft = 1;
+    CallRequest request = CallRequest.post("/").withDeadline(Duration.ofSeconds(2));
+    rig.turn("x", _ -> charges.start(request, "memo"));
+
+    answer("x".repeat(40_000));
+    rig.passMillis(1000);
+
+    assertThat(rig.parked()).isEmpty();
+    assertThat(rig.calls).hasSize(1);
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void anAnswerThatFindsNoRoomIsNotTakenForAnExpiry() {
@@ -104,6 +117,20 @@ class DeadlinesTest {
     rig.passMillis(5000);
 
     assertThat(results.contains("expired")).as("the known bug is gone").isTrue();
+    Assumptions.abort("known bug: journal/bugs/an-answered-call-expired.md");
+  }
+
+  /** Expected to fail, likewise. */
+  @Test
+  void anAnswerToAFormerOwnerIsAwaited() {
+    charge();
+    rig.passMillis(1100);
+    rig.takeOver(rig.b);
+    rig.passMillis(900);
+
+    answer("approved");
+
+    assertThat(results).as("the known bug is gone").containsExactly("expired");
     Assumptions.abort("known bug: journal/bugs/an-answered-call-expired.md");
   }
 

@@ -161,6 +161,24 @@ class RetryAfterTest {
     assertThat(attempts).containsExactly("charge");
   }
 
+  @Test
+  void aWaitThatWasPassedOnOutlastsAFurtherTakeover() {
+    Rig rig = rigWith(Limits.DEFAULTS);
+    Consumer<Rig.Call> refusing = rig.service;
+    rig.service = rig.calls::add;
+    rig.turn("x", x -> x.calls.post("/", "patient"));
+    rig.takeOver(rig.b);
+    rig.passMillis(100);
+    rig.service = refusing;
+    refusing.accept(rig.calls.removeFirst());
+    rig.passMillis(100);
+
+    rig.takeOver(rig.a);
+    rig.passMillis(5_000);
+
+    assertThat(attempts).hasSize(1);
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aSuccessorKeepsToAWaitOfWhichOnlyADeadOwnerHeard() {

@@ -66,13 +66,14 @@ final class ClockPoll {
     return clock.aheadMillis() + correctionMillis;
   }
 
-  /** An even number of clocks has two medians, and the last poll chooses between them. */
+  /** An even number of clocks has two medians. The last poll and the wall clock choose one. */
   private long median() {
     long[] clocks =
         LongStream.concat(LongStream.of(0), peersMillisAhead.values().stream().mapToLong(it -> it))
             .sorted()
             .toArray();
-    return Math.clamp(correctionMillis, clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
+    long likelyMillis = correctionMillis - clock.aheadMillis();
+    return Math.clamp(likelyMillis, clocks[(clocks.length - 1) / 2], clocks[clocks.length / 2]);
   }
 
   /** A question has its asker's time, and its answer adds the peer's. */

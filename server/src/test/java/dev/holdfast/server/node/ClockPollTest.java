@@ -119,6 +119,17 @@ class ClockPollTest {
     }
   }
 
+  @Test
+  void aClockThatIsPutRightAgreesWithItsOnlyPeerAgain() {
+    up.remove(c);
+    a.errorMillis = HOUR;
+    poll(3);
+    a.errorMillis = 0;
+    poll(2);
+
+    assertThat(up).allMatch(Host::isRight);
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aMajorityThatRestartsWithSlowClocksIsNoticedToo() {
