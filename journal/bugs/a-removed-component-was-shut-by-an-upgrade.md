@@ -23,3 +23,6 @@ So an overwritten value is kept in `name#retired`, a jar that still has the comp
 **Tests.** `EarlierRemovalsTest`. On real processes, an auction that fbaa771 wrote gets 503 from 2a26d29, and is served by this build with the same jar.
 
 **Limit.** Suppose that a release between the two has compacted the history, and that the cluster was rolled back from its newest jar. Nothing then shows a removal, so those values go on waiting, as they did under that release, until the newest jar runs or one says `@Retired`.
+
+**What was tried for it.** We let every jar of such a history retire all that it lacks. Those values were then read, but three other tests of `EarlierRemovalsTest` failed: a jar that is merely older than a component no longer waited for it. So that was undone.
+The history has only opaque fingerprints and the version with the component, whichever came first. `aRemovalCountsAsRetiredThoughItsHistoryWasCompactedAndRolledBack` is expected to fail.

@@ -33,6 +33,7 @@ So was `ShortDisksTest.writesAreRefusedWithoutWaitingForAReviewAndAnnouncementsF
 A compaction needs room for the rows that are left, or 2 GB if that is less, and 64 MB besides. With less, the room of deleted rows does not come back until more are deleted or an operator makes room.
 `TidyingTest.deletedRowsAreFreedThoughThereIsNoRoomToCopyTheOthers` is expected to fail. Compacting a range at a time would not bound it, since each of the newest tables spans all keys.
 No compaction can pass that test: a table is freed only whole, once all its live rows have been copied, and there they exceed the room. The reserve keeps that room from clients, and now [from timers](timers-filled-a-short-disk.md), so it takes something else, such as another program, to bring this about.
+A ballast file would not keep it from a program that goes on writing, and was not built. If the node gives the ballast up in time, that program takes the room. If not, the disk fills sooner, and the node stops.
 
 **A tester's attack on the latest fix.** At 46ddd6dc, RocksDB's own flushes and compactions still stopped nodes in three of six runs with 520 MB free; with 4493e7fc, four runs with 32 clients and 480 to 580 MB free stopped none, and never had under 138 MB free. In one slower run at 46ddd6dc, tidying took the tables from 172 to 32 MB, writes resumed, and the 34 objects that had not expired survived a kill of all nodes.
 

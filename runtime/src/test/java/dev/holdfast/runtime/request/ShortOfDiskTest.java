@@ -6,6 +6,7 @@ import dev.holdfast.api.Reply;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Set;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,31 @@ class ShortOfDiskTest {
 
     assertThat(rig.a.send(read).status).as("the known bug is gone").isNotEqualTo(200);
     Assumptions.abort("known bug: journal/bugs/reads-wait-on-an-exhausted-disk.md");
+  }
+
+  /** Expected to fail likewise. */
+  @Test
+  void aTimerThatDeletesItsObjectFiresThoughTheShardIsOutOfDisk() {
+    var fired = new ArrayList<String>();
+    rig.turn(
+        "x",
+        x -> {
+          x.timers.set("end", Duration.ofSeconds(1));
+          rig.onLine =
+              line -> {
+                fired.add(line);
+                x.self.delete();
+              };
+        });
+    rig.a.shards.holdAllWritesIn(Set.of(rig.shardOf("x")));
+
+    rig.passMillis(5000);
+
+    assertThat(fired).as("the known bug is gone").isEmpty();
+    rig.a.shards.holdAllWritesIn(Set.of());
+    rig.passMillis(5000);
+    assertThat(fired).contains("end");
+    Assumptions.abort("known bug: journal/bugs/an-exhausted-disk-holds-its-deletions.md");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.upgrade;
 
-import org.junit.jupiter.api.Assumptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.codec.SchemaConflictException;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** A class stays retired for the whole JVM, so each test has its own without the note. */

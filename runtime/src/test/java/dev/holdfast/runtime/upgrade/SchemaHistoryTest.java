@@ -1,8 +1,7 @@
 package dev.holdfast.runtime.upgrade;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import org.junit.jupiter.api.Assumptions;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
@@ -28,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class SchemaHistoryTest {
@@ -407,7 +407,7 @@ class SchemaHistoryTest {
   void aJarThatRanBeforeUsesWereNotedCanBeRolledBackTo() {
     Application plain =
         calling(self -> self.calls("it", "mail", String.class, Void.class, (_, _) -> {}));
-    ranBeforeUsesWereNoted(plain);
+    JarSchema old = ranBeforeUsesWereNoted(plain);
     start(calling(self -> self.httpCaller("it", "mail", String.class, (_, _) -> {})));
 
     start(plain);
@@ -449,7 +449,7 @@ class SchemaHistoryTest {
         "It declares shop/it with calls, where an earlier jar had httpCaller.");
   }
 
-  private void ranBeforeUsesWereNoted(Application application) {
+  private JarSchema ranBeforeUsesWereNoted(Application application) {
     JarSchema old = JarSchema.of(Blueprint.of(application, Map.of()));
     history =
         SchemaHistory.decode(
@@ -457,6 +457,7 @@ class SchemaHistoryTest {
                 .list(List.of(old.fingerprint()), (jar, out) -> out.text(jar))
                 .list(old.declarations(), Declaration::write)
                 .toBytes());
+    return old;
   }
 
   private static Application calling(Function<Context, Object> shop) {
