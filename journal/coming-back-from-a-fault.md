@@ -1,11 +1,27 @@
 # Coming back from a fault
 
-**The goal** is [the benchmark's four verdicts](../bench/README.md#a-cluster-of-its-own). **The full sale has come back within a minute from a paused owner and from a killed one, once each and unaudited. It does not on a host that withholds cores, after a long outage, or after two deaths.**
+**The goal** is [the benchmark's four verdicts](../bench/README.md#a-cluster-of-its-own). **The full sale comes back from a paused owner or majority in about a minute, and did so once from a killed owner, unaudited. It does not on a host that withholds cores, after a long outage, or after two deaths.**
+
+## The last audited runs
+
+G is 5de9bb95. H adds an early draft of three rules, which was not kept as it was: a longer probation after slow denials, connections given back to a full service, and no lending of the concurrency's reserve.
+These are all six runs, on 32 EPYC cores. No answer was wrong. *Steal* is in core-seconds.
+
+| fault | build | steal | 429s | gave up | holds expired | from a minute after: p99 of buyers, and of new charges, ms | verdicts met |
+|---|---|---|---|---|---|---|---|
+| none, for 60 s | G | 8 | 0 | 0 | 2,358 | throughout: 60; 166 | |
+| | H | 16 | 0 | 0 | 2,359 | throughout: 88; 191 | |
+| owner paused, seconds 8 to 23 | G | 61 | 906,594 | 53,862 | 5,289 | 872; **1,311** | all but that |
+| | H | 18 | 1,005,390 | 13,084 | 5,367 | 186; 477 | all four |
+| majority paused, 8 to 18 | G | 12 | 268,812 | 48,692 | 7,445 | 49; 60 | all four |
+| | H | 5 | 448,707 | 54,753 | 7,389 | 112; 291 | all four |
+
+The calm sales took 14.1 and 13.2 cores. Both runs with a paused owner reached the next date at second 141, where buyers waited 0.8 s and repeated about 27,000 attempts.
 
 ## What kept it down
 
 Wrong guess: that shedding took the show's time. We read each node's calls under way, open files, refusals and threads every few seconds, and found [pools that never grew](bugs/pools-without-connections-never-grew.md).
-These are all the runs, on 32 EPYC cores. C is a52e3ee6. D has pools that grow and shrink, and lends the reserve. E also has the search's shorter rest, and the bounds on memory [for backlogs](bugs/a-busy-objects-charges-stayed-behind.md). F also has their wider window.
+These are all the runs of that search, on 32 EPYC cores. C is a52e3ee6. D has pools that grow and shrink, and lends the reserve. E also has the search's shorter rest, and the bounds on memory [for backlogs](bugs/a-busy-objects-charges-stayed-behind.md). F also has their wider window.
 25,000 requests a second are offered. *Withheld* is in core-seconds. **Only one run was audited.**
 
 | fault | build | withheld | how it ended |

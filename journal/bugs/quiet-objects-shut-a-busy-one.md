@@ -29,10 +29,12 @@ These are all the traced sales, on 32 EPYC cores, at the default rate but shorte
 | 8 s | **the fix** | 5,358; 0; 0 | 1,147; 109; 49 | 5.2; 1.2; 1.4 |
 | | the fix, and a rehearsal that is denied connections | 0; 0; 0 | 43; 70; 142 | 1.8; 1.0; 0.9 |
 
+[Two default sales](../coming-back-from-a-fault.md#the-last-audited-runs) then granted every hold with no 429, at a p99 of 60 and 88 ms.
+
 ## What is left
 
 **The first seconds are still worse than the release's.** From the eighth on, a second's p99 is 8 to 50 ms, against 8 to 62.
-Both sales that still met 429s were the first on their machines for that build, had rehearsed least, and were compiling most. Most of those refusals were for overload, and 2,417 were `backlogged` for a cause that the trace missed.
+Both sales that still met 429s were their builds' first on those machines, had rehearsed less than their builds' other runs, and were compiling most. Most of those refusals were for overload, and 2,417 were `backlogged` for a cause that the trace missed.
 
 As a sale opens, its owner's compiled code meets 72 to 180 traps, all over the engine. A handful are at the first denied connection.
 A rehearsal that is denied one connection in 200 removed most of that handful, but its waits were within the others' range, so we did not take it.
