@@ -1,6 +1,6 @@
 # A steady reader was dropped after a burst
 
-**Fixed,** but for slow readers of large messages. Pongs count as gains.
+**Fixed.** Pongs count as gains, and on Linux so does what the kernel sends.
 
 **How it showed.** In an independent test of clients, one turn sent a socket 14 MB. Clients that read 30 to 250 kB a second without a break were dropped after 10 to 13 s.
 
@@ -8,6 +8,11 @@
 
 **Fix.** `Overdraft` also goes by what the pongs say is unread, and counts anew at each new low. It allows the time to read one message at 128 KiB a second, since no ping fits inside one.
 
-**Cost.** A client that reads nothing stays for up to 14 s, not 6. Overdrawn sockets still go first when memory is short. A client that needs over 5 s more than that allowance for one message shows no gain, and is still dropped (`aSlowReaderOfLargeMessagesStaysToo`).
+That still dropped a client which needed over 13 s for a megabyte. So each second Linux is asked whether it has sent the client anything. That counts as a gain until more has come for the client than its next pong could make up for.
+On real nodes, readers of 30 kB a second then stayed for all of 80 s. One that was sent 50 kB a second more was dropped after 46 s, and one that read nothing after 22.
 
-**Tests.** `SocketConnectionTest.aClientBeyondItsLimitStaysWhileOnlyItsPongsShowThatItGainsGround`, and for the other direction `aClientBeyondItsLimitIsDroppedIfItReadsLessThanItIsSent`.
+**Not chosen.** Pings would fit between a message's fragments, but every client would then have to join those.
+
+**Cost.** A client that reads nothing stays for 14 s after its machine has taken its last byte, where it stayed for 6 in all. Overdrawn sockets still go first when memory is short. Without epoll only pongs count.
+
+**Tests.** `SocketConnectionTest.aClientBeyondItsLimitStaysWhileOnlyItsPongsShowThatItGainsGround` and `aSlowReaderOfLargeMessagesStaysToo`, and for the other direction `aClientBeyondItsLimitIsDroppedIfItReadsLessThanItIsSent` and `butNotIfItIsSentMoreThanItCanHaveRead`. Only the run above asked a real kernel.

@@ -16,6 +16,22 @@ final class Overdraft {
 
   private int gainlessTicks;
 
+  /** What was unread once the burst that began the overdraft had had its time, or 0. */
+  private long burstBytes;
+
+  /**
+   * The client's machine is taking bytes, which is all that shows of its reading between two pongs.
+   * That counts as a gain for as long as its next pong could show one.
+   */
+  void onTaking(long unreadBytes, int bytesUntilPong) {
+    if (gainlessTicks >= GAINLESS_TICKS_MAX) {
+      burstBytes = burstBytes == 0 ? unreadBytes : burstBytes;
+      if (unreadBytes - bytesUntilPong < Math.min(burstBytes, leastUnreadBytes)) {
+        gainlessTicks = 0;
+      }
+    }
+  }
+
   /** Counts a second. The kernel takes more only in large steps, so pongs tell of gains sooner. */
   void tick(long unwrittenBytes, long unreadBytes) {
     if (unreadBytes >= lastUnreadBytes) {

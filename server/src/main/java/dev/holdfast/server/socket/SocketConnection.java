@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -36,6 +37,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
 
   /** A socket may always hold this much, and more only while its thread has room. */
   private static final int OWN_BYTES = 4 << 10;
+
+  private static final int SENT_LATELY_MILLIS = 1_000;
 
   private final SocketThread thread;
   private final Channel channel;
@@ -155,6 +158,22 @@ final class SocketConnection extends SimpleChannelInboundHandler<WebSocketFrame>
     // At once, or the next socket to be measured would be closed for the same bytes.
     onGone();
     channel.close();
+  }
+
+  /** Asks Linux whether an overdrawn client has made room for anything in the last second. */
+  void askKernel() {
+    if (overdraft != null
+        && channel instanceof EpollSocketChannel linux
+        && linux.isActive()
+        && linux.tcpInfo().lastDataSent() < SENT_LATELY_MILLIS) {
+      onTaking();
+    }
+  }
+
+  void onTaking() {
+    if (overdraft != null) {
+      overdraft.onTaking(patience.unreadBytes(), patience.bytesUntilPong());
+    }
   }
 
   void tick() {

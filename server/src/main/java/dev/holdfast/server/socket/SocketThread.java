@@ -181,6 +181,7 @@ final class SocketThread implements AutoCloseable {
     int speakers = (int) connections.stream().filter(SocketConnection::hasJustSpoken).count();
     load = Math.min(speakers, messagesSinceTick / MESSAGES_PER_REQUEST);
     messagesSinceTick = 0;
+    connections.forEach(SocketConnection::askKernel);
     List.copyOf(connections).forEach(SocketConnection::tick);
   }
 

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -167,11 +166,30 @@ class SocketConnectionTest {
     var guest = new Guest();
 
     guest.awaitSent(14, new byte[1_000_000]);
-    guest.letSecondsPass(30);
+    for (int i = 0; i < 30; i++) {
+      guest.haveTakenBytes();
+      guest.letSecondsPass(1);
+    }
     guest.havePonged();
+    assertThat(guest.channel().isOpen()).isTrue();
+
+    guest.letSecondsPass(30);
+    assertThat(guest.channel().isOpen()).as("once it has stopped").isFalse();
+  }
+
+  @Test
+  void butNotIfItIsSentMoreThanItCanHaveRead() throws IOException {
+    giveThread(64 << 20);
+    var guest = new Guest();
+
+    guest.awaitSent(14, new byte[1_000_000]);
+    for (int i = 0; i < 40; i++) {
+      guest.awaitSent(1, new byte[200_000]);
+      guest.haveTakenBytes();
+      guest.letSecondsPass(1);
+    }
 
     assertThat(guest.channel().isOpen()).isFalse();
-    Assumptions.abort("known bug: nothing shows a gain within one message");
   }
 
   @Test
@@ -370,6 +388,10 @@ class SocketConnectionTest {
           .eventLoop()
           .submit(() -> channel().pipeline().fireChannelRead(new PongWebSocketFrame()))
           .syncUninterruptibly();
+    }
+
+    void haveTakenBytes() {
+      channel().eventLoop().submit(connection.join()::onTaking).syncUninterruptibly();
     }
 
     void letSecondsPass(int seconds) {
