@@ -47,6 +47,16 @@ final class HallGuest implements SocketClient {
     }
   }
 
+  /** A client that has hung up cannot be held back, so all that it sent before still comes. */
+  void hangUpAfter(int count, String text) {
+    connection.accept(_ -> {
+      for (int i = 0; i < count; i++) {
+        Objects.requireNonNull(socket).receive(true, text.getBytes(UTF_8));
+      }
+    });
+    leave();
+  }
+
   void leave() {
     connection.accept(_ -> Objects.requireNonNull(socket).close());
   }

@@ -157,6 +157,20 @@ class SocketStoriesTest {
     assertThat(wire.carriedBytes).isLessThan(4L * burst * messageBytes * 21 / 20);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"show", "post"})
+  void aLinkThatNeedsOverASecondForEachMessageIsNotTakenForBroken(String verb) {
+    HallGuest talker = join(owner);
+    HallGuest listener = join(entry);
+    var wire = new Bottleneck(scheduler, cluster.network(), entry.id(), 600_000);
+
+    numbersBelow(100).forEach(it -> talker.say(verb + " " + it + " 1000000"));
+    scheduler.runFor(seconds(175));
+
+    assertThat(listener.heard).isEqualTo(numbersBelow(100));
+    assertThat(wire.carriedBytes).isLessThan(102_000_000);
+  }
+
   @Test
   void aStreamOnADetourGoesNoFasterThanItsSecondHop() {
     HallGuest guest = join(entry);
@@ -405,6 +419,21 @@ class SocketStoriesTest {
 
     assertThat(visits()).isEqualTo("1 came, 0 left");
     assertThat(join(entry).status).isEqualTo(101);
+  }
+
+  @Test
+  void whatClientsLeftBehindAsTheyHungUpHoldsUpNoOtherObject() {
+    HallGuest crowd = join(entry);
+    var _ = new Bottleneck(scheduler, cluster.network(), owner.id(), 1_000_000);
+
+    crowd.hangUpAfter(2000, "fetch 0 10" + " ".repeat(100_000));
+    HallGuest neighbour = knock(entry, "other");
+    scheduler.runFor(seconds(3));
+    neighbour.say("fetch 1 10");
+    scheduler.runFor(seconds(3));
+
+    assertThat(neighbour.status).isEqualTo(101);
+    assertThat(neighbour.heard).containsExactly("0");
   }
 
   @Test

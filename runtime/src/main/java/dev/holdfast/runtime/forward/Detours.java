@@ -93,6 +93,13 @@ public final class Detours implements Network {
     return flightTo(to).hasRoomForStreams() && hasRoom(to);
   }
 
+  /**
+   * Returns whether frames are on their way, and have not yet had the time that their size needs.
+   */
+  public boolean isCarrying(NodeId to) {
+    return flightTo(to).isMoving(now(), TIMEOUT_NANOS);
+  }
+
   @Override
   public void sendLingering(NodeId to, byte[] frame) {
     if (isDirect(to)) {

@@ -52,6 +52,9 @@ final class EntrySession {
   /** Rises with each rewind, after which the failures of earlier batches are no news. */
   private long round;
 
+  /** The part of its inputs that is charged to the node's reserve. */
+  private long reserveBytes;
+
   private boolean owesBatch;
   private boolean isHeld;
   private boolean hasEnded;
@@ -84,7 +87,7 @@ final class EntrySession {
   }
 
   void receive(EntrySocket socket, Input.Data data) {
-    if (node.hasReserve()) {
+    if (node.hasRoomFor(this) || node.hasReserve()) {
       var _ = add(data, socket);
     } else {
       onClientClosed(socket);
@@ -185,11 +188,23 @@ final class EntrySession {
   }
 
   private long add(Input input, @Nullable EntrySocket sender) {
+    if (node.hasRoomFor(this)) {
+      node.charge(input.weightBytes());
+    } else {
+      reserveBytes += input.weightBytes();
+      node.chargeReserve(input.weightBytes());
+    }
     long number = inputs.add(input, sender);
-    node.charge(input.weightBytes());
     node.flushSoon(this);
     reviewRoom();
     return number;
+  }
+
+  private void giveBack(long bytes) {
+    long ofReserve = Math.min(bytes, reserveBytes);
+    reserveBytes -= ofReserve;
+    node.chargeReserve(-ofReserve);
+    node.charge(ofReserve - bytes);
   }
 
   private void onOutcome(InputBatch batch, long sentInRound, Outcome outcome) {
@@ -239,7 +254,7 @@ final class EntrySession {
     if (receipt.handled() > inputs.acknowledged()) {
       long bytesBefore = inputs.bytes();
       inputs.acknowledge(receipt.handled());
-      node.charge(inputs.bytes() - bytesBefore);
+      giveBack(bytesBefore - inputs.bytes());
       reviewRoom();
       retryNanos = 0;
     }
@@ -318,6 +333,7 @@ final class EntrySession {
     }
     hasEnded = true;
     node.remove(this);
+    giveBack(inputs.bytes());
     handshakes.values().forEach(socket -> refuse(socket, Problems.UNAVAILABLE));
     handshakes.clear();
     for (EntrySocket socket : sockets.values()) {

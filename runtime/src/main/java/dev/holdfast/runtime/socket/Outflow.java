@@ -14,12 +14,14 @@ final class Outflow {
   private static final int STALLED_TICKS = 100;
 
   private final BooleanSupplier hasRoom;
+  private final BooleanSupplier isCarrying;
   private final Consumer<byte[]> link;
   private final SequencedSet<OwnerStream> waiting = new LinkedHashSet<>();
   private int ticksWithoutRoom;
 
-  Outflow(BooleanSupplier hasRoom, Consumer<byte[]> link) {
+  Outflow(BooleanSupplier hasRoom, BooleanSupplier isCarrying, Consumer<byte[]> link) {
     this.hasRoom = hasRoom;
+    this.isCarrying = isCarrying;
     this.link = link;
   }
 
@@ -52,7 +54,8 @@ final class Outflow {
     ticksWithoutRoom = waiting.isEmpty() ? 0 : ticksWithoutRoom + 1;
   }
 
+  /** Room comes back only behind a whole frame, for which a slow link may need longer. */
   boolean isStalled() {
-    return ticksWithoutRoom >= STALLED_TICKS;
+    return ticksWithoutRoom >= STALLED_TICKS && !isCarrying.getAsBoolean();
   }
 }

@@ -46,8 +46,8 @@ public final class SocketSessions {
   private final ArrayDeque<EntrySession> toFlush = new ArrayDeque<>();
   private final ArrayDeque<EntrySession> paused = new ArrayDeque<>();
   private final List<EntrySession> silent = new ArrayList<>();
-  private final long reserveBytes;
   private long freeBytes;
+  private long freeReserveBytes;
   private long tickedAtNanos;
 
   /** Makes those of the node {@code self}. */
@@ -65,7 +65,7 @@ public final class SocketSessions {
     this.ports = ports;
     handshakeNanosMax = limits.deadlineNanos();
     freeBytes = limits.nodeWaitingBytes() / 2;
-    reserveBytes = freeBytes + EntrySocket.MESSAGE_BYTES_MAX;
+    freeReserveBytes = freeBytes * 3 / 2 + EntrySocket.MESSAGE_BYTES_MAX;
     tickedAtNanos = nanos();
     map.onChange(record -> {
       for (EntrySession session : byObject.values()) {
@@ -169,9 +169,11 @@ public final class SocketSessions {
         node,
         _ ->
             node.equals(self)
-                ? new Outflow(() -> true, this::onFrame)
+                ? new Outflow(() -> true, () -> false, this::onFrame)
                 : new Outflow(
-                    () -> network.hasRoomForStreams(node), frame -> network.stream(node, frame)));
+                    () -> network.hasRoomForStreams(node),
+                    () -> network.isCarrying(node),
+                    frame -> network.stream(node, frame)));
   }
 
   /** No session's inputs may hold more than they leave free for the others. */
@@ -179,9 +181,16 @@ public final class SocketSessions {
     return session.inputs.bytes() < freeBytes;
   }
 
-  /** The reserve is for messages that were decoded before their clients could be held back. */
+  /**
+   * The reserve is for messages that were decoded before their clients could be held back. It is
+   * counted apart, so that one object's takes no room from the others.
+   */
   boolean hasReserve() {
-    return freeBytes > -reserveBytes;
+    return freeReserveBytes > 0;
+  }
+
+  void chargeReserve(long bytes) {
+    freeReserveBytes -= bytes;
   }
 
   void charge(long bytes) {
@@ -206,7 +215,6 @@ public final class SocketSessions {
   void remove(EntrySession session) {
     byObject.remove(session.object);
     byId.remove(session.id);
-    charge(-session.inputs.bytes());
   }
 
   long handshakeNanosMax() {
