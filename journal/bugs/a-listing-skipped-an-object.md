@@ -19,3 +19,6 @@ would spare the cost below, but needs a wider port to every store.
 We did not time it. Questions now wait for the worker in the clerk's queue and not in a mailbox, so a shard refuses the 65th that waits with 429.
 
 **The test.** `ListerTest.anObjectWhoseStateMovesFromAMapToACellDuringAPageIsListed` failed in both its cases before the fix.
+
+**Staged on real nodes.** Listings have since come to read a directory with one row for each object, which replaced `PageScan` and that test. So we staged the story on three nodes: 40 objects, each with 200 senders, moved their state between a cell and a map, and each node was killed once.
+At 2a26d29, 279 of 2,615 listings lacked an object. Now none of 10,429 did.

@@ -20,3 +20,5 @@ exactly like the jar that must be let in to make a copy. So the jar that has to 
 **Tests.** `UnseenRenameTest` tells both stories with a counter and with a feed. All four overwrote an order at 2a26d29.
 
 **Cost.** If the check at start cannot see a type's names, then after a rollback an object waits if it holds a cell of the newer jar. Before, it waited only if it also had an empty one.
+
+**Staged on real nodes.** We ran all four stories on three nodes, which were killed for each change of jar. 2a26d29 overwrote a confirmed order in each. Now each shop has exactly its confirmed orders, and the others got 503.

@@ -11,3 +11,5 @@ Merged arrays also took "NaN" for a double and 200 for a byte. **We did not find
 No document offered the annotation. A body's class is not declared, so the refusal comes at its first request and not at start. On a record's component the annotation has nothing to merge into, and is ignored, so no call's answer becomes unreadable.
 
 **Test.** `MergedFieldsTest`, whose earlier cases pinned what merging kept.
+
+**Staged on real nodes.** We sent seven kinds of merged field to three nodes, each in a class and in a record. 2a26d29 dropped a value in four classes: a sorted map, one within another map, a map that ignored case, and a sorted set. So any of the last three may be the second field. Now every class is refused, and every record is refused or keeps all its values.

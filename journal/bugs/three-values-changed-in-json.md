@@ -11,6 +11,7 @@
 Refusing `Optional.of(Optional.empty())` would have been less code, but would fail turns that serve browsers rightly today.
 
 **Still open.** A node writes a `ZonedDateTime` with its instant and offset only. We gave Node's `Date` the longer form, `2026-10-25T02:30:00+01:00[Europe/Paris]`, and got `Invalid Date` with no error. So writing it would silently break pages that work.
+A region in parentheses after a space fails there too, unless the `T` goes as well, and then it is no longer ISO 8601. Refusing such a time would fail every reply of which a page needs only the instant.
 A reply is kept under its key, and a feed's message is shared, so neither can have a form for each client. `@JsonFormat(with = WRITE_DATES_WITH_ZONE_ID)` keeps the region.
 
 **Tests.** `WrittenFormsTest` sends each value both ways. Its `aTimeKeepsItsRegionOnItsWayToTheClient` is expected to fail.
