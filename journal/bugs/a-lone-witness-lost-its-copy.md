@@ -19,4 +19,4 @@ Comparing the copy's log with the record's forks fails where both histories used
 **The cost.** A rebuild takes a second command if a node that was replaced while it was away returns just for it. Six of `RebuildStoriesTest` have such a node: they now expect the refusal, vouch, and check what they did before.
 An operator who vouches for old disks still loses the copy. Each bar or drain costs each node one write to the coordinator, and one that no node had time to note is still lost in silence.
 
-**The tests.** `LostWitnessStoriesTest.norOverOneThatGoesStraightIntoTheRebuild` and `aRollbackThatLosesOnlyAnOrderStopsAll` failed without the fix. `JoiningTest.butNotIfABarWasLostWithThem` has a real ZooKeeper. Neither case was staged on whole nodes.
+**The tests.** `LostWitnessStoriesTest.norOverOneThatGoesStraightIntoTheRebuild` and `aRollbackThatLosesOnlyAnOrderStopsAll` failed without the fix. `JoiningTest.butNotIfABarWasLostWithThem` has a real ZooKeeper. The lone witness was staged once on real nodes: the rebuild was refused, and its copy kept all ten writes. The lost bar was not.

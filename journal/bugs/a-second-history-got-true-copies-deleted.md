@@ -24,4 +24,6 @@ The new voters deleted their copies if they had held them for under five seconds
 **The cost.** A new copy waits for one write to the coordinator and one small synced file, which copies that start together share. The note needs format 7, and a rebuild's report has format 4.
 Old disks of most of a shard's former voters now stop a rebuild until they are moved away.
 
-**The tests.** In `LostWitnessStoriesTest`, `norIfItsWitnessesHeldThemForLessThanTheTimeBetweenNotes` and the two after it failed without the fix. `JoiningTest` and `DataFolderTest` cover the real receipt and note. It was not staged on real processes.
+**The tests.** In `LostWitnessStoriesTest`, `norIfItsWitnessesHeldThemForLessThanTheTimeBetweenNotes` and the two after it failed without the fix. `JoiningTest` and `DataFolderTest` cover the real receipt and note.
+
+**On real nodes,** once, a second history reached epoch 8 where the true one had 1. The two true voters stopped the cluster, and a rebuild with the old disks was refused. One without them, and `accept-loss`, found all ten writes.

@@ -1,20 +1,15 @@
-# A disk that ran out before its peers' was filled until its node stopped
+# A disk that runs out before its peers' is filled until its node stops
 
-**Fixed,** unless a majority needs that disk. Found by a review of [the fix for timers](timers-filled-a-short-disk.md).
+**Open.** A fix was built, and undone. Found by a review of [the fix for timers](timers-filled-a-short-disk.md).
 
-**How it showed.** One of three nodes had 600 MB, and clients stored 800 MB. No write was refused, since two disks had room, and the third node stopped when its disk was full. A voter's snapshot filled it likewise.
+**The cause.** An owner heeds exhausted disks only if they are most of its shard's. It goes on sending entries and snapshots to one that it could do without.
 
-**The cause.** An owner heeded exhausted disks only if they were most of its shard's.
+**What was tried.** At 22abb1f2 a shard wrote nothing to such a disk. A follower was sent neither entries nor a snapshot until another voter failed, an owner handed over, and repair replaced the copy if there was a spare.
+On real nodes, with 800 MB of data and one disk of 600 MB, that node stayed up with 322 MB free, or 215 MB during a snapshot. It caught up once the disk was enlarged.
 
-**The fix.** A shard writes nothing to an exhausted disk that it can do without (`ProgressTracker.maySpare`). Such a follower is sent neither entries nor a snapshot, such an owner hands over, and repair replaces the copy if there is a spare node.
-The shard is reported as short meanwhile. The copy catches up when there is room, or when another voter fails.
+**Why it was undone.** An independent test of that fix stored 500 MB beside one disk of 1,000 MB, and then deleted it all. A disk counts as exhausted once its store has grown by 64 MB since it got short, which happened with 568 MB free.
+So that copy never heard of the deletions, and every shard stayed at two copies for good. Without the fix it keeps three. A copy that is lost on a half-empty disk is worse than a node that stops on a full one.
 
-**Not chosen.** Having the follower refuse what it is sent. It cannot tell whether a majority needs it, and a shard whose disks are all exhausted must still be taken over and read.
+**Not tried.** Sparing a disk only when little is really free. That needs a third degree in the frames, and a compaction could still fill the disk first.
 
-**The cost.** The copy falls behind while its disk may still have some hundred MB free, or about 2 GB beside a large store, where it used to be kept up until the node stopped. No format changes.
-
-**What is left.** If another voter fails, the spared one catches up whatever its room, and its node can stop. We tried leaving it alone then too, and the shard answered no read, though the copy lacked only one hold.
-`AilingDiskStoriesTest.aVoterThatIsOutOfDiskTakesNoSnapshotEvenIfTheMajorityNeedsIt` is expected to fail.
-
-**The tests** are those of `AilingDiskStoriesTest` from `aFollowerThatIsOutOfDiskIsSentNothingUntilItHasRoom` on. Six fail without the fix.
-On real nodes, once each, the small disk kept 322 MB free under the writes and 215 MB under the snapshot. It caught up once it was enlarged, and every value was read with another node stopped.
+**The tests.** `AilingDiskStoriesTest.aFollowerThatIsOutOfDiskIsSentNothingUntilItHasRoom` and `aVoterThatIsOutOfDiskTakesNoSnapshot` are expected to fail.

@@ -18,6 +18,6 @@ Damage that is already stored heals when it is met. A wake row only describes it
 
 **A parked answer** that 0.1.0 converted twice is two calls, of which only one has a notice. The other stayed in doubt for ever, and held back the timers that guard it. That was found by reading the first healing.
 An object that loads now ends each converted call that no notice names (`ParkedTwins`), at the cost of reading its converted answers. A retry or a drop loads it. One whose answer was dealt with under 0.1.0 heals at its next event.
-`FormerCallsTest.aParkedAnswerThatWasConvertedTwiceIsOneCall` fails without that. It was not staged on real nodes.
+`FormerCallsTest.aParkedAnswerThatWasConvertedTwiceIsOneCall` fails without that. On real nodes, once, such a restore under 0.1.0 left 107 calls in doubt for 96 parked answers. After an upgrade and 96 drops none was left, and every timer fired.
 
 **Tests.** `RestoreTest.anOldBackupThatChangesHandsIsConvertedOnlyOnceItIsWhole` and the next, and `MiscountedRowsTest`. The case on real nodes passes.

@@ -31,3 +31,6 @@ The cluster was still short after 60 s, and whole after 9 s without the loops, i
 
 **What we did not do.** `/cluster` could count a shard as whole while a fourth replica is being filled. But the contract allows 0 only when all replicas have caught up, and the check would then
 pass by seeing less. More replicas at a time would only share the same repair credit.
+
+**A shard that seems short after a drain has this cause too.** That case kills a second node during the drain, with a grace of 10 s. At 01fc2879, with six nodes and their load on three cores, it failed that check and no other.
+In a traced run the killed node needed 40 s to start, 22 of them before its first line, and was replaced. `drain` returned at full strength. Five seconds later the balancer began to give that node its share back, which took ten.

@@ -15,6 +15,6 @@ With 24 clients that wrote until they were refused, no disk was exhausted, in on
 
 **The cost.** In an exhausted shard, timers are late until an operator makes room, even those that delete, and so are the reads of their objects. Link version 11 has one more frame.
 
-**What is left.** A restart allows another 64 MB. A disk that no majority needs was [mended later](one-small-disk-filled-up.md), and so was [the balancer](a-short-node-was-given-copies.md).
+**What is left.** A restart allows another 64 MB. A disk that no majority needs [still fills](one-small-disk-filled-up.md). The balancer was [mended later](a-short-node-was-given-copies.md).
 
 **The tests** are `ShortOfDiskTest.butOnlyReadsDoOnceItIsOutOfDiskAndThenNothingIsLost`, `RollbackTest.aTimerSavesNoMoreCopiesOnceItsShardIsOutOfDisk`, `AilingDiskStoriesTest` and the last of `HeadroomTest`.

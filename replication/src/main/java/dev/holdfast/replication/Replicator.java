@@ -260,11 +260,8 @@ public final class Replicator {
     host.setShortOfDisk(nodes);
   }
 
-  /**
-   * These nodes, and no others, are out of disk. A shard that has a majority without them writes
-   * nothing more there, and replaces them if it can.
-   */
-  public void spareDisksOf(Set<NodeId> nodes) {
+  /** These nodes, and no others, are out of disk. A move to one of them is called off. */
+  public void callOffCopiesTo(Set<NodeId> nodes) {
     host.setOutOfDisk(nodes);
   }
 

@@ -31,17 +31,10 @@ final class DonorFetcher {
     Stage stage = Stage.TAKING;
     long takenBytes;
     long progressAt = host.now();
-    long orderedAt;
 
     Transfer(NodeId donor, long through) {
       this.donor = donor;
       this.through = through;
-    }
-
-    /** An owner that spares this disk stops asking, which the donor takes long to notice. */
-    boolean isHeldBack() {
-      return host.isOutOfDisk(host.self.node())
-          && host.hasPassed(host.settings.heartbeatNanos(), orderedAt);
     }
 
     boolean isStuck() {
@@ -71,7 +64,6 @@ final class DonorFetcher {
       return;
     }
 
-    transfer.orderedAt = host.now();
     host.send(
         transfer.donor,
         new Message.Donate(
@@ -95,7 +87,7 @@ final class DonorFetcher {
 
   void onPart(Peer from, Message.SnapshotPart part) {
     Transfer current = transfer;
-    if (current != null && !current.isHeldBack()) {
+    if (current != null) {
       current.run = from;
       long taken = current.receiver.partsTaken();
       current.receiver.onPart(from.node(), part);

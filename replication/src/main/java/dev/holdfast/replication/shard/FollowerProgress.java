@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Probe ──► Delegated    it does not, and may get a snapshot from another follower
  * Probe ──► Snapshot     it does not, and that has come to nothing
  * any   ──► Probe        an append was rejected, the entries are gone, the snapshot has ended,
- *                        or the member has restarted or is out of disk
+ *                        or the member has restarted
  * </pre>
  */
 final class FollowerProgress {
@@ -53,11 +53,6 @@ final class FollowerProgress {
   /** Whether it is waiting for other traffic to the member (see {@link Piggyback}). */
   private boolean isLingering;
 
-  /**
-   * Whether it is sent nothing, for the sake of its disk (see {@link ProgressTracker#maySpare}).
-   */
-  private boolean isSpared;
-
   private long excusedUntil;
   private long recordSentAt;
 
@@ -83,10 +78,6 @@ final class FollowerProgress {
     needsAfter = retained.retainAfter();
     state = new Probe(host.now());
     probe();
-  }
-
-  NodeId node() {
-    return node;
   }
 
   long run() {
@@ -143,23 +134,7 @@ final class FollowerProgress {
   }
 
   boolean isLeftBehind() {
-    return isSpared || (contact != null && contact.isLeftBehind);
-  }
-
-  boolean isStreaming() {
-    return state instanceof Replicate;
-  }
-
-  boolean isSpared() {
-    return isSpared;
-  }
-
-  void setSpared(boolean spared) {
-    if (spared && !isSpared) {
-      seeding = null;
-      stop();
-    }
-    isSpared = spared;
+    return contact != null && contact.isLeftBehind;
   }
 
   /** Whether the member lacks little, and nothing old or from before it was first heard from. */
@@ -205,9 +180,7 @@ final class FollowerProgress {
     }
     switch (state) {
       case Probe(long askedAt) -> {
-        if (!isSpared
-            && host.liveness.isUp(node)
-            && host.hasPassed(host.settings.retryNanos(), askedAt)) {
+        if (host.liveness.isUp(node) && host.hasPassed(host.settings.retryNanos(), askedAt)) {
           probe();
         }
       }
@@ -320,7 +293,7 @@ final class FollowerProgress {
       return;
     }
     contact.savedVersion = Math.max(contact.savedVersion, promise.version());
-    if (isSpared || !(state instanceof Probe)) {
+    if (!(state instanceof Probe)) {
       return;
     }
     contact.trusted |= promise.trust() == Trust.TRUSTED;

@@ -153,7 +153,6 @@ final class ProgressTracker {
     long pinAfter = RetainedLog.NO_PIN;
     long writableBytes = ReplicaLog.NO_LIMIT;
     for (FollowerProgress follower : byNode.values()) {
-      follower.setSpared(maySpare(follower.node()));
       follower.tick();
       writableBytes = Math.min(writableBytes, follower.writableBytes());
       // Once part of what a follower needs is gone, the rest is of no use to it.
@@ -221,34 +220,10 @@ final class ProgressTracker {
         replica.record().voters(),
         voter -> {
           FollowerProgress follower = byNode.get(voter.node());
-          return follows(voter) && (follower == null || follower.lacksLittle());
+          return isHeard(voter)
+              && voter.equals(trustedDisk(voter.node()))
+              && (follower == null || follower.lacksLittle());
         });
-  }
-
-  /**
-   * Whether a member is out of disk, and the shard can do without it. One that has been spared is
-   * behind, so it is not called back when the others run out too, but only when they fail.
-   */
-  boolean maySpare(NodeId member) {
-    return host.isOutOfDisk(member)
-        && hasMajorityWithout(isSpared(member) ? this::isSpared : host::isOutOfDisk);
-  }
-
-  private boolean isSpared(NodeId member) {
-    FollowerProgress follower = byNode.get(member);
-    return follower != null && follower.isSpared();
-  }
-
-  private boolean hasMajorityWithout(Predicate<NodeId> isLeftOut) {
-    return replica.record().electorates().stream()
-        .allMatch(voters -> holdsForMost(voters, it -> !isLeftOut.test(it.node()) && follows(it)));
-  }
-
-  private boolean follows(ReplicaId voter) {
-    FollowerProgress follower = byNode.get(voter.node());
-    return isHeard(voter)
-        && voter.equals(trustedDisk(voter.node()))
-        && (follower == null || follower.isStreaming());
   }
 
   private boolean isHeard(ReplicaId voter) {

@@ -61,9 +61,8 @@ public final class Headroom {
     isExhausted = isExhaustedWith(free);
     if (isExhausted && !wasExhausted) {
       log.warn(
-          "The disk's reserve is running out, with {} MB free. A shard writes nothing more here"
-              + " if it has a majority without such disks, and otherwise its timers, messages and"
-              + " answers wait",
+          "The disk's reserve is running out, with {} MB free. A shard's timers, messages and"
+              + " answers wait if it has no majority without such disks",
           free >> 20);
     }
     if (free >= wanted) {
