@@ -175,9 +175,14 @@ final class Slots {
         && (queue == kind.newCalls || repeats < slots - reserve);
   }
 
-  /** The reserve is often all that a sale has to spare, and so all that can work off a crowd. */
+  /**
+   * Where connections are few, their reserve is often all that can work off a crowd. That of the
+   * concurrency is never lent, since calls that hang would keep it until their time-outs.
+   */
   private boolean mayBorrow(KindQueues kind, long nowNanos) {
-    return capacity - inFlight > NEVER_LENT && kind.isAnswering(nowNanos);
+    return capacity - inFlight > NEVER_LENT
+        && kind.inFlight() < concurrency - concurrency / RESERVED_PART
+        && kind.isAnswering(nowNanos);
   }
 
   private boolean hasNewCalls() {

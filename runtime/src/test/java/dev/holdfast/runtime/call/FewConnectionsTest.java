@@ -197,6 +197,19 @@ class FewConnectionsTest {
   }
 
   @Test
+  void aKindThatIsBeingAnsweredStillLeavesAnEighthOfTheConcurrency() {
+    connections = Integer.MAX_VALUE;
+    sell(1);
+
+    for (int object = 0; object < 8; object++) {
+      rig.turn("x" + object, x -> IntStream.range(0, 1000).forEach(_ -> x.calls.post("/", "0")));
+    }
+    step();
+
+    assertThat(sent.size()).isEqualTo(8192 - 1024);
+  }
+
+  @Test
   void aMomentsCallsOfQuietObjectsDoNotShutABusyOne() {
     connections = 200;
     rig.capacity = connections;
