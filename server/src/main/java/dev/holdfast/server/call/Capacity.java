@@ -7,6 +7,9 @@ import java.time.Duration;
  * nodes share its limit, so this is the number that were open when a further one was last denied.
  * It rises only as more are opened: attempts that hang would take any that were merely presumed.
  * All of the destination's pools share it, on any thread.
+ *
+ * <p>A node that fills a service gives a few connections back. If it froze with them all, its
+ * successor would take the service to be down, and take on calls that it could not send.
  */
 final class Capacity {
   /** A limit that nothing has met for so long is no longer one. */
@@ -17,6 +20,9 @@ final class Capacity {
 
   private static final long REST_NANOS_MIN = Duration.ofMillis(500).toNanos();
 
+  private static final int GIVEN_BACK_PART = 16;
+  private static final int GIVEN_BACK_MAX = 16;
+
   private int open;
   private int callsPerConnection = 1;
 
@@ -24,6 +30,13 @@ final class Capacity {
   private int limit;
 
   private long deniedAtNanos;
+
+  /** Whether the last denial was the service's, and not for the node's own lack of sockets. */
+  private boolean wasServiceFull;
+
+  // How many connections have been given back and not opened again, and how many more must be.
+  private int givenBack;
+  private int owed;
 
   /** Returns how many attempts the connections can carry at once. */
   synchronized int attempts(long nowNanos) {
@@ -51,6 +64,7 @@ final class Capacity {
 
   synchronized void onOpened(int calls) {
     open++;
+    givenBack = Math.max(0, givenBack - 1);
     callsPerConnection = Math.max(1, calls);
     limit = limit == 0 ? 0 : Math.max(limit, open);
   }
@@ -63,5 +77,36 @@ final class Capacity {
   synchronized void onDenied(long nowNanos) {
     limit = open;
     deniedAtNanos = nowNanos;
+    wasServiceFull = false;
+    owed = 0;
+  }
+
+  synchronized void onServiceFull(long nowNanos) {
+    onDenied(nowNanos);
+    wasServiceFull = open > 0;
+    leaveRoomIfFullSince(nowNanos);
+  }
+
+  /** A connection that was dialed before a denial, but counted after it, took some of the room. */
+  synchronized void leaveRoomIfFullSince(long nanos) {
+    if (wasServiceFull && deniedAtNanos - nanos >= 0) {
+      int room = Math.min((open + givenBack) / GIVEN_BACK_PART, GIVEN_BACK_MAX);
+      owed = Math.max(0, room - givenBack);
+      limit = open - owed;
+    }
+  }
+
+  synchronized boolean owesConnections() {
+    return owed > 0;
+  }
+
+  /** Returns whether an idle connection must be closed, and counts it if so. */
+  synchronized boolean tryGiveBack() {
+    if (owed == 0) {
+      return false;
+    }
+    owed--;
+    givenBack++;
+    return true;
   }
 }

@@ -11,7 +11,7 @@ interface Connection {
 
   boolean hasRoom();
 
-  /** Once it is closed: whether it ended at once, with no word from the server. */
+  /** Whether an end at this moment is an early one, with no word from the server. */
   boolean wasRejected();
 
   /** Only if it {@link #hasRoom}. The call may wait for the next {@link #flush}. */

@@ -42,9 +42,6 @@ final class Pool {
 
   static final int DESERTED_MIN = 256;
 
-  /** Beyond a round trip, the time that a full service is given to close a new connection. */
-  private static final long PROBATION_NANOS = Duration.ofMillis(20).toNanos();
-
   /** The other address may be silent, so a trial that has no connection by then is called off. */
   private static final long TRIAL_DIAL_NANOS_MIN = Duration.ofSeconds(1).toNanos();
 
@@ -66,6 +63,7 @@ final class Pool {
   private final Dialer dialer;
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final Failover failover = new Failover();
+  private final Vetting vetting;
   private final SoloCalls solo;
   private final SocketBudget sockets;
   private final Capacity capacity;
@@ -95,9 +93,6 @@ final class Pool {
   /** Calls wait in the runtime, so the next burst may dial for so many though none waits here. */
   private long placesSought;
 
-  /** A new connection has ended with no word, and none has passed its probation since. */
-  private boolean mayBeFull;
-
   /** {@code onEnded} gets the calls that ended in a burst. */
   Pool(
       EventLoop thread,
@@ -114,6 +109,7 @@ final class Pool {
     this.capacity = capacity;
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
+    vetting = new Vetting(thread);
     solo = new SoloCalls(dialer, sockets, this::sendAlone, this::queueAgain);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
   }
@@ -247,6 +243,7 @@ final class Pool {
       ended = new ArrayList<>();
       onEnded.accept(burst);
     }
+    giveBack();
     send();
     callsSent = sent.size();
     places = (long) open.size() * expectedCapacity;
@@ -254,6 +251,18 @@ final class Pool {
     reportWanted();
     setTimer();
     setIdleTimer();
+  }
+
+  /** To close a connection that the service may be about to reject would make no room there. */
+  private void giveBack() {
+    if (capacity.owesConnections()) {
+      for (Connection idle : List.copyOf(withRoom.keySet())) {
+        if (!idle.wasRejected() && capacity.tryGiveBack()) {
+          withRoom.remove(idle);
+          idle.retire();
+        }
+      }
+    }
   }
 
   /** A name is looked up only to dial, so only new connections follow it to another address. */
@@ -294,7 +303,7 @@ final class Pool {
   private void dial() {
     long sought = placesSought - places;
     placesSought = 0;
-    while ((long) dialing * expectedCapacity < Math.max(unsent.size(), sought)
+    while ((long) (dialing - vetting.scouts()) * expectedCapacity < Math.max(unsent.size(), sought)
         && dialing < DIALS_MAX
         && open.size() + dialing < connectionsMax
         && findsSocket()
@@ -303,7 +312,7 @@ final class Pool {
       sockets.take();
       Future<Connection> opening = dialer.dial(this::onRoom);
       long dialedAtNanos = System.nanoTime();
-      opening.addListener(_ -> onDialed(opening, System.nanoTime() - dialedAtNanos));
+      opening.addListener(_ -> onDialed(opening, dialedAtNanos));
     }
   }
 
@@ -317,7 +326,7 @@ final class Pool {
 
   private void onRejected() {
     dialLimit.onRejected();
-    capacity.onDenied(System.nanoTime());
+    capacity.onServiceFull(System.nanoTime());
   }
 
   /** After a takeover, the dead node's watchers would otherwise take the sockets first. */
@@ -330,30 +339,30 @@ final class Pool {
     }
   }
 
-  /**
-   * A service that is full and one that hangs up on certain calls both close a new connection with
-   * no word. Only the first does so unasked, so after such a close, new connections wait a moment.
-   */
-  private void onDialed(Future<Connection> opening, long dialNanos) {
+  private void onDialed(Future<Connection> opening, long dialedAtNanos) {
+    Connection connection = opening.getNow();
     if (!opening.isSuccess()) {
       onDialFailed(opening.cause());
-    } else if ((mayBeFull || dialLimit.isLimited() || capacity.isLimited(System.nanoTime()))
-        && !thread.isShuttingDown()) {
-      thread.schedule(() -> admit(opening.getNow()), dialNanos + PROBATION_NANOS, NANOSECONDS);
+    } else if (thread.isShuttingDown()) {
+      admit(connection, dialedAtNanos);
     } else {
-      admit(opening.getNow());
+      long now = System.nanoTime();
+      boolean wasDenied = dialLimit.isLimited() || capacity.isLimited(now);
+      Runnable admit = () -> admit(connection, dialedAtNanos);
+      vetting.vet(connection, now - dialedAtNanos, wasDenied, dialing == 1, admit);
+      settleSoon();
     }
   }
 
-  private void admit(Connection connection) {
+  private void admit(Connection connection, long dialedAtNanos) {
     dialing--;
-    mayBeFull = !connection.channel().isActive();
-    if (mayBeFull) {
+    if (!connection.channel().isActive()) {
       sockets.giveBack();
       onRejected();
     } else {
       open.add(connection);
       capacity.onOpened(connection.capacity());
+      capacity.leaveRoomIfFullSince(dialedAtNanos);
       looks.addSockets(1);
       expectedCapacity = connection.capacity();
       onRoom(connection);
@@ -394,7 +403,6 @@ final class Pool {
     looks.addSockets(-1);
     sockets.giveBack();
     withRoom.remove(connection);
-    mayBeFull |= connection.wasRejected();
     settleSoon();
   }
 

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,74 @@ class CapacityTest {
       assertThat(carried).map(CompletableFuture::join).containsOnly("200");
       assertThat(caller.kindOf(service, "/charges").join()).isEqualTo("200");
     }
+  }
+
+  @Test
+  void theLimitOfAServiceThatIsSlowToDenyIsFoundToo() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      provider.denialMillis = 200;
+      Destination service = fill(provider, caller, 3);
+
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(() -> {
+            start(caller, service, 2);
+            assertThat(caller.capacity(service)).isEqualTo(3);
+          });
+    }
+  }
+
+  @Test
+  void aNodeThatFillsAServiceLeavesRoomForItsSuccessor() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var owner = new Caller();
+        var successor = new Caller()) {
+      Destination service = fill(provider, owner, 32);
+
+      overfill(provider, owner, 30);
+
+      assertThat(successor.kindOf(service, "/charges").join()).isEqualTo("200");
+    }
+  }
+
+  @Test
+  void andDoesSoEvenWhileItSearchesForMore() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var owner = new Caller()) {
+      Destination service = fill(provider, owner, 32);
+      overfill(provider, owner, 30);
+
+      provider.denialMillis = PATIENCE.toMillis();
+
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(() -> {
+            owner.askForMore(service);
+            assertThat(provider.connected()).as("the known bug").isEqualTo(32);
+          });
+    }
+    Assumptions.abort("known bug: journal/bugs/a-paused-owner-kept-every-connection.md");
+  }
+
+  @Test
+  void roomIsLeftOnceHoweverOftenAServiceDeniesAndAgainIfASearchTakesIt() {
+    var capacity = new Capacity();
+    IntStream.range(0, 1000).forEach(_ -> capacity.onOpened(1));
+    capacity.onServiceFull(0);
+    assertThat(giveBack(capacity)).isEqualTo(16);
+
+    capacity.onServiceFull(2);
+    assertThat(giveBack(capacity)).isZero();
+
+    capacity.onOpened(1);
+    capacity.leaveRoomIfFullSince(1);
+    assertThat(giveBack(capacity)).as("dialed before the denial").isOne();
+    assertThat(capacity.attempts(2)).isEqualTo(984);
+
+    capacity.onOpened(1);
+    capacity.leaveRoomIfFullSince(3);
+    assertThat(capacity.attempts(3)).as("dialed after it").isEqualTo(985);
   }
 
   @Test
@@ -141,6 +211,45 @@ class CapacityTest {
 
     capacity.onDenied(0);
     assertThat(capacity.attempts(0)).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  private static int giveBack(Capacity capacity) {
+    int closed = 0;
+    while (capacity.tryGiveBack()) {
+      capacity.onClosed();
+      closed++;
+    }
+    return closed;
+  }
+
+  private static Destination fill(Provider provider, Caller caller, int connections) {
+    Destination service = serviceAt(provider);
+    provider.connectionsMax = connections;
+    start(caller, service, connections);
+    await().atMost(PATIENCE).until(() -> provider.held.size() == connections);
+    return service;
+  }
+
+  /** Keeps one call too many under way, and sees the caller keep only so many connections. */
+  private static void overfill(Provider provider, Caller caller, int kept) {
+    Destination service = serviceAt(provider);
+    var extra = new AtomicReference<>(CompletableFuture.completedFuture(""));
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> {
+          if (extra.get().isDone()) {
+            extra.set(start(caller, service, 1).getFirst());
+          }
+          assertThat(caller.capacity(service)).isEqualTo(kept);
+        });
+    caller.recall(service);
+    extra.get().join();
+
+    int allowed = provider.connectionsMax;
+    provider.connectionsMax = 0; // A last dial may still be on its way.
+    IntStream.range(kept, allowed).forEach(_ -> provider.held.remove().run());
+    await().atMost(PATIENCE).until(() -> provider.connected() == kept);
+    provider.connectionsMax = allowed;
   }
 
   private static Destination serviceAt(Provider provider) {

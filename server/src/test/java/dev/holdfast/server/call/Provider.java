@@ -3,6 +3,7 @@ package dev.holdfast.server.call;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_1_1;
 import static io.netty.handler.ssl.ApplicationProtocolNames.HTTP_2;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.holdfast.api.Destination;
@@ -72,6 +73,11 @@ final class Provider implements AutoCloseable {
 
   /** As a load balancer at its limit does, it closes each new connection at once. */
   volatile boolean full;
+
+  /** It serves no connections beyond so many, and closes each after {@link #denialMillis}. */
+  volatile int connectionsMax = Integer.MAX_VALUE;
+
+  volatile long denialMillis;
 
   /** How long it stands still for each new connection, and so draws its handshake out. */
   volatile long handshakeMillis;
@@ -169,6 +175,9 @@ final class Provider implements AutoCloseable {
     accepted.incrementAndGet();
     if (full) {
       channel.close();
+      return;
+    } else if (connected() >= connectionsMax) {
+      channel.eventLoop().schedule(() -> channel.close(), denialMillis, MILLISECONDS);
       return;
     }
     connections.add(channel);
