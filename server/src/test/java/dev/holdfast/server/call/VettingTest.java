@@ -7,6 +7,7 @@ import io.netty.util.concurrent.MockTicker;
 import io.netty.util.concurrent.Ticker;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class VettingTest {
@@ -33,6 +34,13 @@ class VettingTest {
     assertThat(millisWaitedIfClosedAfter(300)).isEqualTo(20);
     assertThat(millisWaitedIfClosedAfter(NEVER)).as("the scout").isEqualTo(620);
     assertThat(millisWaitedIfClosedAfter(NEVER)).isEqualTo(20);
+  }
+
+  @Test
+  void aDenialThatTakesOverASecondIsOutwaitedToo() {
+    assertThat(millisWaitedIfClosedAfter(1_100)).isEqualTo(20);
+    assertThat(millisWaitedIfClosedAfter(1_100)).as("the known bug").isEqualTo(20);
+    Assumptions.abort("known bug: journal/bugs/a-slow-denial-defeated-pacing.md");
   }
 
   private int millisWaitedIfClosedAfter(int closeMillis) {

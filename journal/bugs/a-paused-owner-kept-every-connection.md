@@ -1,0 +1,27 @@
+# A paused owner kept every connection, so its successor saw an outage
+
+**Narrowed, and open.**
+
+**Found by** an independent test of the core: 400 holds a second that last 3 s, a provider that allows 230 connections, and an owner paused for 8 s.
+
+**How it showed.** The successor refused almost nothing and could charge nothing. 2,518 holds expired, and 2,699 of 4,416 first reached the provider after their time.
+
+**Cause.** A node that is denied its first connection takes the service to be down, and A7 refuses nothing then.
+
+**Fix.** A node that the service denies closes a sixteenth of its connections, and at most 16 (`Capacity`). The successor gets those, is answered, and so is paced. In one run of the same sale, 52 holds expired, and 140 of 3,767 were charged late.
+The test allows one in fifty, so it still fails.
+
+**Weighed, and not built.**
+
+- To take "accepted and closed, after a takeover" for a full service. A balancer with no live server does the same, and a show must take holds then.
+- To give more back at every denial. A client that gives nothing back would end up with nearly all.
+
+**What is left.**
+
+- The successor takes 64 calls on trust (`SlowStart`) and inherits those that were waiting, which is more than so few connections carry in 3 s. That probably explains the 140.
+- A node can find that a limit has risen only by filling the service again. One that is short of connections does so twice a second, for as long as it vets a connection. By arithmetic that is a twentieth of the time, or a fifth if a denial takes 50 ms. A pause then is as bad as before.
+- So it is if the owner has under 16 connections, or has exactly all and was never denied, or if others have taken what it left.
+
+**Cost.** At a service's limit, a node carries up to a sixteenth fewer calls, and opens and closes up to 16 more connections in each search.
+
+**Tests.** `CapacityTest.aNodeThatFillsAServiceLeavesRoomForItsSuccessor` failed without the fix. `roomIsLeftOnceHoweverOftenAServiceDeniesAndAgainIfASearchTakesIt` has the counts. `andDoesSoEvenWhileItSearchesForMore` is expected to fail.

@@ -1,0 +1,18 @@
+# A provider that was slow to deny a connection defeated pacing
+
+**Found by** an independent test of the core: 400 holds a second that last 3 s, and a provider that closes each connection beyond 150 after 50 ms.
+
+**How it showed.** 15,470 attempts failed, 3,048 charges were in doubt, and 5,191 of 9,456 holds first reached the provider after their time, one of them after 41 s.
+
+**Cause.** A new connection waited 20 ms for its denial. One that lasted longer got a charge, and its close counted as that call's failure. So no limit was found.
+
+**Fix.** After such a close, one new connection carries no call for twice as long. If the service closes that one too, it is a denial, and for a minute all new connections wait twice the time that it took (`Vetting`).
+In one run of the same sale, 7 attempts failed, and all 6,524 holds were charged within 0.7 s.
+
+**Drafted, and dropped on reading.** To wait twice the mean age of all connections that ended with no word. That age includes the wait itself, so at a service that hangs up on certain calls it would grow to its bound.
+
+**What is left.** A close after a second or more still counts as a call's failure. The calls that meet the first slow denials, and those of each further minute, are in doubt and are repeated.
+
+**Cost.** Connections to such a service open more slowly. By reading, a service that both hangs up on calls and drops unused connections within a second can be taken for full for a minute.
+
+**Tests.** `CapacityTest.theLimitOfAServiceThatIsSlowToDenyIsFoundToo` failed without the fix. `VettingTest` has the times, and its `aDenialThatTakesOverASecondIsOutwaitedToo` is expected to fail.
