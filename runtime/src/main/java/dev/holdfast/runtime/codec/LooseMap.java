@@ -2,6 +2,7 @@ package dev.holdfast.runtime.codec;
 
 import java.math.BigDecimal;
 import java.util.AbstractMap;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class LooseMap extends AbstractMap<Object, Object> {
     this.entries = Collections.unmodifiableMap(entries);
   }
 
-  /** A comparator is code, and a wrapper hides it, so the map is asked for a key that it lacks. */
+  /** A comparator is code, and a wrapper hides it, so the map is asked for each key's twin. */
   static boolean isLoose(Map<?, ?> map, ValueType keys) {
     if (map instanceof LooseMap) {
       return true;
@@ -36,12 +37,15 @@ final class LooseMap extends AbstractMap<Object, Object> {
       return map instanceof SortedMap<?, ?> it && !it.isEmpty() && isNatural(it.comparator());
     }
     if (keys == Scalar.STRING || keys == Scalar.DECIMAL) {
+      Object found = null;
       for (var entry : map.entrySet()) {
         Object twin = twinOf(entry.getKey());
-        if (twin != null) {
-          return findsBy(twin, entry.getValue(), map);
+        if (twin != null && !findsBy(twin, entry.getValue(), map)) {
+          return false;
         }
+        found = twin == null ? found : twin;
       }
+      return found != null && map.keySet().stream().noneMatch(found::equals);
     }
     return false;
   }
@@ -69,8 +73,7 @@ final class LooseMap extends AbstractMap<Object, Object> {
     if (index == null) {
       index =
           key instanceof String
-              ? new TreeMap<>(
-                  Comparator.comparing(String.class::cast, String.CASE_INSENSITIVE_ORDER))
+              ? new TreeMap<>(Comparator.comparing(LooseMap::folded, Arrays::compare))
               : new TreeMap<>();
       index.putAll(entries);
       sorted = index;
@@ -84,28 +87,36 @@ final class LooseMap extends AbstractMap<Object, Object> {
         || order.equals(Comparator.reverseOrder());
   }
 
-  /** Returns the same text in another case, or the same number at another scale. */
+  /** Returns the text with each letter's case changed, or the same number at another scale. */
   private static @Nullable Object twinOf(@Nullable Object key) {
     if (key instanceof String text) {
-      for (int at = 0; at < text.length(); at++) {
-        int letter = text.codePointAt(at);
-        int upper = Character.toUpperCase(letter);
-        int other = upper == letter ? Character.toLowerCase(letter) : upper;
-        if (other != letter) {
-          return text.replace(Character.toString(letter), Character.toString(other));
-        }
-      }
+      var twin = new StringBuilder();
+      text.codePoints().map(LooseMap::inOtherCase).forEach(twin::appendCodePoint);
+      return text.contentEquals(twin) ? null : twin.toString();
     }
     return key instanceof BigDecimal number && number.scale() < Integer.MAX_VALUE
         ? number.setScale(number.scale() + 1)
         : null;
   }
 
+  /** Leaves alone a letter that is not its other case's own twin, such as the dotless i. */
+  private static int inOtherCase(int letter) {
+    int upper = Character.toUpperCase(letter);
+    int lower = Character.toLowerCase(letter);
+    if (Character.toLowerCase(upper) != lower || Character.toUpperCase(lower) != upper) {
+      return letter;
+    }
+    return upper == letter ? lower : upper;
+  }
+
+  /** Only letters that every way of ignoring case takes for one are taken for one. */
+  private static int[] folded(Object text) {
+    return ((String) text).codePoints().map(it -> Math.min(it, inOtherCase(it))).toArray();
+  }
+
   private static boolean findsBy(Object twin, Object value, Map<?, ?> map) {
     try {
-      return map.containsKey(twin)
-          && map.keySet().stream().noneMatch(twin::equals)
-          && value.equals(map.get(twin));
+      return map.containsKey(twin) && value.equals(map.get(twin));
     } catch (RuntimeException _) {
       return false; // Its comparator knows only the keys that its author uses.
     }

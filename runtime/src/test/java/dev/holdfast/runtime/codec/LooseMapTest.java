@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.math.BigDecimal;
+import java.net.URI;
 import java.time.DayOfWeek;
 import java.util.Collections;
 import java.util.Comparator;
@@ -64,12 +65,21 @@ class LooseMapTest {
     assertThat(read.bySeat.get(new Seat(4, ""))).isEqualTo(2);
   }
 
+  @Test
+  void aMapFindsNoKeyThatItDidNotFindBefore() {
+    var map = sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "akin");
+
+    assertThat(map.get("akın")).isNull();
+    assertThat(reread(new Guests(map), Guests.class).byName.get("akın")).isNull();
+  }
+
   static Stream<Map<String, Long>> exact() {
     return Stream.of(
         Map.of("Ann", 1L),
         Map.of("A", 1L, "a", 1L),
         sorted(Comparator.naturalOrder(), "Ann"),
         sorted(String.CASE_INSENSITIVE_ORDER.thenComparing(Comparator.naturalOrder()), "Ann"),
+        sorted(Comparator.comparing(URI::create), "https://a.example/1", "https://a.example/aB3"),
         sorted(Comparator.comparing(DayOfWeek::valueOf), "MONDAY"));
   }
 

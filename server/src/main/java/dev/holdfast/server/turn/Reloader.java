@@ -323,8 +323,11 @@ public final class Reloader implements AutoCloseable {
 
     @Override
     public <R> R aside(Supplier<R> work) {
-      if (!(Thread.currentThread() instanceof TurnThread worker
-          && side.enter() instanceof Load load)) {
+      if (!(Thread.currentThread() instanceof TurnThread worker)) {
+        return work.get();
+      }
+      Load load = side.enter();
+      if (load == null) {
         return work.get();
       }
       worker.sideLoad = load;
