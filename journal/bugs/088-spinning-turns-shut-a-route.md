@@ -36,7 +36,8 @@ Beyond those 128, a place is lent. A turn that is still in it after ten seconds 
 A place comes back only when its thread ends, and a node lends eight. So spinners that cannot be stopped never reach the 16 at which it halts, which is where the first attempt failed.
 
 - **Tests.** `UncontainedTest.norDoOverAHundredOfThem` and `aFurtherSpinnerIsGivenUpOnceAndThenWaitsWhileQuickTimersGoOn`, and `BulkheadTest` for the eight.
-- **Real nodes.** One owner had 160 timers that slept and 56 that spun, all of one handler. Ten quick ones fired within 0 to 12 s while the spinners were being sifted, beside six reloads and 27 suspensions. No node died.
+- **Real nodes.** One owner had 160 timers that slept and 56 that spun, all of one handler. Of 13 quick ones, the first waited 8 s and the rest under half a second. Eight objects were each suspended once, and no node died. We did not run that without the loans.
   When 160 began to spin at once, three nodes on three cores starved each other and shards moved, so those runs show only that no node died.
+- **A mistake.** At first the reload before a stop made the stopped turn pass for a finished one, so on real nodes objects borrowed again and again. The test now reloads as a node does.
 - **Cost.** A correct timer of over ten seconds that borrows is given up once, and its object gets 503 for ten seconds. It then waits, as all did before.
 - **Limit.** If eight borrowers spin where they cannot be stopped, the handler is shut as before.

@@ -23,4 +23,4 @@ An idle object is charged nothing, so many kept their instances. Each that woke 
 
 Now only the end of a batch charges for an instance that lacks room, and by then it is gone (`Admission.expectBusyBytes`). The cost is that such an instance counts only against the node's cache while that batch lasts.
 
-**Test.** `FootprintsTest.andSoDoIdleOnesThatAllWakeAtOnce`.
+**Test.** `FootprintsTest.andSoDoIdleOnesThatAllWakeAtOnce`. In two runs on real nodes, none of 160 requests to tiny objects was refused, nor any of 10,355 to the ledgers.

@@ -86,13 +86,15 @@ class UncontainedTest {
           lines.add(line);
           if (line.equals("spin") && lines.size() < 160) {
             rig.passMillis(200);
-          } else if (line.equals("spin")) {
+          } else if (line.equals("spin") && lines.size() == 160) {
             rig.workersSpin = true;
             rig.passMillis(120_000);
             linesWhileSpinning.addAll(lines.subList(160, lines.size()));
             rig.workersSpin = false;
           } else if (line.equals("further") && rig.workersSpin) {
             rig.passMillis(15_000);
+            rig.reload();
+            throw new IllegalStateException("stopped, as a node does it");
           }
         };
     rig.turn("further", it -> it.timers.set("further", Duration.ofSeconds(30)));
