@@ -17,3 +17,5 @@
 
 **Still open.** A key whose own `toString()` hides or changes its text, as a mask does, is read as the key of that text. The reader cannot tell, and a writer that refused it would fail replies that serve browsers rightly.
 Likewise a `java.sql.Timestamp` is written to the millisecond, and refusing a finer one would fail nearly every `Timestamp.from(now)`. `aMaskedKeyAndATimestampArriveUnchanged` is expected to fail.
+
+**The fix first refused a sound key,** as an independent reader saw: a record's constructor could throw on the part of the text that was only being tried. `aKeyIsTakenWholeIfItsRecordRefusesAPartOfIt` shows it.

@@ -9,6 +9,7 @@ import java.lang.reflect.AnnotatedElement;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
@@ -206,10 +207,13 @@ final class WrittenForms extends ValueDeserializerModifier {
       if (!text.startsWith(start) || !text.substring(start.length()).endsWith(end)) {
         return null;
       }
-      Object key =
-          usual.deserializeKey(
-              text.substring(start.length(), text.length() - end.length()), context);
-      return text.equals(String.valueOf(key)) ? key : null;
+      String part = text.substring(start.length(), text.length() - end.length());
+      try {
+        Object key = usual.deserializeKey(part, context);
+        return text.equals(String.valueOf(key)) ? key : null;
+      } catch (JacksonException refused) {
+        return null;
+      }
     }
   }
 

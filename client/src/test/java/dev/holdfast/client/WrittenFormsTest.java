@@ -176,6 +176,42 @@ class WrittenFormsTest {
         .containsOnlyKeys(new Sku("a"));
   }
 
+  record Code(String text) {
+    Code {
+      if (!text.startsWith("S")) {
+        throw new IllegalArgumentException("no code: " + text);
+      }
+    }
+
+    @Override
+    public String toString() {
+      return "S" + text;
+    }
+  }
+
+  record Tag(String name) {
+    @Override
+    public String toString() {
+      return "#" + name;
+    }
+  }
+
+  @Test
+  void aKeyIsTakenWholeIfItsRecordRefusesAPartOfIt() {
+    record Coded(Map<Code, Integer> counts) {}
+
+    assertThat(Json.read("{\"counts\":{\"S1\":1}}".getBytes(UTF_8), Coded.class).counts())
+        .containsOnlyKeys(new Code("S1"));
+  }
+
+  @Test
+  void twoTextsOfOneKeyAreRefused() {
+    record Tagged(Map<Tag, Integer> counts) {}
+    byte[] json = "{\"counts\":{\"#a\":1,\"a\":2}}".getBytes(UTF_8);
+
+    assertThatIllegalArgumentException().isThrownBy(() -> Json.read(json, Tagged.class));
+  }
+
   @Test
   void whatCannotBeMadeAgainIsNotTakenForAnotherValue() {
     record Flags(BitSet set) {}
