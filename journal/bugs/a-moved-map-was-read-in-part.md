@@ -21,4 +21,7 @@ Having the author say when a copy is whole would be exact, but would stop every 
 
 **Still open.** Half of a copy that drains its source leaves the same rows as a whole one that changes its keys. Likewise for one that makes several entries of one, or of a cell. Only the author's word could tell them apart, and asking for it would shut objects that 0.1.0 has rightly moved. What fell behind before 0.1.0 left no trace.
 
+**Tried, and undone.** We took an empty source for that word: an object waited while the old cell or map held anything. That caught the half-copied cell, and gave 503 in five stories whose copies were whole, as 0.1.0's guide has them made.
+Recording more cannot help, since an author who means to keep only half runs the very turns of one who stopped half way.
+
 **Tests.** `MovedMapTest`, in which `aMapThatHasOnlyPartOfACellWaitsToo` is expected to fail.

@@ -9,6 +9,6 @@ We did not refuse every jar that holds a relocated Jackson, since libraries brin
 
 **Limit.** The JVM drops an annotation whose class is in no jar, so that of a `provided` Jackson 2 databind is still unseen.
 
-**Still open.** A jar starts if only a reply has such a type, and that route then gets 500. Nothing wrong is sent. A route declares no type for its reply, so a node meets it only when the handler runs, and checking every class of the jar would refuse libraries' own types. No fix was tried. `ForeignAnnotationsTest.soItIsIfOnlyAReplyDoes` is expected to fail.
+**Still open.** A jar starts if only a reply has such a type, and that route then gets 500. Nothing wrong is sent. A route declares no type for its reply, so a node meets it only when the handler runs, and checking every class of the jar would refuse libraries' own types. We tried checking only the records nested with the application's class. That caught the reply, and refused the sound jar of `aBinaryFeedIsItsAuthorsToEncode`, so we undid it. `ForeignAnnotationsTest.soItIsIfOnlyAReplyDoes` is expected to fail.
 
 **Test.** `ForeignAnnotationsTest`.
