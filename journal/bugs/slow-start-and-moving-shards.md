@@ -34,3 +34,5 @@ pass by seeing less. More replicas at a time would only share the same repair cr
 
 **A shard that seems short after a drain has this cause too.** That case kills a second node during the drain, with a grace of 10 s. At 01fc2879, with six nodes and their load on three cores, it failed that check and no other.
 In a traced run the killed node needed 40 s to start, 22 of them before its first line, and was replaced. `drain` returned at full strength. Five seconds later the balancer began to give that node its share back, which took ten.
+Local clusters on few cores now start without the second compiler. With that the case passed once, at d639d108, but restarts still outlasted the grace, so it can fail again.
+In `a-minute-is-not-enough.py`, with that cheaper start, after 61 s the cluster was still short of full strength. Letting a starting node keep its copies was not tried.
