@@ -47,13 +47,11 @@ public final class Child {
   }
 
   /** Starts all of a worker's children, and hands them the worker's own flags. */
-  static List<Process> startAll(
-      Plan plan, InetSocketAddress hub, List<String> flags, boolean besideCluster)
+  static List<Process> startAll(Plan plan, InetSocketAddress hub, List<String> flags)
       throws IOException {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long heapMbMax = Math.min((memory >> 20) * 6 / 10, HEAP_MB_MAX);
-    int cores = Runtime.getRuntime().availableProcessors();
     var roles = Role.allFor(plan);
     var children = new ArrayList<Process>();
     for (int i = 0; i < roles.size(); i++) {
@@ -80,7 +78,7 @@ public final class Child {
                   Integer.toString(i - roles.indexOf(role)),
                   hub.getHostString(),
                   Integer.toString(hub.getPort())));
-      command.addAll(1, role.compilerOptions(besideCluster, cores));
+      command.addAll(1, role.compilerOptions());
       Trust.bequest().ifPresent(option -> command.add(1, option));
       command.addAll(flags);
       children.add(new ProcessBuilder(command).inheritIO().start());

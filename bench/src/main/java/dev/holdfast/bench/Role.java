@@ -14,8 +14,6 @@ enum Role {
   PROVIDER,
   WATCHERS;
 
-  private static final int ROOMY_CORES = 4;
-
   /** What each worker starts, with as many repeats as there are processes. */
   static List<Role> allFor(Plan plan) {
     var roles = new ArrayList<>(List.of(BUYERS));
@@ -27,10 +25,8 @@ enum Role {
   /**
    * A node's death sends these down paths that their compiled code has never taken. With a compiler
    * for every other core, they would then take half the machine just when the survivors need it.
-   * Beside the cluster on a small host, their second compilers would take a fifth of it throughout.
    */
-  List<String> compilerOptions(boolean besideCluster, int cores) {
-    if (besideCluster && cores < ROOMY_CORES) return List.of("-XX:TieredStopAtLevel=1");
+  List<String> compilerOptions() {
     return this == BUYERS ? List.of() : List.of("-XX:CICompilerCount=2");
   }
 

@@ -105,7 +105,7 @@ final class Worker {
   }
 
   private List<Process> startChildren(Plan plan, InetSocketAddress hub) throws IOException {
-    var children = Child.startAll(plan, hub, flags, workload.target.isOwn());
+    var children = Child.startAll(plan, hub, flags);
     var worker = Thread.currentThread();
     // One that fails before it has reached the hub would otherwise be waited for without end.
     for (var child : children) {
