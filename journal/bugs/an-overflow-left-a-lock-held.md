@@ -27,13 +27,9 @@ And any class that is first initialized on a nearly full stack stays unusable un
 
 ## Classes that no reload replaces
 
-**Narrowed.** On three real nodes, a handler recursed without end, and its `finally` first used a class of the JDK's. All twelve later requests of other objects on that route got 500.
+**Open.** On three real nodes, a handler recursed without end, and its `finally` first used a class of the JDK's. All twelve later requests of other objects on that route got 500.
 
 **An attempt that failed.** A scratch build halted a node whose turn met such a class. With up to three deep requests a second, there were seven deaths in 41 s, and another route answered 57 of 183 requests, where it had answered all 297.
 
-**What we kept.** The JVM asks the application's loader for each class that its code first names, just before it initializes it. The loader now makes a nearly full stack overflow there, which harms no class (`StackRoom`).
-The twelve requests then got 200. `FirstUseTest` fails without it.
-
-**Cost.** 2,000 empty calls for each class that a load names. Correct code that first names a class within that many frames of its stack's end now overflows.
-
-**Left.** A class that the JDK or the node's libraries first use on the application's behalf passes no loader of ours. Nor does one that was named earlier and not initialized.
+**A second attempt, which was undone (041db2fd).** The JVM asks the application's loader for each class that its code first names. The loader made a nearly full stack overflow there, and the twelve requests got 200.
+But an independent test of that fix showed it overflowing inside the initializers of the application's own classes, in five of five. A `finally` then hid the overflow, so no reload came, and other objects still got 500 after 66 s. Such classes are the commoner ones.

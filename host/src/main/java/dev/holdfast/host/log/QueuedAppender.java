@@ -14,7 +14,13 @@ public final class QueuedAppender extends AsyncAppender {
 
   @Override
   protected void append(ILoggingEvent event) {
-    StackRoom.require(SPARE_FRAMES);
+    descend(SPARE_FRAMES);
     super.append(event);
+  }
+
+  private static void descend(int frames) {
+    if (frames > 0) {
+      descend(frames - 1);
+    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.holdfast.server.turn;
 
 import dev.holdfast.host.log.Halt;
-import dev.holdfast.host.log.StackRoom;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -43,8 +42,6 @@ public final class ApplicationLoader extends URLClassLoader {
 
   /** Waits of a second are counted, so that a pause of the whole process uses up only one. */
   private static final int WAITS_FOR_RETIREMENT_MAX = 60;
-
-  private static final int FRAMES_FOR_INITIALIZER = 2000;
 
   private static final AtomicInteger RETIREMENTS = new AtomicInteger();
 
@@ -169,19 +166,6 @@ public final class ApplicationLoader extends URLClassLoader {
     return Stream.of(getURLs())
         .map(URL::toString)
         .anyMatch(it -> address.startsWith(it.endsWith("/") ? it : "jar:" + it + "!/"));
-  }
-
-  /**
-   * Code that first names a class is about to initialize it. If that overflowed the stack, a class
-   * that no reload replaces would stay unusable. Checkpoints must be found on any stack.
-   */
-  @Override
-  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (Thread.currentThread() instanceof CheckedThread
-        && !name.equals(CancellationPoints.class.getName())) {
-      StackRoom.require(FRAMES_FOR_INITIALIZER);
-    }
-    return super.loadClass(name, resolve);
   }
 
   @Override
