@@ -66,7 +66,7 @@ Set 2 above had tried the first compiler with mixed results, but before there wa
 
 In the run that failed, the host had withheld 35% of each core. A real-time loop that takes 7 ms in every 20 on both cores repeats that failure closely: 7 answers a second, and buyers who give up.
 Nine JVMs share those cores. In the sale's ten seconds their second compilers took a quarter of all CPU, and their first an eighth. The rehearsals had managed 0 to 479 requests each.
-With only the nodes changed, the load's second compilers still took 22%. So beside a cluster of its own on fewer than four cores, the load uses only the first too. What it sends and checks is unchanged.
+With only the nodes changed, the load's second compilers still took 22%. So we gave the load only the first too (38522c18). **That was undone:** an independent review found that it changed no node, and so only eased the test. Today's flags are those of the second row, with untouched heaps, and with the coordinator and the launcher changed too.
 
 These are the slowest buyer's waits, in seconds, for every run. Buyers give up after 30. The machine's other cores were busy.
 
@@ -76,7 +76,7 @@ These are the slowest buyer's waits, in seconds, for every run. Buyers give up a
 | the first compiler in the nodes | | | 28 | 28, and [8 wrong](#what-is-left) | | |
 | in every process | 1.2 | | 7.4 | 29 | | gave up |
 | in all but the benchmark's first, with untouched heaps | | | | 22 | 22 | |
-| **in every process, with untouched heaps** | | | 5.9; 14 | 19; gave up | | |
+| in every process, with untouched heaps | | | 5.9; 14 | 19; gave up | | |
 | the same, with a quarter of the nodes' thresholds for compiling, and small first heaps | | | | gave up; 19 | | |
 | the first compiler, untouched heaps, and the serial collector in the nodes | | | | 10; 20 | 25 | gave up |
 

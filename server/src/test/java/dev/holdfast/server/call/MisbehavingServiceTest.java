@@ -167,6 +167,9 @@ class MisbehavingServiceTest {
 
       await().during(TIMEOUT.dividedBy(3)).until(() -> !early.getLast().isDone());
 
+      assertThat(early.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
+          .containsOnly("SILENT");
+      assertThat(later).isNotDone();
       provider.release();
       later.join();
     }
