@@ -255,7 +255,7 @@ public final class Replicator {
     host.probation().setStarved(starved);
   }
 
-  /** These nodes, and no others, are short of disk. A move to one of them is called off. */
+  /** These nodes, and no others, are short of disk. None of them is given a new copy. */
   public void giveNoCopiesTo(Set<NodeId> nodes) {
     host.setShortOfDisk(nodes);
   }

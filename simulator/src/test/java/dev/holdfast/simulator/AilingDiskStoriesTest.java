@@ -4,6 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
@@ -13,6 +14,7 @@ import dev.holdfast.simulator.world.FakeNetwork.Frame;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,51 @@ class AilingDiskStoriesTest extends Stories {
 
     assertThat(record().members()).doesNotContain(d.id());
     itEndsWell();
+  }
+
+  @Test
+  void aCopyThatMakesItsDiskShortIsFinished() {
+    dIsInTheMiddleOfItsCopy();
+
+    beShortEverywhere(d);
+
+    await(() -> record().voters().contains(d.replica()));
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isOne();
+  }
+
+  @Test
+  void butNotOneThatExhaustsIt() {
+    dIsInTheMiddleOfItsCopy();
+
+    beShortEverywhere(d);
+    beOutOfDisk(d);
+
+    assertThat(record().members()).doesNotContain(d.id());
+  }
+
+  @Test
+  void norOneThatWouldLeaveMostVotersShort() {
+    dIsInTheMiddleOfItsCopy();
+
+    beShortEverywhere(b, d);
+    pass(seconds(1));
+
+    assertThat(record().members()).doesNotContain(d.id());
+  }
+
+  @Test
+  @KnownBug("a-copy-that-made-its-disk-short-started-over")
+  void aCopyThatDidNotFitIsNotBegunAgain() {
+    dIsInTheMiddleOfItsCopy();
+    c.destroy();
+    beShortEverywhere(d);
+    beOutOfDisk(d);
+
+    beShortEverywhere(); // Its copy has been deleted.
+    beOutOfDisk();
+    pass(2 * settings.repairGraceNanos());
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isOne();
   }
 
   @Test
@@ -218,9 +265,26 @@ class AilingDiskStoriesTest extends Stories {
     a.node().orElseThrow().replicator().giveNoCopiesTo(Set.of(nodes));
   }
 
+  private void dIsInTheMiddleOfItsCopy() {
+    settings = Tuning.with(Tuning.with(settings, "batchBytes", 128), "windowBytes", 4096L);
+    settings = settings.withRepair(settings.repairGraceNanos(), 2_000);
+    givenReplicasAndSpares(3, 1);
+    holdSeats(a, 100);
+    beginMove(a, b, d);
+    awaitNext(Moment.SNAPSHOT_STAGED);
+  }
+
+  private void beShortEverywhere(Machine... lacking) {
+    tellAll(Replicator::giveNoCopiesTo, lacking);
+  }
+
+  private void tellAll(BiConsumer<Replicator, Set<NodeId>> word, Machine... about) {
+    Set<NodeId> nodes = Set.copyOf(Stream.of(about).map(Machine::id).toList());
+    machines().forEach(each -> each.node().ifPresent(it -> word.accept(it.replicator(), nodes)));
+  }
+
   private void beOutOfDisk(Machine... exhausted) {
-    Set<NodeId> nodes = Set.copyOf(Stream.of(exhausted).map(Machine::id).toList());
-    machines().forEach(each -> each.node().ifPresent(it -> it.replicator().spareDisksOf(nodes)));
+    tellAll(Replicator::spareDisksOf, exhausted);
     pass(seconds(1));
   }
 

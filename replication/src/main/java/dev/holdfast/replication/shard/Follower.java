@@ -29,6 +29,7 @@ final class Follower implements Role {
   /** The owner is waiting to hear that the log is synced up to here. */
   private long awaited;
 
+  private boolean hasReported;
   private boolean isAckLingering;
   private long round;
   private long mark;
@@ -83,6 +84,7 @@ final class Follower implements Role {
         || !replica.rewindCheck.mayReport(() -> onFence(candidate))) {
       return;
     }
+    hasReported = true;
     var promise =
         new Message.Promise(
             replica.shard(),
@@ -98,7 +100,10 @@ final class Follower implements Role {
   /** A small shard would have moved here before its owner heard that this disk is short. */
   private boolean declinesSeat() {
     NodeId self = host.self.node();
-    return host.isShortOfDisk(self) && !replica.record().electors().contains(self);
+    return !hasReported
+        && copy.log().end() == 0
+        && host.isShortOfDisk(self)
+        && !replica.record().electors().contains(self);
   }
 
   private void onAppend(NodeId from, Message.Append append) {

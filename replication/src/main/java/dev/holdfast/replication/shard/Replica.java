@@ -86,6 +86,11 @@ public final class Replica {
     return role instanceof Owner owner && owner.hasLeftBehind(voter);
   }
 
+  /** Whether this node owns the shard, and that member has answered it. */
+  public boolean hasBegunWith(NodeId member) {
+    return role instanceof Owner owner && owner.hasBegunWith(member);
+  }
+
   /** Begins to move the shard to these voters (C1). False if this node cannot do that now. */
   public boolean move(List<ReplicaId> voters) {
     return role instanceof Owner owner && owner.move(voters);

@@ -143,12 +143,31 @@ public final class Repair {
     ShardMetadata record = replica.record();
     for (ReplicaId planned : record.planned()) {
       if (!record.voters().contains(planned)
-          && (host.isShortOfDisk(planned.node())
+          && (lacksRoom(replica, planned.node())
               || isMissing(planned.node(), NEWCOMER_TIMEOUT * settings.silenceNanos()))) {
         shunnedSince.put(planned.node(), host.now());
         replica.move(record.voters());
       }
     }
+  }
+
+  /**
+   * A copy that has begun may be what makes its disk short. Calling it off would free the room, and
+   * it would begin again. So it goes on while it fits, unless that would stop the shard's writes.
+   */
+  private boolean lacksRoom(Replica replica, NodeId newcomer) {
+    if (!host.isShortOfDisk(newcomer)) {
+      return false;
+    }
+    List<NodeId> planned = replica.record().planned().stream().map(ReplicaId::node).toList();
+    int half = planned.size() / 2;
+    return host.isOutOfDisk(newcomer)
+        || !replica.hasBegunWith(newcomer)
+        || (countRoomy(planned) <= half && countRoomy(replica.status().inSync()) > half);
+  }
+
+  private long countRoomy(List<NodeId> nodes) {
+    return nodes.stream().filter(node -> !host.isShortOfDisk(node)).count();
   }
 
   private void noteMissing() {
