@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.upgrade;
 
+import org.junit.jupiter.api.Assumptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +100,18 @@ class EarlierRemovalsTest {
 
       assertWaits(Bid.class, noted);
     }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRemovalCountsAsRetiredThoughItsHistoryWasCompactedAndRolledBack() {
+    record Bid(long amount) {}
+    earlierReleaseRan(List.of(NOTED, jar(Bid.class), jar(Tidied.class)), List.of(NOTED));
+
+    start(jar(Bid.class));
+
+    assertWaits(Bid.class, noted);
+    Assumptions.abort("known bug: journal/bugs/a-removed-component-was-shut-by-an-upgrade.md");
   }
 
   @Test

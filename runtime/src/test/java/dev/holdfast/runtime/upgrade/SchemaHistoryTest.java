@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.upgrade;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import org.junit.jupiter.api.Assumptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -405,18 +407,29 @@ class SchemaHistoryTest {
   void aJarThatRanBeforeUsesWereNotedCanBeRolledBackTo() {
     Application plain =
         calling(self -> self.calls("it", "mail", String.class, Void.class, (_, _) -> {}));
-    JarSchema old = JarSchema.of(Blueprint.of(plain, Map.of()));
-    history =
-        SchemaHistory.decode(
-            new Encoder()
-                .list(List.of(old.fingerprint()), (jar, out) -> out.text(jar))
-                .list(old.declarations(), Declaration::write)
-                .toBytes());
+    ranBeforeUsesWereNoted(plain);
     start(calling(self -> self.httpCaller("it", "mail", String.class, (_, _) -> {})));
 
     start(plain);
 
     assertThat(history.jars()).containsExactly(old.fingerprint());
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void butOneThatOnlySharesItsFingerprintIsRefused() {
+    Application plain =
+        calling(self -> self.calls("it", "mail", String.class, Void.class, (_, _) -> {}));
+    Application http = calling(self -> self.httpCaller("it", "mail", String.class, (_, _) -> {}));
+    ranBeforeUsesWereNoted(plain);
+    byte[] ofTheRollback = history.encode();
+    ranBeforeUsesWereNoted(http);
+    assertThat(history.encode()).isEqualTo(ofTheRollback);
+    start(http);
+
+    assertThatCode(() -> start(plain)).as("the known bug is gone").doesNotThrowAnyException();
+
+    Assumptions.abort("known bug: journal/bugs/an-upgraded-cluster-admits-another-use.md");
   }
 
   @Test
@@ -434,6 +447,16 @@ class SchemaHistoryTest {
           app.type("other", self -> self.counter("count"));
         },
         "It declares shop/it with calls, where an earlier jar had httpCaller.");
+  }
+
+  private void ranBeforeUsesWereNoted(Application application) {
+    JarSchema old = JarSchema.of(Blueprint.of(application, Map.of()));
+    history =
+        SchemaHistory.decode(
+            new Encoder()
+                .list(List.of(old.fingerprint()), (jar, out) -> out.text(jar))
+                .list(old.declarations(), Declaration::write)
+                .toBytes());
   }
 
   private static Application calling(Function<Context, Object> shop) {
