@@ -44,6 +44,12 @@ public final class Replicator {
   /** The first byte of the frames that belong here. */
   public static final byte PROTOCOL = MessageCodec.PROTOCOL;
 
+  /** With more replicas than this, those that rest take turns at a heartbeat's tick. */
+  private static final int LOOK_INS_PER_TURN = 4096;
+
+  /** Each must still be ticked within a silence. */
+  private static final int LOOK_IN_TURNS_MAX = 4;
+
   private final Peer self;
   private final long previousRun;
   private final boolean isNew;
@@ -61,6 +67,7 @@ public final class Replicator {
   private final Set<Integer> putOff = new TreeSet<>();
 
   private boolean ready;
+  private long lookIns;
 
   public Replicator(
       Registration registration,
@@ -183,7 +190,7 @@ public final class Replicator {
     if (ready) {
       host.tick();
       if (heartbeats.nanosUntilDue() <= 0) {
-        replicas.values().forEach(Replica::lookIn);
+        lookIn();
       }
       heartbeats.tick();
       host.tickAwakeReplicas();
@@ -283,6 +290,16 @@ public final class Replicator {
   /** Whether each shard's newest record names some other owner. */
   public boolean ownsNothing() {
     return replicas.values().stream().noneMatch(r -> self.equals(r.record().owner()));
+  }
+
+  private void lookIn() {
+    int turns = Math.clamp(Math.ceilDiv(replicas.size(), LOOK_INS_PER_TURN), 1, LOOK_IN_TURNS_MAX);
+    long place = lookIns++;
+    for (Replica replica : replicas.values()) {
+      if (place++ % turns == 0) {
+        replica.lookIn();
+      }
+    }
   }
 
   private boolean admit(Peer from) {

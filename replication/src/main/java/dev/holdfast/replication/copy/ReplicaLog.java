@@ -30,6 +30,7 @@ public final class ReplicaLog {
   private final int batchBytes;
   private final Runnable onProgress;
 
+  private Runnable onHolding = () -> {};
   private Trust trust;
   private Trust loggedTrust;
   private long written;
@@ -120,6 +121,9 @@ public final class ReplicaLog {
   public void append(Entry entry) {
     Invariant.check(!installing, "append during an install");
     revision++;
+    if (holdsNoEntry()) {
+      onHolding.run();
+    }
     log.append(entry);
     writableBytes -= entry.weight();
   }
@@ -239,6 +243,18 @@ public final class ReplicaLog {
       installing = false;
       done.run();
     });
+  }
+
+  /** Runs {@code action} if the log holds an entry, and whenever it gets one after holding none. */
+  void whenHolding(Runnable action) {
+    onHolding = action;
+    if (!holdsNoEntry()) {
+      action.run();
+    }
+  }
+
+  boolean holdsNoEntry() {
+    return log.base().position() == log.end();
   }
 
   int shard() {

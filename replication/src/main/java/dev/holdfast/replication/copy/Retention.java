@@ -1,9 +1,9 @@
 package dev.holdfast.replication.copy;
 
+import java.util.Collection;
 import dev.holdfast.replication.Settings;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 
 /**
  * Bounds the applied entries that a node's copies keep for replicas that lag. The newest stay in
@@ -12,14 +12,14 @@ import java.util.List;
  */
 final class Retention {
 
-  private final List<ReplicaLog> copies;
+  private final Collection<ReplicaLog> copies;
   private final Archiver archiver;
   private final long memoryBytesMax;
   private final long bytesMax;
   private boolean isArchiveBehind;
 
   /** {@code copies} is a live view of the node's copies. */
-  Retention(List<ReplicaLog> copies, Archiver archiver, Settings settings) {
+  Retention(Collection<ReplicaLog> copies, Archiver archiver, Settings settings) {
     this.copies = copies;
     this.archiver = archiver;
     memoryBytesMax = settings.unappliedBytesMax();

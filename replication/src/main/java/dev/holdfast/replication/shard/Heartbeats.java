@@ -1,11 +1,12 @@
 package dev.holdfast.replication.shard;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.message.Message;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.TreeMap;
 
 /**
  * Sends one heartbeat to each node that shares any shard with this one, however many they share.
@@ -42,14 +43,12 @@ public final class Heartbeats {
   }
 
   public void send() {
-    var lines = new TreeMap<NodeId, List<Message.Serving>>();
+    var lines = new LinkedHashMap<NodeId, List<Message.Serving>>();
+    host.neighbours.nodes().forEach(node -> lines.put(node, new ArrayList<>()));
     for (Replica replica : replicas) {
-      boolean inCharge = replica.isInCharge();
-      for (NodeId member : replica.record().members()) {
-        List<Message.Serving> serving = lines.computeIfAbsent(member, _ -> new ArrayList<>());
-        if (inCharge) {
-          serving.add(new Message.Serving(replica.shard(), replica.epoch()));
-        }
+      if (replica.isInCharge()) {
+        var line = new Message.Serving(replica.shard(), replica.epoch());
+        replica.record().members().forEach(it -> Objects.requireNonNull(lines.get(it)).add(line));
       }
     }
     lines.remove(host.self.node());

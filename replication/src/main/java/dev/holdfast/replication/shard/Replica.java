@@ -45,6 +45,7 @@ public final class Replica {
     this.host = host;
     this.record = record;
     host.keeper().keep(record);
+    host.neighbours.add(record);
     incarnation = host.nextSerial();
     copy = host.copies.open(record.shard(), recovered, this::onProgress);
     fetcher = new DonorFetcher(this);
@@ -114,6 +115,8 @@ public final class Replica {
   public void onRecord(ShardMetadata newer) {
     boolean newEpoch = newer.epoch() > record.epoch();
     boolean newLoss = newer.lossEpoch() != record.lossEpoch() || newer.lossAccepted();
+    host.neighbours.remove(record);
+    host.neighbours.add(newer);
     record = newer;
     host.keeper().keep(newer);
     stir();
@@ -181,6 +184,7 @@ public final class Replica {
   /** Ends this node's part, because it is disowned or a newer record leaves it out. */
   public void retire() {
     retired = true;
+    host.neighbours.remove(record);
     rewindCheck.stop();
     role.end();
     fetcher.end();

@@ -172,11 +172,9 @@ public final class Repair {
 
   private void noteMissing() {
     var stillMissing = new HashMap<NodeId, Long>();
-    for (Replica replica : replicas) {
-      for (NodeId member : replica.record().members()) {
-        if (!host.liveness().isUp(member)) {
-          stillMissing.put(member, missingSince.getOrDefault(member, host.now()));
-        }
+    for (NodeId member : host.neighbours().nodes()) {
+      if (!host.liveness().isUp(member)) {
+        stillMissing.put(member, missingSince.getOrDefault(member, host.now()));
       }
     }
     missingSince = stillMissing;

@@ -37,6 +37,9 @@ public final class Reachability {
   /** About this many peers share no shard with the node. Each costs it two pings a second. */
   private static final int OTHER_PEERS = 12;
 
+  /** So many shards name enough peers to judge by. */
+  private static final int SHARDS_SEARCHED = 4096;
+
   /** Scatters the hashes of names that differ only in their last digit. */
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
@@ -122,9 +125,10 @@ public final class Reachability {
 
   private Set<NodeId> findPeers() {
     var peers = new LinkedHashSet<NodeId>();
-    replicator.records().forEach(shard -> peers.addAll(votersOf(shard)));
+    replicator.records().stream().limit(SHARDS_SEARCHED).forEach(shard -> peers.addAll(votersOf(shard)));
     int wanted = peers.size() + OTHER_PEERS;
     allShards()
+        .limit(SHARDS_SEARCHED)
         .takeWhile(_ -> peers.size() < wanted)
         .forEach(shard -> peers.addAll(votersOf(shard)));
     return peers;
