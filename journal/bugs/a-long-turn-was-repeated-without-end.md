@@ -17,3 +17,5 @@ The same five timers now each ended once, beside 21 reloads and with one further
 **Cost.** Memory for one more `define`, which runs on the turn's thread. Closing that load evicts idle objects, as a reload does. A leak that refills the heap faster than a turn ends still has it repeated.
 
 **Tests.** `ReloadTest.aTurnThatOutlastsEachLoadEndsAllTheSame`, and `ReloaderTest.longTurnsShareALoadThatOtherStopsLeaveAloneAndTheLastClosesIt` with the two after it.
+
+**Still open for requests.** [A long one's deadline ends first](long-turns-beside-stopped-code.md). The same test once killed a node with a `define` of 70 MB in a heap of 384 MB, as it did before this fix.

@@ -11,3 +11,5 @@
 **Cost.** A link that really breaks under messages of 1 MB stops their object for up to 2.5 s, where it was 1.
 
 **Test.** `SocketStoriesTest.aLinkThatNeedsOverASecondForEachMessageIsNotTakenForBroken`.
+
+**Still open, more rarely.** An independent test of the fix lost three of eight such messages in 2 of 13 rounds, and the socket stayed open. A detour is the likely cause. That has no test.

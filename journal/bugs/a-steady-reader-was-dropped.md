@@ -16,3 +16,5 @@ On real nodes, readers of 30 kB a second then stayed for all of 80 s. One that w
 **Cost.** A client that reads nothing stays for 14 s after its machine has taken its last byte, where it stayed for 6 in all. Overdrawn sockets still go first when memory is short. Without epoll only pongs count.
 
 **Tests.** `SocketConnectionTest.aClientBeyondItsLimitStaysWhileOnlyItsPongsShowThatItGainsGround` and `aSlowReaderOfLargeMessagesStaysToo`, and for the other direction `aClientBeyondItsLimitIsDroppedIfItReadsLessThanItIsSent` and `butNotIfItIsSentMoreThanItCanHaveRead`. Only the run above asked a real kernel.
+
+**Still open for slower readers.** In an independent test of that fix, readers of 8 and 15 kB a second who had 16 MB to read were dropped after 15 and 23 s. That has no test.

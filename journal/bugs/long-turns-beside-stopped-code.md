@@ -2,7 +2,7 @@
 
 **Open.** An independent test of the fixes of containment found both, on real nodes.
 
-**Long timers.** Beside 36 timers that spin, 64 of 140 correct timers of 30 s had ended after 97 s. At 01fc2879 all had ended after 36 s.
+**Long timers.** Beside 36 timers that spin, 64 of 140 correct timers of 30 s had ended after 97 s, and in a second run none after 67 s. At 01fc2879 all had ended after 36 s.
 Beyond 128, a timer borrows a place with a deadline (7e74d4db). Giving up a correct borrower reloads the application, which undoes the timers that hold the other places.
 We kept that change: without it, spinning timers shut their handler for good.
 

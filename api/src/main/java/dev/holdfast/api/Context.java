@@ -30,8 +30,8 @@ import java.util.function.Supplier;
  * nothing. One that would not read back the same is refused, as when a record's constructor would
  * change its own result again. A record's fields are stored, whatever its accessors show. A map
  * keeps its order. If it ignores case, or is a {@code SortedMap} in its keys' natural order, it
- * still finds its keys that way. Any other comparator is code, and is not stored, so a record that
- * needs one sorts its map in its constructor.
+ * still finds its keys that way, though a dotless i matches only itself. Any other comparator is
+ * code, and is not stored, so a record that needs one sorts its map in its constructor.
  *
  * <p>Components and enum constants are matched by name, and a later version may add, reorder and
  * {@linkplain Retired retire} them. A jar uses a value only if it knows all of it: otherwise the
