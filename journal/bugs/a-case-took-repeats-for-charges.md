@@ -1,6 +1,6 @@
 # A case took repeats for charges, and reported approved holds as expired
 
-**The case was wrong. No form of it is yet shown to be as strict,** so on real nodes today's code is not proved to wait out a full socket. `MisbehavingServiceTest` and `TransitTest` test that wait.
+**The case was wrong. Its corrected form cannot be staged,** so on real nodes today's code is not proved to wait out a full socket. `MisbehavingServiceTest` and `TransitTest` test that wait.
 
 **How it showed.** In a rerun on a crowded machine, [the case of the full socket](approvals-expire-behind-a-full-socket.md) reported that 11 of 20 approved holds had expired. Other reruns said that its charges did not come.
 
@@ -15,5 +15,6 @@ We then drew the sale out to 11.5 s, and noted each approval's hold. The case re
 
 **That fix did not pass its review.** An independent reader asked whether it still finds the bug. With 16 connections, 965d927b also paid every hold in six rounds, on crowded cores. So the case has one connection again, and keeps the names.
 In one run of each, 965d927b then paid two rounds and could not stage a third, and d131ed73 could stage none.
+On eight cores in place of four, that form found the bug at 965d927b, in one round of six. At d131ed73 it again could not be staged.
 
 **Wrong guesses.** We suspected [a limit on streams](../too-many-resets.md), and then the pacing of calls. The search did find [a real gap](one-stalled-thread-made-holds-late.md) in the wait for a full socket.
