@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.app;
 
 import java.io.InputStream;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -24,6 +25,14 @@ final class JsonParsers {
 
   static BoundedNumbers of(InputStream json) {
     return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
+  }
+
+  static JsonParser allowingRepeats(byte[] json) {
+    return newFactory()
+        .rebuild()
+        .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .build()
+        .createParser(ObjectReadContext.empty(), json);
   }
 
   private static JsonFactory newFactory() {

@@ -10,6 +10,7 @@ import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import dev.holdfast.runtime.port.CallTransport.Unproven;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Call {
   private int status;
   private Headers headers = Headers.NONE;
   private @Nullable CharSequence coding;
+  private @Nullable CharSequence contentType;
   private boolean responseBegun;
   private boolean foundNoRoom;
   private long missingBytes;
@@ -157,6 +159,11 @@ final class Call {
    */
   void receiveHeaders(
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> lines) {
+    for (var line : lines) {
+      if (HttpHeaderNames.CONTENT_TYPE.contentEqualsIgnoreCase(line.getKey())) {
+        contentType = line.getValue();
+      }
+    }
     if (attempt.head() != null || hasRefusal()) {
       try {
         headers = CallHeaders.received(lines);
@@ -276,6 +283,13 @@ final class Call {
     }
     if (coding != null && outcome == null && !hasRefusal()) {
       require(body.decode(coding.toString()));
+      if (body.isEncoded()) {
+        fail("the response's Content-Encoding is not sound gzip or deflate");
+      }
+    }
+    // A caller that sees the headers gets the bytes that they describe.
+    if (contentType != null && attempt.head() == null && outcome == null && !hasRefusal()) {
+      require(body.recode(contentType));
     }
     boolean isUsable = proven || hasRefusal() || bodyProvesItsEnd();
     end(isUsable ? new Answered(status, body.toBytes(), headers) : new Unproven(status));

@@ -228,7 +228,10 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
 
   private final class Decoder extends HttpResponseDecoder {
     Decoder() {
-      super(new HttpDecoderConfig().setMaxHeaderSize(Call.HEADER_BYTES_MAX));
+      super(
+          new HttpDecoderConfig()
+              .setMaxHeaderSize(Call.HEADER_BYTES_MAX)
+              .setAllowDuplicateContentLengths(true));
     }
 
     @Override

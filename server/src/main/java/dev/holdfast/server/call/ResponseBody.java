@@ -1,14 +1,21 @@
 package dev.holdfast.server.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Room;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
 /** As much of a response's body as has come, within the size and the room that an answer has. */
@@ -23,6 +30,7 @@ final class ResponseBody {
   private byte[] bytes = EMPTY;
   private int length;
   private int skipped;
+  private boolean undecoded;
 
   /** After any but the first of these, the body is of no use. */
   enum Fit {
@@ -64,15 +72,38 @@ final class ResponseBody {
   }
 
   /**
-   * Undoes a {@code Content-Encoding}. A body that cannot be decoded stays as it is: either its
-   * label is wrong and it can be read, or it is not JSON and the runtime asks again.
+   * Undoes a {@code Content-Encoding}. A body that cannot be decoded stays as it is: see {@link
+   * #isEncoded}.
    */
   Fit decode(String coding) {
     return switch (coding.toLowerCase(Locale.ROOT)) {
       case "gzip", "x-gzip" -> inflate(true);
       case "deflate" -> inflate(false);
-      default -> Fit.FITS;
+      case "", "identity", "none", "utf-8", "utf8", "binary" -> Fit.FITS;
+      default -> {
+        undecoded = true;
+        yield Fit.FITS;
+      }
     };
+  }
+
+  /** Whether {@link #decode} failed. Whole JSON shows that only the label was wrong. */
+  boolean isEncoded() {
+    return undecoded && length > 0 && !Json.isOneValue(toBytes());
+  }
+
+  /** Turns JSON that is not UTF-8 into it, if its {@code Content-Type} says what it is instead. */
+  Fit recode(CharSequence contentType) {
+    Charset charset = HttpUtil.getCharset(contentType.toString().replace("\"", ""), UTF_8);
+    if (charset.equals(UTF_8)) {
+      return Fit.FITS;
+    }
+    ByteBuf sent = Unpooled.wrappedBuffer(toBytes());
+    if (ByteBufUtil.isText(sent, UTF_8) || !ByteBufUtil.isText(sent, charset)) {
+      return Fit.FITS;
+    }
+    clear();
+    return add(Unpooled.wrappedBuffer(sent.toString(charset).getBytes(UTF_8)));
   }
 
   /** A part of most JSON cannot be read, so only an empty body or a bare number can hide a cut. */
@@ -103,7 +134,8 @@ final class ResponseBody {
     byte[] packed = toBytes();
     clear();
     var source = new ByteArrayInputStream(packed);
-    try (var in = gzip ? new GZIPInputStream(source) : new InflaterInputStream(source)) {
+    try (var inflater = new Inflater(!hasZlibWrapper(packed));
+        var in = gzip ? new GZIPInputStream(source) : new InflaterInputStream(source, inflater)) {
       byte[] part = new byte[INFLATED_PART_BYTES];
       for (int read = in.read(part); read >= 0; read = in.read(part)) {
         Fit fit = add(Unpooled.wrappedBuffer(part, 0, read));
@@ -114,7 +146,15 @@ final class ResponseBody {
     } catch (IOException malformed) {
       bytes = packed;
       length = packed.length;
+      undecoded = true;
     }
     return Fit.FITS;
+  }
+
+  /** RFC 1950, 2.2. Some services leave it out. */
+  private static boolean hasZlibWrapper(byte[] packed) {
+    return packed.length >= 2
+        && (packed[0] & 0x0F) == 8
+        && Unpooled.wrappedBuffer(packed).getUnsignedShort(0) % 31 == 0;
   }
 }

@@ -7,6 +7,9 @@ import java.net.spi.InetAddressResolverProvider;
 import java.security.Security;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +24,13 @@ public final class NameCache extends InetAddressResolverProvider {
   /** A sound name server answers within this, so an idle name's old address is seldom used. */
   private static final Duration PATIENCE = Duration.ofMillis(50);
 
+  /** The jar's destinations bound its size. */
+  private static final Map<String, CurrentAddresses> SERVICES = new ConcurrentHashMap<>();
+
+  private static final AtomicReference<InetAddressResolver> SYSTEM = new AtomicReference<>();
+  private static final AtomicReference<InetAddressResolver.LookupPolicy> POLICY =
+      new AtomicReference<>();
+
   private record Question(String host, int characteristics) {}
 
   @Override
@@ -31,12 +41,14 @@ public final class NameCache extends InetAddressResolverProvider {
   @Override
   public InetAddressResolver get(Configuration configuration) {
     InetAddressResolver system = configuration.builtinResolver();
+    SYSTEM.set(system);
     var addresses = new LastAnswers<Question, List<InetAddress>>(PATIENCE);
     var hosts = new LastAnswers<InetAddress, String>(PATIENCE);
     return new InetAddressResolver() {
       @Override
       public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
           throws UnknownHostException {
+        POLICY.set(policy);
         var question = new Question(host, policy.characteristics());
         return addresses.get(question, () -> system.lookupByName(host, policy).toList()).stream();
       }
@@ -47,6 +59,30 @@ public final class NameCache extends InetAddressResolverProvider {
         return hosts.get(address, () -> system.lookupByAddress(address.getAddress()));
       }
     };
+  }
+
+  /**
+   * Returns where a service's name points now. It goes past the JDK's cache, whose times an agent
+   * such as JMX's may have fixed before {@link #shorten}. It blocks.
+   */
+  public static InetAddress[] current(String host) throws UnknownHostException {
+    return SERVICES
+        .computeIfAbsent(host, _ -> new CurrentAddresses(() -> askSystem(host), System::nanoTime))
+        .get()
+        .toArray(InetAddress[]::new);
+  }
+
+  private static List<InetAddress> askSystem(String host) throws UnknownHostException {
+    try {
+      return List.of(InetAddress.ofLiteral(host));
+    } catch (IllegalArgumentException isName) {
+      InetAddressResolver system = SYSTEM.get();
+      InetAddressResolver.LookupPolicy policy = POLICY.get();
+      // The JDK hands both over at its first look-up, and never with jdk.net.hosts.file.
+      return system == null || policy == null
+          ? List.of(InetAddress.getAllByName(host))
+          : system.lookupByName(host, policy).toList();
+    }
   }
 
   /** The JDK reads these settings once, so call this before the first look-up. */
