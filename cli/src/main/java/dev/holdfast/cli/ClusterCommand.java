@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,11 @@ final class ClusterCommand implements Callable<Integer> {
 
   @Mixin ApplicationOptions application;
 
-  @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's largest heap.")
-  String heap = "2g";
+  @Option(
+      names = "--heap",
+      paramLabel = "SIZE",
+      description = "Each node's largest heap. By default it is a share of this machine.")
+  @Nullable String heap;
 
   @Option(
       names = "--jvm-option",
@@ -91,9 +95,7 @@ final class ClusterCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     // The launcher speaks for itself; the logs that matter are its children's.
     System.getProperties().putIfAbsent("holdfast.log.level", "WARN");
-    if (!heap.matches("[1-9][0-9]*[mMgG]")) {
-      throw new IllegalArgumentException("--heap takes a size such as 512m or 4g, not " + heap);
-    }
+    Optional<HeapSize> givenHeap = Optional.ofNullable(heap).map(HeapSize::parse);
     Path jar = application.jar();
     Map<String, String> settings = application.settings();
     boolean demo = application.isLarkfield() && !settings.containsKey(ApplicationSettings.PAYMENTS);
@@ -109,8 +111,9 @@ final class ClusterCommand implements Callable<Integer> {
       }
       application.secretFlags().forEach(nodeOptions::add);
       Path credentials = tls ? folder.issueCredentials() : null;
+      HeapSize size = givenHeap.orElse(HeapSize.sharedBy(shape.nodes()));
       var recipes =
-          new Recipes(folder, shape, credentials, jar, settings, heap, jvmOptions, nodeOptions);
+          new Recipes(folder, shape, credentials, jar, settings, size, jvmOptions, nodeOptions);
       try (var cluster = new LocalCluster(folder, shape, recipes)) {
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "shutdown"));
         ClusterFile running = cluster.start(beginning);

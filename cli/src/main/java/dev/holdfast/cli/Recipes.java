@@ -6,11 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The command lines of a local cluster's processes. They need no folder or environment. */
@@ -20,17 +17,12 @@ record Recipes(
     @Nullable Path tls,
     Path application,
     Map<String, String> settings,
-    String heap,
+    HeapSize heap,
     List<String> jvmOptions,
     List<String> nodeOptions) {
 
   private static final long REHEARSAL_CORE_SECONDS = 120;
   private static final long REHEARSAL_SECONDS_MAX = 20;
-
-  /** With so many cores for each, nodes use their heaps as on a large host. Otherwise, half. */
-  private static final int ROOMY_CORES = 4;
-
-  private static final int LARGE_HOST_CORES = 8;
 
   /** Starts a node again, by itself. */
   List<String> node(int number, String name) {
@@ -52,7 +44,7 @@ record Recipes(
   private List<String> node(int number, String name, List<String> defaults) {
     var options = new ArrayList<>(shipped("node"));
     options.addAll(shipped("large-host"));
-    options.addAll(heapSizes());
+    options.addAll(heap.sharedFlags(shape.nodes(), Runtime.getRuntime().availableProcessors()));
     options.addAll(forSharing(Runtime.getRuntime().availableProcessors()));
     if (jvmOptions.stream().anyMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.add("-XX:-UseZGC");
@@ -71,7 +63,7 @@ record Recipes(
 
   /** Returns the flags that let a cluster's processes share a host with so many cores. */
   static List<String> forSharing(int cores) {
-    return cores < LARGE_HOST_CORES ? shipped("shared-small-host") : List.of();
+    return cores < HeapSize.LARGE_HOST_CORES ? shipped("shared-small-host") : List.of();
   }
 
   /** Returns the flags in a file of {@code deploy/jvm}. Of two that clash, the later wins. */
@@ -85,18 +77,6 @@ record Recipes(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private List<String> heapSizes() {
-    Matcher size =
-        Pattern.compile("([1-9][0-9]{0,6})([mg])").matcher(heap.toLowerCase(Locale.ROOT));
-    if (!size.matches()) {
-      throw new IllegalArgumentException("--heap is a size such as 512m or 2g, not " + heap);
-    }
-    long mebibytes = Long.parseLong(size.group(1)) * (size.group(2).equals("g") ? 1024 : 1);
-    boolean isRoomy = Runtime.getRuntime().availableProcessors() >= ROOMY_CORES * shape.nodes();
-    String touched = (isRoomy ? mebibytes * 7 / 8 : mebibytes / 2) + "m";
-    return List.of("-Xmx" + heap, "-Xms" + touched, "-XX:SoftMaxHeapSize=" + touched);
   }
 
   List<String> coordinator(int id, String name) {
