@@ -2,7 +2,6 @@ package dev.holdfast.server.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Room;
 import io.netty.buffer.ByteBuf;
@@ -87,9 +86,9 @@ final class ResponseBody {
     };
   }
 
-  /** Whether {@link #decode} failed. Whole JSON shows that only the label was wrong. */
+  /** Whether {@link #decode} failed. Sound UTF-8 shows that only the label was wrong. */
   boolean isEncoded() {
-    return undecoded && length > 0 && !Json.isOneValue(toBytes());
+    return undecoded && !ByteBufUtil.isText(Unpooled.wrappedBuffer(toBytes()), UTF_8);
   }
 
   /** Turns JSON that is not UTF-8 into it, if its {@code Content-Type} says what it is instead. */
