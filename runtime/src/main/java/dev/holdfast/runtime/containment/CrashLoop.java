@@ -36,7 +36,12 @@ final class CrashLoop {
   CrashLoop(Ownership ownership, Head head, long beganAtNanos) {
     this.ownership = ownership;
     this.beganAtNanos = beganAtNanos;
-    lastingEpoch = head.record(Layout.LASTING_EPOCH).map(Decoder::number).orElse(FIRST_EPOCH);
+    // A restore copies the record, but begins the epochs anew.
+    lastingEpoch =
+        head.record(Layout.LASTING_EPOCH)
+            .map(Decoder::number)
+            .filter(stored -> stored < ownership.epoch())
+            .orElse(FIRST_EPOCH);
   }
 
   /** Notes that an object is being loaded, and returns how many turns to accuse beforehand. */

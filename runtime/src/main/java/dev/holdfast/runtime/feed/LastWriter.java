@@ -32,8 +32,8 @@ public final class LastWriter {
 
   /**
    * Notes that the object has a feed, and returns the epoch since which no other build has changed
-   * the object. Until this build has changed it, that is the present epoch, or 0 if the object
-   * holds nothing that any build could have written.
+   * the object. Until this build has changed it, that is at least the present epoch, or 0 if the
+   * object holds nothing that any build could have written.
    */
   public long declareFeed(BooleanSupplier isEmpty) {
     hasFeed = true;
@@ -41,7 +41,12 @@ public final class LastWriter {
     if (last.isEmpty() && isEmpty.getAsBoolean()) {
       epoch = 0;
     }
-    return last.equals(Optional.of(build)) ? storedEpoch.get().orElseThrow() : epoch;
+    return last.equals(Optional.of(build)) ? storedEpoch.get().orElseThrow() : nextStamp();
+  }
+
+  /** A secret can change and change back within one epoch, and no stamp may come round again. */
+  private long nextStamp() {
+    return Math.max(epoch, storedEpoch.get().orElse(-1L) + 1);
   }
 
   /** Takes a cell that must hold something once this instance has changed the object. */
@@ -56,7 +61,7 @@ public final class LastWriter {
     }
     if (storedBuild.get().map(last -> last != build).orElse(hasFeed)) {
       storedBuild.set(build);
-      storedEpoch.set(epoch);
+      storedEpoch.set(nextStamp());
     }
     for (Cell<Long> mark : marks) {
       if (mark.get().isEmpty()) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -151,6 +153,15 @@ class QuarantineTest {
 
     assertThat(deaths).isEqualTo(4);
     assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.QUARANTINED);
+  }
+
+  @Test
+  void soItIsInAShardThatWasRestoredFromALaterEpoch() {
+    byte[] ofFormerCluster = new Encoder().number(40).toBytes();
+    rig.log.append(new Changes().put(Layout.LASTING_EPOCH.bytes(), ofFormerCluster).toBytes());
+    rig.settle();
+
+    anEventThatKillsAtOnceIsQuarantinedAfterFourDeaths();
   }
 
   @Test

@@ -114,6 +114,7 @@ final class Newsroom implements Clock, Network {
     words = "";
     stored = nothingStored();
     storedBuild.clear();
+    storedEpoch.clear();
     lossEpoch++;
     takeOver();
   }
@@ -123,6 +124,12 @@ final class Newsroom implements Clock, Network {
     layout = newLayout;
     build = newBuild;
     takeOver();
+  }
+
+  /** The owner reloads its application with other settings, and stays the owner. */
+  void changeSecret(long newBuild) {
+    build = newBuild;
+    discardInstance();
   }
 
   /** Another relay asks for the view, and is never heard of again. */

@@ -309,6 +309,21 @@ class StaleCopiesTest {
   }
 
   @Test
+  void aRelayGetsWhatWasWrittenUnderASecretThatWasChangedBack() {
+    room.write("x");
+    room.upgrade(2, words -> words);
+    room.write("y");
+    room.changeSecret(Newsroom.FIRST_BUILD);
+    room.write("z");
+    watching();
+    room.changeSecret(2);
+    room.writeWithoutFeed("a");
+    room.changeSecret(Newsroom.FIRST_BUILD);
+
+    assertThat(firstMessage()).endsWith("'view':'xyza'}");
+  }
+
+  @Test
   void aTakeoverBetweenEqualJarsCostsNoView() {
     room.write(LARGE);
     Reader reader = watching();
