@@ -43,6 +43,7 @@ class WireVersionTest {
           "14184814",
           "a6f7f4ce",
           "cf563ee8",
+          "a3770f02",
           "a3770f02");
 
   private static final List<String> OTHER_FRAMES =
