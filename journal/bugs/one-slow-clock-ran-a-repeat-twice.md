@@ -1,6 +1,6 @@
 # One node's slow clock let a late repeat run twice
 
-**Fixed for a minority of wrong clocks, and for any that are set back while their nodes run.**
+**Fixed** for the clients' keys: [a shard keeps their dates](../forgotten-keys-dates.md). What follows came before that, and still guards a caller's own keys.
 
 **Found by** a review of [how nodes judge a key's age](../a-keys-age.md). Each went by its own clock, so a slow one admitted a repeat whose key had been forgotten. It also ended honest changes in `OutcomeUnknown`.
 
@@ -20,7 +20,7 @@
 It follows such a step only towards the median, so one fast clock spoils nothing. An independent test found that it did not when it had only one peer, so of two medians it now takes the one nearer its wall clock.
 That has a cost. If most clocks were fast and are put right, `Holdfast-Time` stays ahead until most nodes have restarted, which they may do in turn. Both clients follow it. A program that dates keys by its own clock gets 412 meanwhile, if the lead is over 50 minutes.
 
-**Still open.** A restart forgets the lead. So a repeat can run twice if most nodes restart with clocks over five minutes behind their earlier time, or in the few seconds after one does. A node with no key on record cannot tell a new key from a forgotten one but by some clock.
+**What that left.** A restart forgets the lead. So a repeat could run twice if most nodes restart with clocks over five minutes behind their earlier time, or in the few seconds after one does. And a key that one fast clock had dated never aged, since each later call gave it the present time.
 
-**Tests.** `KeyClockTest` and `ClockPollTest`, in which `aMajorityThatRestartsWithSlowClocksIsNoticedToo` is expected to fail.
+**Tests.** `KeyClockTest` and `ClockPollTest`. `KeyDatesTest` has what they left.
 On three real nodes, one of them 30 minutes slow, 965d927b admitted a key of 65 minutes there and refused a new one. With the fix all three did the opposite.

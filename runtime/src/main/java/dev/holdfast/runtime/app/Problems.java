@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -53,6 +54,21 @@ public final class Problems {
           "key_reused",
           "This Idempotency-Key was used with another method, path, body or caller.");
 
+  /** The shard has forgotten keys of this one's date. An earlier attempt may have run. */
+  public static final Response KEY_FORGOTTEN =
+      of(
+          412,
+          "key_expired",
+          "Keys with the date of this Idempotency-Key have been forgotten, so an earlier attempt"
+              + " may have run. Read the object to find out.");
+
+  /** The shard has no room for the date of another key from a fast clock. */
+  public static final Response KEY_AHEAD =
+      of(
+          412,
+          "clock_ahead",
+          "The date in this Idempotency-Key is over 5 minutes ahead. Date keys by Holdfast-Time.");
+
   /** A handler threw. The reason is for the node's log, and not for clients. */
   public static final Response HANDLER_FAILED =
       of(500, "internal_error", "The request failed, and changed nothing.");
@@ -65,6 +81,14 @@ public final class Problems {
   public static final Response NO_ROUTE = of(404, "not_found", "No route has this path.");
 
   private Problems() {}
+
+  /** Returns whether an owner refused the key itself, which settles nothing about the request. */
+  public static boolean isAboutTheKey(Response response) {
+    byte[] body = response.body();
+    return Arrays.equals(body, KEY_REUSED.body())
+        || Arrays.equals(body, KEY_FORGOTTEN.body())
+        || Arrays.equals(body, KEY_AHEAD.body());
+  }
 
   /** Returns 400 {@code bad_request}. */
   public static Response badRequest(String detail) {

@@ -7,4 +7,9 @@ public interface Clock {
 
   /** Returns milliseconds since 1970. It may jump either way. */
   long wallMillis();
+
+  /** Returns the time by which clients date their keys. It too may jump either way. */
+  default long clusterMillis() {
+    return wallMillis();
+  }
 }

@@ -43,6 +43,9 @@ public final class Layout {
   /** Object: nothing. A former owner may still send a call that it has withdrawn. From format 7. */
   public static final Key WITHDRAWALS = HEAD.tag(8);
 
+  /** The dates of all the dated request keys that the shard has ever had. From format 8. */
+  public static final Key KEY_DATES = HEAD.tag(12);
+
   /** What a load reads, in this order, as far as the object is small. */
   public static final Key STATE = space(8);
 

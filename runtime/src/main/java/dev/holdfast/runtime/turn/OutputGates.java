@@ -5,6 +5,8 @@ import dev.holdfast.replication.log.Changes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Logs the batches of one shard's objects, and opens their output gates (G1 to G3). The batches
@@ -17,6 +19,7 @@ final class OutputGates {
   private final Ownership ownership;
   private final Tenure tenure;
   private final Withdrawals withdrawals;
+  private final AtomicReference<byte @Nullable []> preface = new AtomicReference<>();
 
   // The next entry and round, and the batches that will share them.
   private final List<Staged> staged = new ArrayList<>();
@@ -39,6 +42,11 @@ final class OutputGates {
     this.withdrawals = withdrawals;
     this.tenure = tenure;
     this.ownership = ownership;
+  }
+
+  /** From any thread: sets the entry that goes before the next one of batches. */
+  void setPreface(byte[] entry) {
+    preface.set(entry);
   }
 
   /** Takes an activation's next batch. Call {@link #flush} after the last of a burst. */
@@ -116,6 +124,10 @@ final class OutputGates {
   }
 
   private long append() {
+    byte[] first = preface.getAndSet(null);
+    if (first != null) {
+      ownership.appendLingering(first);
+    }
     byte[] entry = Changes.join(sections);
     long position = entryAwaited ? ownership.append(entry) : ownership.appendLingering(entry);
     sections.clear();

@@ -22,7 +22,7 @@ public final class KeyClock {
     leadMillisMin = System.currentTimeMillis() + millis - steadyMillis() - SETBACK_MILLIS_MAX;
   }
 
-  static long at(long wallMillis) {
+  public static long at(long wallMillis) {
     return Math.max(wallMillis + correctionMillis, steadyMillis() + leadMillisMin);
   }
 

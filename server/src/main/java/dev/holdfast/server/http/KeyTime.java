@@ -2,25 +2,23 @@ package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.request.KeyDates;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a change from running again after its idempotency key has been forgotten. Every attempt
  * names the same time in {@code Holdfast-Key-Time}, and runs only while that is near the {@link
  * KeyClock}. So any two attempts that run are at most 55 minutes apart, however wrong the client's
- * clock is. The rest of a key's hour allows for the nodes' clocks to differ.
+ * clock is. The rest of a key's hour allows for the nodes' clocks to differ. A key with a date in
+ * its text is safe even if they differ by more ({@link KeyDates}).
  */
 final class KeyTime {
   private static final AsciiString HEADER = AsciiString.cached("holdfast-key-time");
   private static final AsciiString KEY = AsciiString.cached("idempotency-key");
-  private static final String DATED_PREFIX = "hf-";
-  private static final Pattern DATED_KEY =
-      Pattern.compile(DATED_PREFIX + "([0-9]{1,15})-[0-9a-f]{32}");
   private static final long BEHIND_MILLIS_MAX = TimeUnit.MINUTES.toMillis(50);
   private static final long AHEAD_MILLIS_MAX = TimeUnit.MINUTES.toMillis(5);
 
@@ -45,16 +43,16 @@ final class KeyTime {
 
   /** Returns null if the request may run, as one that names no time always may. */
   static @Nullable Response refusalOf(HttpHeaders headers) {
-    String text = timeIn(headers);
-    if (text == null) {
-      return null;
-    }
-    long millis;
+    OptionalLong time;
     try {
-      millis = Long.parseLong(text);
+      time = timeIn(headers);
     } catch (NumberFormatException _) {
       return MALFORMED;
     }
+    if (time.isEmpty()) {
+      return null;
+    }
+    long millis = time.getAsLong();
     long now = KeyClock.at(System.currentTimeMillis());
     if (millis < now - BEHIND_MILLIS_MAX) {
       return EXPIRED;
@@ -63,13 +61,12 @@ final class KeyTime {
   }
 
   /** The keys that clients make have their time in them too, where no proxy can strip it. */
-  private static @Nullable String timeIn(HttpHeaders headers) {
+  private static OptionalLong timeIn(HttpHeaders headers) {
     String time = headers.get(HEADER);
-    String key = time == null ? headers.get(KEY) : null;
-    if (key == null || !key.startsWith(DATED_PREFIX)) {
-      return time;
+    if (time != null) {
+      return OptionalLong.of(Long.parseLong(time));
     }
-    Matcher dated = DATED_KEY.matcher(key);
-    return dated.matches() ? dated.group(1) : null;
+    String key = headers.get(KEY);
+    return key == null ? OptionalLong.empty() : KeyDates.dateOf(key);
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.runtime.port.Clock;
+import dev.holdfast.server.http.KeyClock;
 
 /** The machine's clocks. */
 final class SystemClock implements Clock {
@@ -14,5 +15,10 @@ final class SystemClock implements Clock {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public long clusterMillis() {
+    return KeyClock.at(wallMillis());
   }
 }

@@ -10,7 +10,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,18 +127,6 @@ class ClockPollTest {
     poll(2);
 
     assertThat(up).allMatch(Host::isRight);
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void aMajorityThatRestartsWithSlowClocksIsNoticedToo() {
-    poll(2);
-    a.startWith(-HOUR);
-    b.startWith(-HOUR);
-    poll(3);
-
-    assertThat(up).as("the known bug is gone").noneMatch(Host::isRight);
-    Assumptions.abort("known bug: journal/bugs/one-slow-clock-ran-a-repeat-twice.md");
   }
 
   private void poll(int times) {

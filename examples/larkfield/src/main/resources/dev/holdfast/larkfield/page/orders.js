@@ -28,7 +28,8 @@ export class Orders {
 
   buy(seat) {
     if (this.openBySeat.has(seat)) return;
-    const order = { seat, key: newKey(), sentAt: this.#holdfast.now(), state: "holding", version: 0 };
+    const sentAt = this.#holdfast.now();
+    const order = { seat, key: `hf-${sentAt}-${newKey()}`, sentAt, state: "holding", version: 0 };
     this.all = [order, ...this.all.filter((old) => OPEN.has(old.state))];
     this.#changed();
     this.#hold(order);
