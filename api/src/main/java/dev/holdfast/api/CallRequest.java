@@ -97,7 +97,9 @@ public record CallRequest(
    * Returns this request with a time, from the turn that starts it, after which no attempt begins.
    * One that is under way may still bring the answer. Otherwise the call has {@linkplain
    * CallResult.Expired expired}, which its handler learns when the next attempt would have begun.
-   * An answer of over 32 KiB that cannot be handled at once is parked if under a second is left.
+   * After a change of owner, it learns that only once the destination's time-out and a second have
+   * passed as well, since the former owner may still get the answer. An answer of over 32 KiB that
+   * cannot be handled at once is parked if under a second is left.
    */
   public CallRequest withDeadline(Duration deadline) {
     return new CallRequest(method, target, headers, body, deadline);

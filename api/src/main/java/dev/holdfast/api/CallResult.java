@@ -27,9 +27,13 @@ public sealed interface CallResult {
   }
 
   /**
-   * The call's {@linkplain CallRequest#withDeadline deadline} passed without an answer.
+   * The call's {@linkplain CallRequest#withDeadline deadline} passed with no answer to handle.
    *
+   * @param mayHaveBeenAnswered false only if it is certain that no attempt got an answer within its
+   *     time-out. It is true if one may have been lost, as with a former owner or a broken
+   *     connection, or came and could not be used.
    * @param lastFailure for people, such as {@code status 503}. It is empty if none is known.
    */
-  record Expired(boolean mayHaveTakenEffect, String lastFailure) implements CallResult {}
+  record Expired(boolean mayHaveTakenEffect, boolean mayHaveBeenAnswered, String lastFailure)
+      implements CallResult {}
 }

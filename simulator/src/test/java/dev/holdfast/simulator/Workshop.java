@@ -241,6 +241,9 @@ final class Workshop {
     expect(
         result instanceof CallResult.Answered || order.deadlineMillis != Long.MAX_VALUE,
         () -> "had " + order + " expire");
+    if (result instanceof CallResult.Expired it && !it.mayHaveBeenAnswered()) {
+      model.unanswered.add(order.serial);
+    }
     if (!result.mayHaveTakenEffect()) {
       model.denied.add(order.serial);
     }

@@ -22,6 +22,9 @@ final class WorkshopModel {
   /** The calls that the object was told had no effect. */
   final Set<Long> denied = new TreeSet<>();
 
+  /** The orders of which it was told that no answer came. */
+  final Set<Long> unanswered = new TreeSet<>();
+
   final Set<Long> cancelled = new TreeSet<>();
 
   WorkshopModel copy() {
@@ -33,6 +36,7 @@ final class WorkshopModel {
     copy.deferred.putAll(deferred);
     copy.lastHeardFrom.putAll(lastHeardFrom);
     copy.denied.addAll(denied);
+    copy.unanswered.addAll(unanswered);
     copy.cancelled.addAll(cancelled);
     return copy;
   }

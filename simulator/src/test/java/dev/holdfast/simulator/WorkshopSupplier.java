@@ -11,6 +11,7 @@ import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Failure;
+import dev.holdfast.runtime.port.CallTransport.Filed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.simulator.Workshop.Order;
 import dev.holdfast.simulator.core.Dice;
@@ -35,6 +36,7 @@ final class WorkshopSupplier implements Outside {
   private final boolean putsOff;
   private final Set<Long> actedOn = new HashSet<>();
   private final Set<Long> denied = new HashSet<>();
+  private final Set<Long> answered = new HashSet<>();
   private final Map<Long, Long> cancelledAt = new HashMap<>();
   private final Set<Long> putOff = new HashSet<>();
 
@@ -50,6 +52,11 @@ final class WorkshopSupplier implements Outside {
     model.cancelled.forEach(serial -> cancelledAt.putIfAbsent(serial, scheduler.now()));
     denied.addAll(model.denied);
     model.denied.forEach(this::checkDenial);
+    for (long serial : model.unanswered) {
+      TURNS_MATCH_THE_MODEL.check(
+          !answered.contains(serial),
+          () -> "order " + serial + " was answered, and its object was told that it was not");
+    }
   }
 
   /** A restore undoes what came after its backup, but not what this service has done since. */
@@ -93,10 +100,21 @@ final class WorkshopSupplier implements Outside {
     actedOn.add(serial);
     checkDenial(serial);
     byte[] body = new byte[(int) dice.scaled(1, 5000)];
-    if (!attempt.room().tryHold(body.length) || dice.chance(0.15)) {
+    if (dice.chance(0.15)) {
       return new Failed(dice.chance(0.5) ? Failure.BROKEN : Failure.SILENT, "no answer");
     }
-    return new Answered(dice.chance(0.15) ? 502 : 200, body);
+    if (dice.chance(0.15)) {
+      return new Answered(502, body);
+    }
+    answered.add(serial);
+    // Memory is seldom short here, so the largest answers go to a file in any case.
+    boolean fits = attempt.room().tryHold(body.length);
+    return attempt
+        .room()
+        .newFile()
+        .filter(file -> (!fits || body.length > 2000) && file.tryAppend(body))
+        .<Outcome>map(file -> new Filed(200, file, Headers.NONE))
+        .orElseGet(() -> fits ? new Answered(200, body) : new Failed(Failure.BROKEN, "no room"));
   }
 
   private void checkDenial(long serial) {

@@ -1,10 +1,13 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.runtime.port.AnswerFile;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of a node's answers, from their first bytes until their turns pass the gate.
@@ -31,7 +34,12 @@ final class AnswerBudget {
 
   /** Returns the room of one answer, which holds nothing yet. */
   Share shareFor(ObjectAddress caller) {
-    return new Share(caller);
+    return shareFor(caller, null);
+  }
+
+  /** The same for an answer that may overflow into one of a transport's files. */
+  Share shareFor(ObjectAddress caller, @Nullable CallTransport files) {
+    return new Share(caller, files);
   }
 
   synchronized void checkAtRest() {
@@ -52,13 +60,20 @@ final class AnswerBudget {
   /** During its attempt only the transport uses it, and before and after one thread at a time. */
   final class Share implements CallTransport.Room {
     private final ObjectAddress caller;
+    private final @Nullable CallTransport files;
     private int heldBytes;
     private int refusedBytes;
     private volatile boolean isAnswering;
     private volatile Runnable cutOff = () -> {};
 
-    private Share(ObjectAddress caller) {
+    private Share(ObjectAddress caller, @Nullable CallTransport files) {
       this.caller = caller;
+      this.files = files;
+    }
+
+    @Override
+    public Optional<AnswerFile> newFile() {
+      return files == null ? Optional.empty() : files.newAnswerFile();
     }
 
     @Override

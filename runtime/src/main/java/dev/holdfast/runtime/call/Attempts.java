@@ -50,6 +50,7 @@ final class Attempts {
   private final Permits permits;
   private final WireRate wireRate;
   private final Set<UnderWay> underWay = new LinkedHashSet<>();
+  private final List<FiledAnswer> filed = new ArrayList<>();
   private final List<Question> questions = new ArrayList<>();
   private final List<Caller> withNews = new ArrayList<>();
   private final AtomicInteger started = new AtomicInteger();
@@ -101,7 +102,8 @@ final class Attempts {
     UnderWay(Slots.Slot slot) {
       this.slot = slot;
       call = slot.call();
-      room = answers.shareFor(call.caller().address());
+      boolean hasDeadline = call.stored().deadlineMillis() != CallOptions.NO_DEADLINE;
+      room = answers.shareFor(call.caller().address(), hasDeadline ? transport : null);
     }
 
     /** For any thread: decides whether its request leaves now. */
@@ -120,7 +122,6 @@ final class Attempts {
     private boolean isWanted() {
       long nowMillis = clock.wallMillis();
       return call.isAwaited()
-          && nowMillis >= call.notBeforeMillis()
           && nowMillis < call.stored().deadlineMillis()
           && call.caller().isConfirmed();
     }
@@ -197,6 +198,7 @@ final class Attempts {
   }
 
   void tick() {
+    filed.removeIf(this::tryDeliver);
     lagAtTickNanos = transport.unreadNanos(destination);
     slots.review(
         (caller, calls) -> tell(caller, (Chore) _ -> caller.runner().putBack(calls)),
@@ -235,8 +237,8 @@ final class Attempts {
     }
     withNews.forEach(Caller::post);
     withNews.clear();
-    inFlight = underWay.size();
-    isBusy = !underWay.isEmpty() || slots.hasWaiting();
+    inFlight = underWay.size() + filed.size();
+    isBusy = !underWay.isEmpty() || !filed.isEmpty() || slots.hasWaiting();
   }
 
   private void startAll() {
@@ -277,10 +279,9 @@ final class Attempts {
       return;
     }
     int expectedBytes = trouble.expectedBytes();
-    boolean isPutOff = ranAtMillis < attempt.call.notBeforeMillis();
-    if (isPutOff || !attempt.room.tryHold(expectedBytes)) {
+    if (!attempt.room.tryHold(expectedBytes)) {
       slots.giveBack(attempt.slot);
-      retryLater(attempt.call, isPutOff ? Postponement.REASON : NO_ROOM, expectedBytes);
+      retryLater(attempt.call, NO_ROOM, expectedBytes);
       return;
     }
     underWay.add(attempt);
@@ -316,11 +317,16 @@ final class Attempts {
           onRefusal(attempt, status, headers);
       case CallTransport.Oversized(int status) when !isAnswer(status) ->
           onRefusal(attempt, status, Headers.NONE);
-      case CallTransport.Answered it ->
-          onAnswer(
-              attempt,
-              attempt.call.stored().head() == null ? it.body() : CallResults.encode(it),
-              null);
+      case CallTransport.Answered it -> {
+        byte[] body = attempt.call.stored().head() == null ? it.body() : CallResults.encode(it);
+        if (!onAnswer(attempt, body, null)) {
+          fileOrDrop(attempt, it);
+        }
+      }
+      case CallTransport.Filed it -> {
+        onServed(attempt);
+        onFiled(attempt, it);
+      }
       case CallTransport.Oversized _ ->
           onAnswer(attempt, UnusableBody.STAND_IN, UnusableBody.OVERSIZED);
       case CallTransport.Unproven _ ->
@@ -368,7 +374,7 @@ final class Attempts {
     onFailure(attempt, "status " + status, CallResults.mayHaveActed(status), notBeforeMillis);
   }
 
-  private void onAnswer(UnderWay attempt, byte[] body, @Nullable UnusableBody unusable) {
+  private void onServed(UnderWay attempt) {
     if (attempt.slot.kind().isDown()) {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
@@ -376,15 +382,47 @@ final class Attempts {
     if (slots.isCongested(attempt.slot)) {
       attempt.call.caller().onCongestion(ranAtNanos);
     }
+  }
 
-    if (attempt.room.tryResize(body.length)) {
+  /** Returns false if the answer has no room. A stand-in needs none. */
+  private boolean onAnswer(UnderWay attempt, byte[] body, @Nullable UnusableBody unusable) {
+    onServed(attempt);
+    boolean fits = attempt.room.tryResize(body.length);
+    if (fits) {
       attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
       tell(
           attempt.call.caller(),
           Answer.to(attempt.call, body, attempt.room, courier).because(unusable));
-    } else {
-      onDropped(attempt);
     }
+    return fits;
+  }
+
+  private void fileOrDrop(UnderWay attempt, CallTransport.Answered answer) {
+    attempt
+        .room
+        .newFile()
+        .filter(file -> file.tryAppend(answer.body()))
+        .map(file -> new CallTransport.Filed(answer.status(), file, answer.headers()))
+        .ifPresentOrElse(it -> onFiled(attempt, it), () -> onDropped(attempt));
+  }
+
+  /** The doubt keeps timers from passing the answer while it waits. */
+  private void onFiled(UnderWay attempt, CallTransport.Filed answer) {
+    attempt.room.release();
+    attempt.doubt(Doubt.UNHANDLED);
+    attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
+    filed.add(new FiledAnswer(attempt.call, attempt.room, answer));
+  }
+
+  private boolean tryDeliver(FiledAnswer it) {
+    boolean fits = it.tryReserve();
+    if (fits) {
+      it.load()
+          .ifPresentOrElse(
+              body -> tell(it.call().caller(), Answer.to(it.call(), body, it.room(), courier)),
+              () -> retryLater(it.call(), "the answer's file could not be read", 0));
+    }
+    return fits;
   }
 
   /** It is no sign that the service is down, which would slow every object's calls to it. */

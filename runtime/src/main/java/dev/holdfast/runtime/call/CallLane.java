@@ -39,6 +39,9 @@ final class CallLane implements Runner {
   /** A service that has been silent for longer may be down, which must not shut the object. */
   private static final long SILENCE_MILLIS_MAX = 1_000;
 
+  /** What a former owner is given to bring an answer that came at the end of its time-out. */
+  private static final long PASSING_ON_MILLIS = 1_000;
+
   private final ObjectQueues queues;
   private final Turn turn;
   private final Lane lane;
@@ -263,6 +266,10 @@ final class CallLane implements Runner {
     return doubts.contain(call) || Trouble.of(call.entry()).mayHaveRun();
   }
 
+  boolean isInDoubt(PendingCall call) {
+    return doubts.contain(call);
+  }
+
   void end(PendingCall call) {
     Schedule.Entry entry = call.entry();
     if (entry != null) {
@@ -290,8 +297,7 @@ final class CallLane implements Runner {
 
   /**
    * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits the present
-   * one, so the call must be in doubt, as one that has changed hands is. A call with a deadline
-   * would expire beside that attempt, so its wait is stored only once the attempt has ended.
+   * one, so the call must be in doubt, as one that has changed hands is.
    */
   void putOff(ItemNumber number, long series, long notBeforeMillis) {
     PendingCall call = rows.findUnanswered(number);
@@ -300,20 +306,36 @@ final class CallLane implements Runner {
     }
     long nowMillis = turn.wallMillis();
     Trouble before = Trouble.of(call.entry());
-    if (notBeforeMillis
-        > Math.max(nowMillis, Math.max(before.notBeforeMillis(), call.notBeforeMillis()))) {
+    if (notBeforeMillis > Math.max(nowMillis, before.notBeforeMillis())) {
       Trouble trouble =
           before
               .after(Postponement.REASON, before.expectedBytes())
               .afterAttempt(true, notBeforeMillis)
               .asOf(nowMillis);
-      if (awaits(call) && call.stored().deadlineMillis() != CallOptions.NO_DEADLINE) {
-        call.putOff(trouble.notBeforeMillis());
-      } else {
-        backOff(call, trouble);
-        turn.emit(call::withdraw);
-      }
+      supersede(call, trouble);
     }
+  }
+
+  /** Stores what came of an earlier attempt, and withdraws any present one that has not left. */
+  void supersede(PendingCall call, Trouble trouble) {
+    doubts.add(call, Doubt.UNHANDLED);
+    backOff(call, trouble);
+    turn.emit(call::withdraw);
+  }
+
+  /**
+   * Puts an expiry off, and returns true, while an attempt that this lane does not await may still
+   * bring the answer. Only an inherited call has such attempts, and none began after its deadline.
+   */
+  boolean waitsOutOtherAttempts(PendingCall call) {
+    long timeOutMillis = dispatcher().destination().timeout().toMillis();
+    long leftMillis =
+        call.stored().deadlineMillis() + timeOutMillis + PASSING_ON_MILLIS - turn.wallMillis();
+    boolean waits = leftMillis > 0 && doubts.isInherited(call.number());
+    if (waits) {
+      rows.rest(call, leftMillis);
+    }
+    return waits;
   }
 
   /**
@@ -382,9 +404,7 @@ final class CallLane implements Runner {
         && !outbox.hasRoomForNew();
   }
 
-  private void backOff(PendingCall attempt, Trouble latest) {
-    Trouble trouble =
-        latest.afterAttempt(false, Math.max(latest.notBeforeMillis(), attempt.notBeforeMillis()));
+  private void backOff(PendingCall attempt, Trouble trouble) {
     rows.backOff(attempt, trouble);
     urgent.onFailed(
         attempt.number(), outbox.backoff(), Math.max(turn.wallMillis(), trouble.notBeforeMillis()));

@@ -42,6 +42,11 @@ final class CallResults {
     return status / 100 != 4;
   }
 
+  /** A typed answer may be empty too, but its call has no deadline. */
+  static boolean isExpiry(StoredCall call, byte[] answer) {
+    return call.deadlineMillis() != CallOptions.NO_DEADLINE && Arrays.equals(answer, EXPIRED);
+  }
+
   static byte[] encode(CallTransport.Answered response) {
     Encoder out = new Encoder(512 + response.body().length).number(response.status());
     return HeaderCodec.write(response.headers(), out).bytes(response.body()).toBytes();
@@ -54,10 +59,11 @@ final class CallResults {
         : encode(new CallTransport.Answered(200, body));
   }
 
-  static CallResult decode(byte[] answer, boolean mayHaveRunBefore, String lastFailure)
+  static CallResult decode(
+      byte[] answer, boolean mayHaveRunBefore, boolean isInDoubt, String lastFailure)
       throws UnreadableAnswerException {
     if (Arrays.equals(answer, EXPIRED)) {
-      return new CallResult.Expired(mayHaveRunBefore, lastFailure);
+      return new CallResult.Expired(mayHaveRunBefore, isInDoubt, lastFailure);
     } else if (Arrays.equals(answer, UnusableBody.STAND_IN)) {
       throw new UnreadableAnswerException(new IllegalArgumentException("It has no usable body."));
     }

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.call;
 
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.queue.Backoff;
 import dev.holdfast.runtime.queue.Index;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Lane;
@@ -104,6 +105,13 @@ final class CallRows {
   /** Has a call sent again at once, with a clean record. */
   void restart(PendingCall call) {
     setAside(call, entryFor(call, outbox.backoff().dueBy(turn.wallMillis()), 0, Trouble.NONE));
+  }
+
+  /** Has a call leave memory for a time, with no further failure on its record. */
+  void rest(PendingCall call, long millis) {
+    long dueMillis =
+        outbox.backoff().beginWait(turn.wallMillis()) + Math.min(millis, Backoff.WAIT_MILLIS_MAX);
+    setAside(call, entryFor(call, dueMillis, failuresOf(call), Trouble.of(call.entry())));
   }
 
   void park(PendingCall call, byte[] answer) {

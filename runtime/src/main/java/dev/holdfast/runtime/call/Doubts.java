@@ -60,7 +60,7 @@ final class Doubts {
     return cause == null ? null : new Decoder(cause).choice(Doubt.values());
   }
 
-  private boolean isInherited(ItemNumber number) {
+  boolean isInherited(ItemNumber number) {
     return !number.isAfter(inheritedThrough);
   }
 

@@ -65,6 +65,7 @@ public final class HttpCallKind<M> implements AnswerHandler {
         CallResults.decode(
             call.stored().head() == null ? CallResults.ofPlainCall(answer) : answer,
             lane.mayHaveRunBefore(call),
+            lane.isInDoubt(call),
             Trouble.of(call.entry()).lastFailure());
     return () -> handler.accept(memo, result);
   }

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.port;
 
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Headers;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -62,6 +63,11 @@ public interface CallTransport {
     return 0;
   }
 
+  /** Returns an empty file, if this node has any. Any thread may ask. */
+  default Optional<AnswerFile> newAnswerFile() {
+    return Optional.empty();
+  }
+
   /** The method and headers that a call's author chose. */
   record Head(String method, Headers headers) {}
 
@@ -102,9 +108,15 @@ public interface CallTransport {
   interface Room {
     /**
      * Asks to hold this much in all. If it is refused, the attempt must let go of what it has, and
-     * fail. Any one thread may ask, but only until the attempt has ended.
+     * fail unless it gets a {@linkplain #newFile file}. Any one thread may ask, but only until the
+     * attempt has ended.
      */
     boolean tryHold(int bytes);
+
+    /** Returns an empty file, if the answer might not be asked for again and so must be kept. */
+    default Optional<AnswerFile> newFile() {
+      return Optional.empty();
+    }
 
     /**
      * Says whether a response has begun that may be an answer. It may never end, and a timer must
@@ -130,6 +142,11 @@ public interface CallTransport {
       this(status, body, Headers.NONE);
     }
   }
+
+  /**
+   * The service sent a whole answer, whose body had no room in memory. The runtime owns the file.
+   */
+  record Filed(int status, AnswerFile body, Headers headers) implements Outcome {}
 
   /** The body grew beyond {@link #ANSWER_BYTES_MAX}, and was thrown away. */
   record Oversized(int status) implements Outcome {}

@@ -8,15 +8,17 @@ import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Headers;
 import dev.holdfast.api.HttpCaller;
 import dev.holdfast.runtime.port.CallTransport.Answered;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A call expires only if it has had no answer, and can have none. */
@@ -105,22 +107,32 @@ class DeadlinesTest {
     assertThat(rig.calls).hasSize(1);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void anAnswerThatFindsNoRoomIsNotTakenForAnExpiry() {
-    for (int i = 0; i < 4; i++) {
-      charge();
-    }
-    rig.passMillis(2000);
-
-    rig.calls.forEach(it -> it.done().accept(new Answered(200, new byte[900_000])));
+    answerFourLateAndAtLength();
     rig.passMillis(5000);
 
-    assertThat(results.contains("expired")).as("the known bug is gone").isTrue();
-    Assumptions.abort("known bug: journal/bugs/an-answered-call-expired.md");
+    assertThat(results).extracting(String::length).hasSize(4).containsOnly(900_000);
   }
 
-  /** Expected to fail, likewise. */
+  @Test
+  void oneThatWaitsInAFileReachesTheNextOwner() {
+    answerFourLateAndAtLength();
+    rig.takeOver(rig.b);
+    rig.passMillis(5000);
+
+    assertThat(results).extracting(String::length).hasSize(4).containsOnly(900_000);
+  }
+
+  @Test
+  void oneWithNoRoomOnDiskEitherIsNotDenied() {
+    rig.hasAnswerFiles = false;
+    answerFourLateAndAtLength();
+    rig.passMillis(5000);
+
+    assertThat(results).hasSize(4).filteredOn(it -> it.length() < 900_000).containsOnly("unknown");
+  }
+
   @Test
   void anAnswerToAFormerOwnerIsAwaited() {
     charge();
@@ -130,8 +142,69 @@ class DeadlinesTest {
 
     answer("approved");
 
-    assertThat(results).as("the known bug is gone").containsExactly("expired");
-    Assumptions.abort("known bug: journal/bugs/an-answered-call-expired.md");
+    assertThat(results).containsExactly("approved");
+  }
+
+  @Test
+  void itIsKeptIfItsHandlerThrows() {
+    throwsLeft = 1;
+    charge();
+    rig.passMillis(1100);
+    rig.takeOver(rig.b);
+
+    answer("approved");
+    rig.passMillis(5000);
+
+    assertThat(results).containsExactly("approved");
+  }
+
+  @Test
+  void afterAFormerOwnersTimeOutNobodyCanKnow() {
+    charge();
+    rig.passMillis(1100);
+    rig.takeOver(rig.b);
+
+    rig.passMillis(Rig.SERVICE.timeout().toMillis());
+    assertThat(results).isEmpty();
+    rig.passMillis(1000);
+    assertThat(results).containsExactly("unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNSENT,expired", "SILENT,expired", "BROKEN,unknown"})
+  void anExpirySaysWhetherAnAnswerMayHaveBeenLost(Failure failure, String result) {
+    charge();
+    rig.passMillis(2000);
+
+    rig.calls.removeFirst().done().accept(new Failed(failure, "it failed"));
+    rig.passMillis(1000);
+
+    assertThat(results).containsExactly(result);
+  }
+
+  @Test
+  void aWaitThatWasPassedOnOutlastsAFurtherTakeover() {
+    CallRequest request = CallRequest.post("/").withDeadline(Duration.ofMinutes(1));
+    rig.turn("x", _ -> charges.start(request, "memo"));
+    rig.takeOver(rig.b);
+    rig.passMillis(100);
+    refuseFor30Seconds();
+    rig.calls.clear();
+
+    rig.takeOver(rig.a);
+
+    rig.passMillis(29_000);
+    assertThat(rig.calls).isEmpty();
+    rig.passMillis(2000);
+    assertThat(rig.calls).hasSize(1);
+  }
+
+  private void answerFourLateAndAtLength() {
+    for (int i = 0; i < 4; i++) {
+      charge();
+    }
+    rig.passMillis(2000);
+    rig.calls.forEach(it -> it.done().accept(new Answered(200, new byte[900_000])));
   }
 
   private void charge() {
@@ -157,7 +230,7 @@ class DeadlinesTest {
         throw new IllegalStateException("a bug in handling a success");
       }
       case CallResult.Answered it -> results.add(new String(it.bytes(), UTF_8));
-      case CallResult.Expired _ -> results.add("expired");
+      case CallResult.Expired it -> results.add(it.mayHaveBeenAnswered() ? "unknown" : "expired");
     }
   }
 }

@@ -78,7 +78,7 @@ class UnprovenAnswersTest {
     rig.passMillis(LONG.plusSeconds(1).toMillis());
 
     assertThat(handled)
-        .containsExactly(new CallResult.Expired(true, UnusableBody.UNPROVEN.words()));
+        .containsExactly(new CallResult.Expired(true, true, UnusableBody.UNPROVEN.words()));
   }
 
   @Test

@@ -40,7 +40,7 @@ class WithdrawnAttemptsTest {
 
     withdraw();
 
-    assertThat(results).containsExactly(new CallResult.Expired(false, "no connection"));
+    assertThat(results).containsExactly(new CallResult.Expired(false, false, "no connection"));
     assertThat(rig.calls).isEmpty();
   }
 

@@ -23,6 +23,7 @@ import dev.holdfast.runtime.app.Loads;
 import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.forward.Detours;
 import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.port.AnswerFile;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
@@ -118,6 +119,8 @@ public final class Rig implements Clock {
 
   /** How long the transport says that an answer may be on its way. */
   public Duration transit = Duration.ZERO;
+
+  public boolean hasAnswerFiles = true;
 
   /** While it is set, the calls' thread stands still, and its tasks wait here. */
   private @Nullable List<Runnable> stalledCallTasks;
@@ -606,6 +609,11 @@ public final class Rig implements Clock {
     @Override
     public Executor thread() {
       return task -> (stalledCallTasks == null ? tasks : stalledCallTasks).add(task);
+    }
+
+    @Override
+    public Optional<AnswerFile> newAnswerFile() {
+      return hasAnswerFiles ? Optional.of(new FakeAnswerFile()) : Optional.empty();
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Failure;
+import dev.holdfast.runtime.port.CallTransport.Filed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import dev.holdfast.runtime.port.CallTransport.Unproven;
@@ -32,6 +33,7 @@ final class Call {
   private final Supplier<CredentialFiles.Reading> credentials;
   private final Consumer<Outcome> done;
   private final Consumer<Call> onEnd;
+  private final Spill spill;
   private final ResponseBody body;
   private Headers secrets = Headers.NONE;
   private @Nullable Runnable abort;
@@ -56,7 +58,8 @@ final class Call {
     this.credentials = credentials;
     this.done = done;
     this.onEnd = onEnd;
-    body = new ResponseBody(attempt.room());
+    spill = new Spill(attempt.room());
+    body = new ResponseBody(spill);
   }
 
   Attempt attempt() {
@@ -180,7 +183,7 @@ final class Call {
     missingBytes -= part.readableBytes();
     // Once the call has ended, the room is the loop's again.
     if (outcome == null) {
-      require(hasRefusal() ? body.addToRefusal(part) : body.add(part));
+      require(hasRefusal() ? body.addToRefusal(part) : spill.add(body, part));
     }
   }
 
@@ -250,7 +253,7 @@ final class Call {
   }
 
   boolean wasAnswered() {
-    return outcome instanceof Answered;
+    return outcome instanceof Answered || outcome instanceof Filed;
   }
 
   /** Runs on the loop, once the call has ended. */
@@ -274,11 +277,16 @@ final class Call {
       fail("the response ended short of its length");
       return;
     }
+    require(spill.restore(body));
     if (coding != null && outcome == null && !hasRefusal()) {
       require(body.decode(coding.toString()));
     }
     boolean isUsable = proven || hasRefusal() || bodyProvesItsEnd();
-    end(isUsable ? new Answered(status, body.toBytes(), headers) : new Unproven(status));
+    endWhole(isUsable ? new Answered(status, body.toBytes(), headers) : new Unproven(status));
+  }
+
+  private void endWhole(Outcome how) {
+    spill.keep(how).ifPresentOrElse(this::end, () -> require(ResponseBody.Fit.NO_ROOM));
   }
 
   /** Other types, such as lines of JSON, may go on after a whole value. */
@@ -323,6 +331,7 @@ final class Call {
     }
     outcome = how;
     body.clear();
+    spill.discard();
     onEnd.accept(this);
     return true;
   }

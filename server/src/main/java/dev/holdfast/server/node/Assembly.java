@@ -19,6 +19,7 @@ import dev.holdfast.replication.recovery.StartNote;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Blueprint;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.server.call.AnswerFiles;
 import dev.holdfast.server.call.HttpCalls;
 import dev.holdfast.server.disk.DataFolder;
 import dev.holdfast.server.disk.DiskFailure;
@@ -314,6 +315,7 @@ final class Assembly {
         keep(
             new HttpCalls(sockets)
                 .preparedFor(blueprint.destinations())
+                .withFiles(new AnswerFiles(config.data().resolve("answers")))
                 .withUrls(blueprint::newestUrlOf)),
         metrics,
         new FeedTimeLimit(blueprint::newest),

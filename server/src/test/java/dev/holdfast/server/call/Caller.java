@@ -8,6 +8,7 @@ import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Filed;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.CallTransport.Oversized;
 import dev.holdfast.runtime.port.CallTransport.Unproven;
@@ -59,7 +60,7 @@ final class Caller implements AutoCloseable {
   static String kindOf(Outcome outcome) {
     return switch (outcome) {
       case Answered answer -> Integer.toString(answer.status());
-      case Oversized _, Unproven _ -> tell(outcome);
+      case Filed _, Oversized _, Unproven _ -> tell(outcome);
       case Failed failed -> failed.kind().name();
     };
   }
@@ -110,6 +111,7 @@ final class Caller implements AutoCloseable {
   private static String tell(Outcome outcome) {
     return switch (outcome) {
       case Answered(int status, byte[] body, _) -> status + " " + new String(body, UTF_8);
+      case Filed it -> "filed " + new String(it.body().take().orElseThrow(), UTF_8);
       case Oversized(int status) -> "oversized " + status;
       case Unproven(int status) -> "unproven " + status;
       case Failed(_, String reason) -> "failed: " + reason;

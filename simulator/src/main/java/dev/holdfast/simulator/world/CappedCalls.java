@@ -1,10 +1,12 @@
 package dev.holdfast.simulator.world;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.AnswerFile;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Time;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -37,6 +39,11 @@ final class CappedCalls implements CallTransport {
   @Override
   public Executor thread() {
     return wire.thread();
+  }
+
+  @Override
+  public Optional<AnswerFile> newAnswerFile() {
+    return wire.newAnswerFile();
   }
 
   @Override

@@ -1,10 +1,12 @@
 package dev.holdfast.simulator.world;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.AnswerFile;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Time;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -49,6 +51,11 @@ final class FakeCalls implements CallTransport {
   @Override
   public Executor thread() {
     return toLoop;
+  }
+
+  @Override
+  public Optional<AnswerFile> newAnswerFile() {
+    return Optional.of(new FakeAnswerFile());
   }
 
   @Override
