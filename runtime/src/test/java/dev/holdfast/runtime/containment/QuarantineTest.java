@@ -160,8 +160,12 @@ class QuarantineTest {
     byte[] ofFormerCluster = new Encoder().number(40).toBytes();
     rig.log.append(new Changes().put(Layout.LASTING_EPOCH.bytes(), ofFormerCluster).toBytes());
     rig.settle();
+    millisToKill = 0;
+    rig.turn("x", x -> x.timers.set("lethal", Duration.ZERO));
+    rig.passMillis(5000);
 
-    anEventThatKillsAtOnceIsQuarantinedAfterFourDeaths();
+    assertThat(deaths).isEqualTo(4);
+    assertThat(stopped()).extracting(StoppedObject::cause).containsExactly(Cause.QUARANTINED);
   }
 
   @Test
