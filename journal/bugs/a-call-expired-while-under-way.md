@@ -10,4 +10,6 @@
 
 **Cost.** A further takeover before then forgets the wait. An independent test of the fix showed that, so a call with no deadline stores it at once again (`RetryAfterTest.aWaitThatWasPassedOnOutlastsAFurtherTakeover`).
 
+**Since replaced.** Every call stores the wait at once, and [its expiry waits instead](../answers-that-are-never-denied.md).
+
 **Test.** `DeadlinesTest.anAttemptUnderWayOutlastsAWaitThatAFormerOwnerPassesOn` fails without the fix. The case on real nodes passes.

@@ -13,6 +13,10 @@
 Take two runs in which the owner dies as a response reaches its socket. In one that is an approval, and in the other a refusal that asks for an hour. Every surviving disk is the same in both, so the successor acts alike.
 To be right in the second it must send nothing for an hour, and in the first the approved hold then stays `held` for that hour. So a fix would stop every call under way for an hour at each death. One early repeat only gets the refusal again, which is then kept.
 
+**Verdict.** A stress check of f19c17e4 saw one early repeat in each of two runs, and found that a cut-off owner is enough. It is no wrong answer: only a saved `Retry-After` can be promised. So this is a limit in [the fault model](../../docs/fault-model.md#its-limits).
+
+**A third owner.** That was a real bug: a call with a deadline kept a passed-on wait only in memory while its repeat was under way. It is stored at once now that [an inherited call waits out other attempts](../answers-that-are-never-denied.md) (`DeadlinesTest.aWaitThatWasPassedOnOutlastsAFurtherTakeover`).
+
 **Cost.** One small message for each such refusal.
 
 **Test.** `RetryAfterTest.aFormerOwnerTellsItsSuccessorOfAWaitThatItCouldNotSave` fails without the fix. The case on real nodes passes. `aSuccessorKeepsToAWaitOfWhichOnlyADeadOwnerHeard` is expected to fail.

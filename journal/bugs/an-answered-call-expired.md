@@ -1,6 +1,6 @@
 # A call that had been answered was reported as expired
 
-**Fixed, but for an answer that finds no room.**
+**Fixed,** in two steps. [The second](../answers-that-are-never-denied.md) covers what the first left.
 
 **How it showed.** An independent test of the core had a service answer every attempt with a whole 200. Handlers were still told `Expired`, with `mayHaveTakenEffect`: after they had thrown, after a rollback, and for 73 of 100 answers of 200 kB that came together on a heap of 512 MB.
 
@@ -11,7 +11,7 @@ An answer of over 32 KiB is not kept so, since a page of retries could take 128 
 
 **Cost.** Such a large answer needs an operator after one throw or one wait.
 
-**Still open.** An answer that finds no room is never read whole, so there is nothing to keep. A former owner's answer is not kept either, if its handler then throws. Nor is a large one with time to spare, though the service may then fail until the deadline. We built none of these:
+**What the first step left.** An answer that finds no room is never read whole, so there is nothing to keep. A former owner's answer is not kept either, if its handler then throws. Nor is a large one with time to spare, though the service may then fail until the deadline. We built none of these:
 
 | | why not |
 |---|---|
@@ -19,6 +19,6 @@ An answer of over 32 KiB is not kept so, since a page of retries could take 128 
 | Set a whole MiB aside before each attempt. | A node could have only some dozens under way. |
 | Stop reading the socket. | Answers that each hold a part of the room would wait for each other, and over HTTP/2 others would wait behind them. |
 
-An independent test of the fix also had a successor expire ten calls whose attempts were still under way at the former owner. It cannot know of those, and would have to wait out their time-out. That is not built, and `anAnswerToAFormerOwnerIsAwaited` is expected to fail.
+An independent test of the fix also had a successor expire ten calls whose attempts were still under way at the former owner. It cannot know of those, and would have to wait out their time-out.
 
-**Tests.** In `DeadlinesTest`, `anAnswerWhoseHandlerThrewIsHandledAgainWithNoLateAttempt` and `oneThatCannotBeHandledIsParkedInPlaceOfAnExpiry` fail without the fix. `anAnswerThatFindsNoRoomIsNotTakenForAnExpiry` is expected to fail. The cases of the throw and the rollback pass on real nodes.
+**Tests.** In `DeadlinesTest`, `anAnswerWhoseHandlerThrewIsHandledAgainWithNoLateAttempt` and `oneThatCannotBeHandledIsParkedInPlaceOfAnExpiry` fail without the fix. `anAnswerThatFindsNoRoomIsNotTakenForAnExpiry` and `anAnswerToAFormerOwnerIsAwaited` fail without the second step. The cases of the throw and the rollback pass on real nodes.
