@@ -29,9 +29,10 @@ import java.util.function.Supplier;
  * surrogate pair. A value is copied as it is stored, so changing an array afterwards changes
  * nothing. One that would not read back the same is refused, as when a record's constructor would
  * change its own result again. A record's fields are stored, whatever its accessors show. A map
- * keeps its order. If it ignores case, or is a {@code SortedMap} in its keys' natural order, it
- * still finds its keys that way, though a dotless i matches only itself. Any other comparator is
- * code, and is not stored, so a record that needs one sorts its map in its constructor.
+ * keeps its order, and reads back finding its keys by {@code equals}. So a map is refused if it has
+ * a comparator of its own, sorts decimals or records, goes by identity or is of a class outside the
+ * JDK, unless its record's constructor makes it so again. Do not hide a map of such a class in a
+ * wrapper, where it cannot be seen.
  *
  * <p>Components and enum constants are matched by name, and a later version may add, reorder and
  * {@linkplain Retired retire} them. A jar uses a value only if it knows all of it: otherwise the

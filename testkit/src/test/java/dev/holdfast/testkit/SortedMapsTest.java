@@ -26,6 +26,12 @@ class SortedMapsTest {
               .watch("/parties/{id}/feed", Party.FEED));
 
   record Guests(Map<String, Long> byName) {
+    Guests {
+      var sorted = new TreeMap<String, Long>(String.CASE_INSENSITIVE_ORDER);
+      sorted.putAll(byName);
+      byName = sorted;
+    }
+
     public boolean isAnnInvited() {
       return byName.containsKey("ann");
     }

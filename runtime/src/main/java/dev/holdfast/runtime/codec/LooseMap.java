@@ -1,19 +1,17 @@
 package dev.holdfast.runtime.codec;
 
-import java.math.BigDecimal;
 import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a sorted map reads back as, if it found keys that are not equal: text in any case, or a
- * decimal or a record by its {@code compareTo}. It cannot be changed.
+ * A map that an earlier release marked as finding keys that are not equal: text in any case, or a
+ * decimal or a record by its {@code compareTo}. It cannot be changed, and keeps its mark.
  *
  * <p>Its entries and their order are the stored ones, so a jar with another {@code compareTo} loses
  * none.
@@ -26,28 +24,6 @@ final class LooseMap extends AbstractMap<Object, Object> {
 
   LooseMap(Map<Object, Object> entries) {
     this.entries = Collections.unmodifiableMap(entries);
-  }
-
-  /** A comparator is code, and a wrapper hides it, so the map is asked for each key's twin. */
-  static boolean isLoose(Map<?, ?> map, ValueType keys) {
-    if (map instanceof LooseMap) {
-      return true;
-    }
-    if (keys instanceof RecordType) {
-      return map instanceof SortedMap<?, ?> it && !it.isEmpty() && isNatural(it.comparator());
-    }
-    if (keys == Scalar.STRING || keys == Scalar.DECIMAL) {
-      Object found = null;
-      for (var entry : map.entrySet()) {
-        Object twin = twinOf(entry.getKey());
-        if (twin != null && !findsBy(twin, entry.getValue(), map)) {
-          return false;
-        }
-        found = twin == null ? found : twin;
-      }
-      return found != null && map.keySet().stream().noneMatch(found::equals);
-    }
-    return false;
   }
 
   @Override
@@ -81,24 +57,6 @@ final class LooseMap extends AbstractMap<Object, Object> {
     return index.get(key);
   }
 
-  private static boolean isNatural(@Nullable Comparator<?> order) {
-    return order == null
-        || order.equals(Comparator.naturalOrder())
-        || order.equals(Comparator.reverseOrder());
-  }
-
-  /** Returns the text with each letter's case changed, or the same number at another scale. */
-  private static @Nullable Object twinOf(@Nullable Object key) {
-    if (key instanceof String text) {
-      var twin = new StringBuilder();
-      text.codePoints().map(LooseMap::inOtherCase).forEach(twin::appendCodePoint);
-      return text.contentEquals(twin) ? null : twin.toString();
-    }
-    return key instanceof BigDecimal number && number.scale() < Integer.MAX_VALUE
-        ? number.setScale(number.scale() + 1)
-        : null;
-  }
-
   /** Leaves alone a letter that is not its other case's own twin, such as the dotless i. */
   private static int inOtherCase(int letter) {
     int upper = Character.toUpperCase(letter);
@@ -112,13 +70,5 @@ final class LooseMap extends AbstractMap<Object, Object> {
   /** Only letters that every way of ignoring case takes for one are taken for one. */
   private static int[] folded(Object text) {
     return ((String) text).codePoints().map(it -> Math.min(it, inOtherCase(it))).toArray();
-  }
-
-  private static boolean findsBy(Object twin, Object value, Map<?, ?> map) {
-    try {
-      return map.containsKey(twin) && value.equals(map.get(twin));
-    } catch (RuntimeException _) {
-      return false; // Its comparator knows only the keys that its author uses.
-    }
   }
 }

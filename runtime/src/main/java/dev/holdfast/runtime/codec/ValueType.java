@@ -83,7 +83,8 @@ sealed interface ValueType
 
     @Override
     public void write(Object map, Encoder out, int depth) {
-      if (Codec.marksLooseMaps() && LooseMap.isLoose((Map<?, ?>) map, key)) {
+      Lookups.note((Map<?, ?>) map, key);
+      if (map instanceof LooseMap) {
         out.number(LOOSE);
       }
       out.list(

@@ -22,7 +22,7 @@ public final class RenameGuard {
   private final Life life;
   private final FormerNames former;
   private final List<StateName> declared;
-  private final MapCopies copies;
+  private final List<Move> copied;
   private final List<Move> moves = new ArrayList<>();
 
   /**
@@ -36,7 +36,7 @@ public final class RenameGuard {
     this.life = life;
     this.former = former;
     declared = names.declared;
-    copies = new MapCopies(state);
+    copied = names.copied;
     for (StateName name : declared) {
       former.movedTo(name.name()).forEach(from -> moves.add(new Move(from, name)));
     }
@@ -66,8 +66,30 @@ public final class RenameGuard {
     unrecorded = unrecordedIn(catalog);
   }
 
-  /** Ends a turn that wrote. Only an instance's first write of a name can change the catalog. */
+  /** Ends a turn that wrote. */
   public void endTurn() {
+    recordWrites();
+    if (!copied.isEmpty()) {
+      recordCopies();
+      copied.clear();
+    }
+  }
+
+  private void recordCopies() {
+    Catalog catalog = Catalog.read(state, life);
+    boolean changed = false;
+    for (Move copy : copied) {
+      changed |= catalog.written.addAll(List.of(copy.to(), copy.mark()));
+      changed |=
+          catalog.lags.removeIf(it -> it.behind().equals(copy.to()) && copy.isFrom(it.ahead()));
+    }
+    if (changed) {
+      catalog.write(state, life);
+    }
+  }
+
+  /** Only an instance's first write of a name can change the catalog. */
+  private void recordWrites() {
     if (unrecorded == null) {
       unrecorded = unrecordedIn(Catalog.read(state, life));
     }
@@ -105,13 +127,12 @@ public final class RenameGuard {
 
   /**
    * Ends the lags of a name that has been written, and returns whether that changed the catalog. A
-   * map that still has entries from before stays behind. That holds up only a move to it, since a
-   * jar that uses it has now vouched for it.
+   * map stays behind until it is marked as copied. That holds up only a move to it, since a jar
+   * that uses it has now vouched for it.
    */
   private boolean catchUp(StateName name, Catalog catalog) {
     List<Lag> before = catalog.lags.stream().filter(lag -> lag.behind().equals(name)).toList();
-    boolean isWhole =
-        before.isEmpty() || name.kind() != Kind.MAP || copies.isRewritten(name.prefix());
+    boolean isWhole = name.kind() != Kind.MAP;
     List<Lag> after =
         isWhole ? List.of() : before.stream().map(lag -> new Lag(name, lag.ahead(), true)).toList();
     before.forEach(catalog.lags::remove);
@@ -173,10 +194,10 @@ public final class RenameGuard {
         throw new SchemaConflictException(
             "%s has not been copied to %s".formatted(lacked, move.to()));
       }
-      if (move.isFrom(lacked) && mayBeCopiedInPart(move.to(), catalog)) {
+      if (move.isFrom(lacked) && lacksMark(move, lacked, catalog)) {
         throw new SchemaConflictException(
-            "%s may not all be in %s, which has fewer entries than what it replaces, or too many to count. A jar with both must finish the copy, and may then empty the former"
-                .formatted(lacked, move.to()));
+            "%s may not all be in %s. A jar with both must finish the copy, and call markCopiedFrom(\"%s\")"
+                .formatted(lacked, move.to(), move.from()));
       }
     }
     if (!isExplained(lacked) && mayBeRenamed(lacked, catalog) && holdsData(lacked)) {
@@ -186,18 +207,14 @@ public final class RenameGuard {
     }
   }
 
-  private boolean mayBeCopiedInPart(StateName to, Catalog catalog) {
-    List<Key> sources =
-        catalog.names().stream()
-            .filter(from -> from.kind() == Kind.MAP && moves.contains(new Move(from.name(), to)))
-            .filter(from -> !mayHaveReplaced(to, from, catalog))
-            .map(StateName::prefix)
-            .toList();
-    return to.kind() == Kind.MAP
-        && !copies.isShownAsLong(to.prefix(), sources, MapCopies.COUNTED_BYTES_MAX);
+  private static boolean lacksMark(Move move, StateName from, Catalog catalog) {
+    return move.to().kind() == Kind.MAP
+        && catalog.names().contains(move.to())
+        && !catalog.written.contains(move.mark())
+        && !mayHaveReplaced(move.to(), from, catalog);
   }
 
-  /** Once a jar without the old map has used the new one, that may rightly have shrunk. */
+  /** Once a jar without the old name has used the new map, no copy may be made over it. */
   private static boolean mayHaveReplaced(StateName to, StateName from, Catalog catalog) {
     return catalog.inherited.contains(to)
         || catalog.moves.stream().anyMatch(move -> move.isFrom(from))

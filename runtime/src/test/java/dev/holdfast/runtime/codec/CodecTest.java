@@ -7,6 +7,7 @@ import dev.holdfast.replication.wire.Decoder;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -172,6 +173,34 @@ class CodecTest {
   }
 
   @Test
+  void anAccessorStandsInOnlyForAFieldThatCannotBeStored() {
+    record Note(String text, List<String> tags, String card) {
+      Note {
+        text = ">" + text;
+      }
+
+      @Override
+      public String text() {
+        return text.substring(1);
+      }
+
+      @Override
+      public List<String> tags() {
+        return tags.stream().filter(Objects::nonNull).toList();
+      }
+
+      @Override
+      public String card() {
+        return "*" + card.substring(1);
+      }
+    }
+
+    Note read = reread(new Note("abc", Arrays.asList("a", null), "4111"), Note.class);
+
+    assertThat(reread(read, Note.class)).isEqualTo(new Note("abc", List.of("a"), "4111"));
+  }
+
+  @Test
   void anAccessorMaySayWhatANullOptionalMeans() {
     record Order(Optional<String> note) {
       @Override
@@ -185,9 +214,11 @@ class CodecTest {
   }
 
   @Test
-  void aSortedMapOfDecimalsKeepsItsEntriesInOrder() {
+  void aCopyOfASortedMapOfDecimalsKeepsItsEntriesInOrder() {
     record Book(Map<BigDecimal, Long> byPrice) {}
-    var book = new Book(new TreeMap<>(Map.of(BigDecimal.TEN, 2L, BigDecimal.ONE, 1L)));
+    var book =
+        new Book(
+            new LinkedHashMap<>(new TreeMap<>(Map.of(BigDecimal.TEN, 2L, BigDecimal.ONE, 1L))));
 
     assertThat(reread(book, Book.class).byPrice.values()).containsExactly(1L, 2L);
   }

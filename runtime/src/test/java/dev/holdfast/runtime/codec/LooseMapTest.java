@@ -3,14 +3,13 @@ package dev.holdfast.runtime.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.replication.wire.Encoder;
 import java.math.BigDecimal;
-import java.net.URI;
-import java.time.DayOfWeek;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -30,78 +29,64 @@ class LooseMapTest {
     }
   }
 
-  static Stream<Map<String, Long>> ignoringCase() {
+  private static final class Defaulting extends LinkedHashMap<String, Long> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public Long get(Object key) {
+      return getOrDefault(key, 0L);
+    }
+  }
+
+  static Stream<Map<String, Long>> withLookupsOfTheirOwn() {
     return Stream.of(
-        sorted(String.CASE_INSENSITIVE_ORDER, "7", "Ann", "bob"),
-        sorted(String.CASE_INSENSITIVE_ORDER.reversed(), "7", "Ann", "Straße"),
-        sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "7", "Ann"),
-        Collections.unmodifiableMap(sorted(String.CASE_INSENSITIVE_ORDER, "7", "Ann")));
+        sorted(String.CASE_INSENSITIVE_ORDER, "Νικος"),
+        sorted(Comparator.comparing(String::strip), "Ann"),
+        new TreeMap<String, Long>(String.CASE_INSENSITIVE_ORDER).descendingMap(),
+        Collections.unmodifiableMap(sorted(String.CASE_INSENSITIVE_ORDER, "Ann")),
+        Collections.synchronizedMap(new IdentityHashMap<>()),
+        new Defaulting());
   }
 
   @ParameterizedTest
-  @MethodSource("ignoringCase")
-  void aMapStillIgnoresCaseHoweverOftenItIsStored(Map<String, Long> map) {
-    Guests read = reread(reread(new Guests(map), Guests.class), Guests.class);
+  @MethodSource("withLookupsOfTheirOwn")
+  void aMapThatWouldLoseItsLookupIsRefused(Map<String, Long> map) {
+    assertThatThrownBy(() -> Codec.of(Guests.class).encode(new Guests(map)))
+        .hasMessageContaining("in its record's constructor");
+  }
+
+  @Test
+  void soIsASortedMapOfDecimalsOrRecords() {
+    record Book(Map<BigDecimal, Long> byPrice, Map<Seat, Long> bySeat) {}
+
+    for (var book :
+        List.of(new Book(new TreeMap<>(), Map.of()), new Book(Map.of(), new TreeMap<>()))) {
+      assertThatThrownBy(() -> Codec.of(Book.class).encode(book))
+          .hasMessageContaining("LinkedHashMap");
+    }
+  }
+
+  @Test
+  void aMapThatFormatSevenMarkedIsReadAndWrittenBack() {
+    var codec = Codec.of(Guests.class);
+    var out = new Encoder();
+    Header.INLINE.write(codec.schema(), out);
+    byte[] stored = out.number(1).number(1L << 31).number(1).text("Ann").number(2).toBytes();
+
+    Guests read = codec.decode(stored);
 
     assertThat(read.byName.get("aNN")).isOne();
-    assertThat(read.byName.containsKey("Anne")).isFalse();
-    assertThat(read.byName.containsKey(null)).isFalse();
-    assertThat(List.copyOf(read.byName.entrySet())).isEqualTo(List.copyOf(map.entrySet()));
-    assertThat(Codec.of(Guests.class).isImmutable(read)).isTrue();
-    assertThatThrownBy(read.byName::clear).isInstanceOf(UnsupportedOperationException.class);
-  }
-
-  @Test
-  void decimalsAndRecordsAreStillFoundByTheirOrderUnderALaterJar() {
-    record Book(Map<BigDecimal, Long> byPrice, Map<Seat, Long> bySeat) {}
-    record Later(String title, Map<BigDecimal, Long> byPrice, Map<Seat, Long> bySeat) {}
-    var book =
-        new Book(
-            new TreeMap<>(Map.of(BigDecimal.TEN, 1L)), new TreeMap<>(Map.of(new Seat(4, "a"), 2L)));
-
-    Later read = reread(book, Later.class);
-
-    assertThat(read.byPrice.get(new BigDecimal("10.00"))).isOne();
-    assertThat(read.bySeat.get(new Seat(4, ""))).isEqualTo(2);
-  }
-
-  @Test
-  void aMapFindsNoKeyThatItDidNotFindBefore() {
-    var map = sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "akin");
-
-    assertThat(map.get("akın")).isNull();
-    assertThat(reread(new Guests(map), Guests.class).byName.get("akın")).isNull();
-  }
-
-  static Stream<Map<String, Long>> exact() {
-    return Stream.of(
-        Map.of("Ann", 1L),
-        Map.of("A", 1L, "a", 1L),
-        sorted(Comparator.naturalOrder(), "Ann"),
-        sorted(String.CASE_INSENSITIVE_ORDER.thenComparing(Comparator.naturalOrder()), "Ann"),
-        sorted(Comparator.comparing(URI::create), "https://a.example/1", "https://a.example/aB3"),
-        sorted(Comparator.comparing(DayOfWeek::valueOf), "MONDAY"));
-  }
-
-  @ParameterizedTest
-  @MethodSource("exact")
-  void aMapThatHeedsCaseIsStoredAsEver(Map<String, Long> map) {
-    assertThat(encode(new Guests(map), 7)).isEqualTo(encode(new Guests(map), 6));
-  }
-
-  @ParameterizedTest
-  @MethodSource("ignoringCase")
-  void soIsAnyMapWhileTheLastReleaseMayHaveToReadIt(Map<String, Long> map) {
-    assertThat(encode(new Guests(map), 6))
-        .isEqualTo(encode(new Guests(new LinkedHashMap<>(map)), 6));
+    assertThat(codec.isImmutable(read)).isTrue();
+    assertThat(codec.encode(read)).isEqualTo(stored);
   }
 
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
-  void aMapStillFindsItsKeysByAnyOtherComparator() {
-    var guests = new Guests(sorted(Comparator.comparing(String::strip), "Ann"));
+  void anAuthorsMapClassIsRefusedInsideAWrapperToo() {
+    var codec = Codec.of(Guests.class);
+    var guests = new Guests(Collections.unmodifiableMap(new Defaulting()));
 
-    assertThat(reread(guests, Guests.class).byName.get(" Ann")).as("the known bug").isNull();
+    assertThat(codec.decode(codec.encode(guests)).byName.get("Ann")).as("the known bug").isNull();
     Assumptions.abort("known bug: journal/bugs/a-sorted-map-loses-its-comparator.md");
   }
 
@@ -111,14 +96,5 @@ class LooseMapTest {
       map.put(key, (long) map.size());
     }
     return map;
-  }
-
-  @SuppressWarnings("unchecked")
-  private static <V> byte[] encode(V value, int format) {
-    return Codec.of((Class<V>) value.getClass()).encode(value, Header.INLINE, format);
-  }
-
-  private static <V> V reread(Object value, Class<V> as) {
-    return Codec.of(as).decode(encode(value, 7));
   }
 }

@@ -287,7 +287,7 @@ final class Newsroom implements Clock, Network {
 
   static ObjectFeed.Stored nothingStored() {
     return new ObjectFeed.Stored(
-        new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0), () -> Integer.MAX_VALUE);
+        new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0));
   }
 
   private static final class Slot implements Cell<Long> {
