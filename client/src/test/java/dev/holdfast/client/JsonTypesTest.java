@@ -1,27 +1,20 @@
 package dev.holdfast.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.holdfast.runtime.app.Json;
 import java.io.File;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.nio.file.Path;
-import java.sql.Time;
-import java.sql.Timestamp;
-import java.util.GregorianCalendar;
-import java.util.SequencedSet;
-import java.util.regex.Pattern;
 import java.lang.reflect.RecordComponent;
-import tools.jackson.databind.annotation.JsonSerialize;
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.util.StdConverter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
 import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.sql.Time;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -36,9 +29,11 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.BitSet;
 import java.util.Calendar;
 import java.util.Currency;
 import java.util.Date;
+import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -47,38 +42,95 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import com.fasterxml.jackson.annotation.JsonFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.util.StdConverter;
 
 /** A value comes back from JSON as it was, or both a node and the client refuse it. */
 class JsonTypesTest {
-  record Listed(String text, StringBuilder builder, Character letter, Boolean flag, Byte tiny, Short small, Integer whole, Long large, Float rough, Double fine, BigInteger huge, BigDecimal decimal, AtomicBoolean atomicFlag, AtomicInteger atomicWhole, AtomicLong atomicLarge, Optional<String> maybe, OptionalInt maybeWhole, OptionalLong maybeLarge, OptionalDouble maybeFine, Map.Entry<String, Long> entry, UUID id, URI uri, Currency currency, Locale locale, Charset charset, Date date, Instant instant, Duration duration, Period period, LocalDate day, LocalTime time, LocalDateTime local, OffsetTime offsetTime, OffsetDateTime offsetDay, ZonedDateTime fixed, @JsonFormat(with = JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID) ZonedDateTime regional, Year year, YearMonth month, MonthDay birthday, ZoneId zone, ZoneOffset offset) {}
+  record Listed(
+      String text,
+      StringBuilder builder,
+      Character letter,
+      Boolean flag,
+      Byte tiny,
+      Short small,
+      Integer whole,
+      Long large,
+      Float rough,
+      Double fine,
+      BigInteger huge,
+      BigDecimal decimal,
+      AtomicBoolean atomicFlag,
+      AtomicInteger atomicWhole,
+      AtomicLong atomicLarge,
+      Optional<String> maybe,
+      OptionalInt maybeWhole,
+      OptionalLong maybeLarge,
+      OptionalDouble maybeFine,
+      Map.Entry<String, Long> entry,
+      UUID id,
+      URI uri,
+      Currency currency,
+      Locale locale,
+      Charset charset,
+      Date date,
+      Instant instant,
+      Duration duration,
+      Period period,
+      LocalDate day,
+      LocalTime time,
+      LocalDateTime local,
+      OffsetTime offsetTime,
+      OffsetDateTime offsetDay,
+      ZonedDateTime fixed,
+      @JsonFormat(with = JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID) ZonedDateTime regional,
+      Year year,
+      YearMonth month,
+      MonthDay birthday,
+      ZoneId zone,
+      ZoneOffset offset) {}
 
   record OfPattern(Pattern value) {}
+
   record OfCalendar(Calendar value) {}
+
   record OfTime(List<Time> value) {}
+
   record OfTimestamp(Optional<Timestamp> value) {}
+
   record OfPath(Path value) {}
+
   record OfBits(Map<String, BitSet> value) {}
+
   record ByFile(Map<File, Integer> value) {}
 
   private static final List<String> ZONES = ZoneId.getAvailableZoneIds().stream().sorted().toList();
-  private static final List<String> LOCALES = Locale.availableLocales().map(Locale::toLanguageTag).sorted().toList();
+  private static final List<String> LOCALES =
+      Locale.availableLocales().map(Locale::toLanguageTag).sorted().toList();
   private static final List<Charset> CHARSETS = List.copyOf(Charset.availableCharsets().values());
-  private static final List<String> CURRENCIES = Currency.getAvailableCurrencies().stream().map(Currency::getCurrencyCode).sorted().toList();
+  private static final List<String> CURRENCIES =
+      Currency.getAvailableCurrencies().stream().map(Currency::getCurrencyCode).sorted().toList();
 
   @Test
   void everyListedTypeIsTried() {
-    assertThat(Stream.of(Listed.class.getRecordComponents()).<Class<?>>map(RecordComponent::getType)).hasSameElementsAs(JsonTypes.EXACT);
+    assertThat(
+            Stream.of(Listed.class.getRecordComponents()).<Class<?>>map(RecordComponent::getType))
+        .hasSameElementsAs(JsonTypes.EXACT);
   }
 
   @Test
@@ -110,7 +162,9 @@ class JsonTypesTest {
     String cure = "give the property a form";
     byte[] json = {'{', '}'};
 
-    assertThatIllegalArgumentException().isThrownBy(() -> Json.requireSupported(value.getClass())).withMessageContaining(cure);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Json.requireSupported(value.getClass()))
+        .withMessageContaining(cure);
     assertNotWritten(value, cure);
     assertThatThrownBy(() -> Json.read(json, value.getClass())).hasMessageContaining(cure);
     assertThatThrownBy(() -> Holdfast.read(json, value.getClass())).hasMessageContaining(cure);
@@ -143,7 +197,9 @@ class JsonTypesTest {
 
   @Test
   void anAuthorsFormAdmitsAnyType() {
-    record Formed(@JsonSerialize(converter = ToText.class) @JsonDeserialize(converter = ToPath.class) Path path) {}
+    record Formed(
+        @JsonSerialize(converter = ToText.class) @JsonDeserialize(converter = ToPath.class)
+            Path path) {}
     var value = new Formed(Path.of("a/b"));
 
     Json.requireSupported(Formed.class);
@@ -161,7 +217,8 @@ class JsonTypesTest {
     assertNotWritten(new Sorted(ranks.reversed()), "SequencedSet");
     assertNotWritten(new Nested(List.of(new TreeMap<>(Map.of(1, 2)).reversed())), "SequencedMap");
     assertThat(atClient(new Sorted(ranks), Sorted.class).ranks).containsExactly(1, 2, 3);
-    assertThat(atClient(new InOrder(ranks.reversed()), InOrder.class).ranks).containsExactly(3, 2, 1);
+    assertThat(atClient(new InOrder(ranks.reversed()), InOrder.class).ranks)
+        .containsExactly(3, 2, 1);
     assertThat(atNode(new InOrder(ranks.reversed()), InOrder.class).ranks).containsExactly(3, 2, 1);
   }
 
@@ -169,11 +226,59 @@ class JsonTypesTest {
     long large = random.nextLong() >> random.nextInt(64);
     int whole = (int) large;
     double fine = Math.scalb(random.nextDouble(-1, 1), random.nextInt(-1074, 1023));
-    String text = random.ints(random.nextInt(8), 0, 1 << random.nextInt(7, 21)).collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append).toString();
+    String text =
+        random
+            .ints(random.nextInt(8), 0, 1 << random.nextInt(7, 21))
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
     BigInteger huge = new BigInteger(100, random).multiply(BigInteger.valueOf(large));
-    Instant instant = Instant.ofEpochSecond(random.nextLong() >> random.nextInt(22, 36), random.nextBoolean() ? 0 : random.nextInt(1_000_000_000));
+    Instant instant =
+        Instant.ofEpochSecond(
+            random.nextLong() >> random.nextInt(22, 36),
+            random.nextBoolean() ? 0 : random.nextInt(1_000_000_000));
     ZonedDateTime time = instant.atZone(ZoneId.of(oneOf(ZONES, random)));
-    return new Listed(text, new StringBuilder(text), (char) whole, whole > 0, (byte) whole, (short) whole, whole, large, Math.scalb(random.nextFloat(-1, 1), random.nextInt(-149, 127)), fine, huge, new BigDecimal(huge, random.nextInt(-50, 50)), new AtomicBoolean(whole > 0), new AtomicInteger(whole), new AtomicLong(large), Optional.of(text).filter(_ -> whole > 0), whole > 0 ? OptionalInt.empty() : OptionalInt.of(whole), OptionalLong.of(large), OptionalDouble.of(fine), Map.entry(text, large), new UUID(random.nextLong(), large), URI.create("../a%20b?c=" + large), Currency.getInstance(oneOf(CURRENCIES, random)), Locale.forLanguageTag(oneOf(LOCALES, random)), oneOf(CHARSETS, random), Date.from(instant), instant, Duration.ofSeconds(large, time.getNano()), Period.of(whole, random.nextInt(), random.nextInt()), time.toLocalDate(), time.toLocalTime(), time.toLocalDateTime(), time.toOffsetDateTime().toOffsetTime(), time.toOffsetDateTime(), time.withFixedOffsetZone(), time, Year.from(time), YearMonth.from(time), MonthDay.from(time), time.getZone(), time.getOffset());
+    return new Listed(
+        text,
+        new StringBuilder(text),
+        (char) whole,
+        whole > 0,
+        (byte) whole,
+        (short) whole,
+        whole,
+        large,
+        Math.scalb(random.nextFloat(-1, 1), random.nextInt(-149, 127)),
+        fine,
+        huge,
+        new BigDecimal(huge, random.nextInt(-50, 50)),
+        new AtomicBoolean(whole > 0),
+        new AtomicInteger(whole),
+        new AtomicLong(large),
+        Optional.of(text).filter(_ -> whole > 0),
+        whole > 0 ? OptionalInt.empty() : OptionalInt.of(whole),
+        OptionalLong.of(large),
+        OptionalDouble.of(fine),
+        Map.entry(text, large),
+        new UUID(random.nextLong(), large),
+        URI.create("../a%20b?c=" + large),
+        Currency.getInstance(oneOf(CURRENCIES, random)),
+        Locale.forLanguageTag(oneOf(LOCALES, random)),
+        oneOf(CHARSETS, random),
+        Date.from(instant),
+        instant,
+        Duration.ofSeconds(large, time.getNano()),
+        Period.of(whole, random.nextInt(), random.nextInt()),
+        time.toLocalDate(),
+        time.toLocalTime(),
+        time.toLocalDateTime(),
+        time.toOffsetDateTime().toOffsetTime(),
+        time.toOffsetDateTime(),
+        time.withFixedOffsetZone(),
+        time,
+        Year.from(time),
+        YearMonth.from(time),
+        MonthDay.from(time),
+        time.getZone(),
+        time.getOffset());
   }
 
   private static <T> T oneOf(List<T> all, Random random) {

@@ -11,8 +11,7 @@ final class EarlyDates {
 
   /** Returns null unless the text is just how such a date is written, so nothing is guessed. */
   static @Nullable Object read(String text, Class<?> type, DeserializationContext context) {
-    if (type != Date.class
-        || !(text.startsWith("-") || text.startsWith("+0000-"))) {
+    if (type != Date.class || !(text.startsWith("-") || text.startsWith("+0000-"))) {
       return null;
     }
     Date date;

@@ -50,28 +50,78 @@ import tools.jackson.databind.module.SimpleModule;
  */
 final class JsonTypes {
   /** Beside primitives, enums, arrays, collections and maps. */
-  static final Set<Class<?>> EXACT = Set.of(String.class, StringBuilder.class, Character.class, Boolean.class, Byte.class, Short.class, Integer.class, Long.class, Float.class, Double.class, BigInteger.class, BigDecimal.class, AtomicBoolean.class, AtomicInteger.class, AtomicLong.class, Optional.class, OptionalInt.class, OptionalLong.class, OptionalDouble.class, Map.Entry.class, UUID.class, URI.class, Currency.class, Locale.class, Charset.class, Date.class, Instant.class, Duration.class, Period.class, LocalDate.class, LocalTime.class, LocalDateTime.class, OffsetTime.class, OffsetDateTime.class, ZonedDateTime.class, Year.class, YearMonth.class, MonthDay.class, ZoneId.class, ZoneOffset.class);
+  static final Set<Class<?>> EXACT =
+      Set.of(
+          String.class,
+          StringBuilder.class,
+          Character.class,
+          Boolean.class,
+          Byte.class,
+          Short.class,
+          Integer.class,
+          Long.class,
+          Float.class,
+          Double.class,
+          BigInteger.class,
+          BigDecimal.class,
+          AtomicBoolean.class,
+          AtomicInteger.class,
+          AtomicLong.class,
+          Optional.class,
+          OptionalInt.class,
+          OptionalLong.class,
+          OptionalDouble.class,
+          Map.Entry.class,
+          UUID.class,
+          URI.class,
+          Currency.class,
+          Locale.class,
+          Charset.class,
+          Date.class,
+          Instant.class,
+          Duration.class,
+          Period.class,
+          LocalDate.class,
+          LocalTime.class,
+          LocalDateTime.class,
+          OffsetTime.class,
+          OffsetDateTime.class,
+          ZonedDateTime.class,
+          Year.class,
+          YearMonth.class,
+          MonthDay.class,
+          ZoneId.class,
+          ZoneOffset.class);
 
   /** Those whose values are of the JDK's hidden subclasses. */
-  private static final List<Class<?>> ABSTRACT = List.of(Map.Entry.class, Charset.class, ZoneId.class);
+  private static final List<Class<?>> ABSTRACT =
+      List.of(Map.Entry.class, Charset.class, ZoneId.class);
 
   /** These declare no form, and are read as the JSON's own texts, numbers, lists and maps. */
-  private static final Set<Class<?>> UNTYPED = Set.of(Object.class, Number.class, CharSequence.class, Void.class);
+  private static final Set<Class<?>> UNTYPED =
+      Set.of(Object.class, Number.class, CharSequence.class, Void.class);
 
   /** Jackson would swallow an {@link IllegalArgumentException} while it prepares a reader. */
   static final class Refused extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
     Refused(Class<?> type) {
-      super("%s would not come back from JSON as it was. Use %s, or give the property a form with @JsonSerialize and @JsonDeserialize"
-          .formatted(type.getName(), isOldTime(type) ? "a type of java.time, such as Instant" : "a String, a List or a record"));
+      super(
+          "%s would not come back from JSON as it was. Use %s, or give the property a form with @JsonSerialize and @JsonDeserialize"
+              .formatted(
+                  type.getName(),
+                  isOldTime(type)
+                      ? "a type of java.time, such as Instant"
+                      : "a String, a List or a record"));
     }
   }
 
   private JsonTypes() {}
 
   static SimpleModule module() {
-    return new SimpleModule("types").setSerializerModifier(new ExactValues()).setDeserializerModifier(new Readers());
+    return new SimpleModule("types")
+        .setSerializerModifier(new ExactValues())
+        .setDeserializerModifier(new Readers());
   }
 
   static void require(Class<?> type) {
@@ -89,7 +139,8 @@ final class JsonTypes {
   /** An author's subclass of a date counts, since Jackson writes only the date. */
   static boolean isOfTheJdk(Class<?> type) {
     String module = type.getModule().getName();
-    return isOldTime(type) || (module != null && (module.startsWith("java.") || module.startsWith("jdk.")));
+    return isOldTime(type)
+        || (module != null && (module.startsWith("java.") || module.startsWith("jdk.")));
   }
 
   private static boolean isOldTime(Class<?> type) {
@@ -100,13 +151,15 @@ final class JsonTypes {
     private static final long serialVersionUID = 1;
 
     @Override
-    public ValueDeserializer<?> modifyDeserializer(DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
+    public ValueDeserializer<?> modifyDeserializer(
+        DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
       require(bean.getBeanClass());
       return usual;
     }
 
     @Override
-    public KeyDeserializer modifyKeyDeserializer(DeserializationConfig config, JavaType type, KeyDeserializer usual) {
+    public KeyDeserializer modifyKeyDeserializer(
+        DeserializationConfig config, JavaType type, KeyDeserializer usual) {
       require(type.getRawClass());
       return usual;
     }

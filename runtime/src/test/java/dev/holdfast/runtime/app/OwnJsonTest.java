@@ -81,7 +81,6 @@ class OwnJsonTest {
         .isEqualTo(value);
   }
 
-
   @Test
   void nothingIsGuessedBesideThoseForms() {
     for (String day : List.of("-0043-02-30", "-0043-13-01", "-0000-01-01", "-43-03-15")) {

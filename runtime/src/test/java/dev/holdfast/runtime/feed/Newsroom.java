@@ -293,8 +293,7 @@ final class Newsroom implements Clock, Network {
   }
 
   static ObjectFeed.Stored nothingStored() {
-    return new ObjectFeed.Stored(
-        new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0));
+    return new ObjectFeed.Stored(new Tally(), new Tally(), new StoredRuns(), new FixedNumber(0));
   }
 
   private static final class Slot implements Cell<Long> {
