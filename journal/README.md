@@ -77,6 +77,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on. [One thread that stalls](one-thread-that-stalls.md) causes no doubt, and nor does [an approval in the network](an-approval-in-the-network.md).
 - [An object's catalog](an-objects-catalog.md): noticing a moved cell without a scan.
 - [A key's age](a-keys-age.md): why nodes judge it, and not the client's clock.
+- [A heap that follows the machine](a-heap-that-follows-the-machine.md): one rule for nodes and local clusters.
+- [Placement by machine](placement-by-machine.md): a design that is not built.
 - [Forgotten keys' dates](forgotten-keys-dates.md): why no clock can make a repeat run twice.
 - [The object API](the-object-api.md): handlers declared in the constructor, and refusals as values.
 - [Schemas by name](stored-schemas.md): changing stored records, what old code keeps, the check at start, and text that did not read back.

@@ -25,3 +25,8 @@ Having the author say when a copy is whole would be exact, but would stop every 
 Recording more cannot help, since an author who means to keep only half runs the very turns of one who stopped half way.
 
 **Tests.** `MovedMapTest`, in which `aMapThatHasOnlyPartOfACellWaitsToo` is expected to fail.
+
+## An attempt that is kept
+
+Commit a1399635 is in the history, but not in the tree. It adds `OrderedMap.markCopiedFrom`, deletes the guessing by counts, refuses maps with lookups of their own, and stores records whose accessors undo their constructors again.
+The whole suite has not run on it. It also has a cost: if a jar with `app.moved` already runs, objects whose map it has not yet written would wait after the upgrade. A JDK wrapper still hides an author's map class from it.

@@ -192,8 +192,9 @@ class HttpCallerTest {
     run("do=a&do=guard");
     cluster.crashOwner();
 
-    assertThat(notesAfter(15)).isEmpty();
-    assertThat(notesAfter(20)).startsWith("expired").endsWith("; may be charged; timer");
+    // An attempt that the former owner sent just before the deadline has its whole time-out.
+    assertThat(notesAfter(35)).isEmpty();
+    assertThat(notesAfter(7)).startsWith("expired").endsWith("; may be charged; timer");
   }
 
   @ParameterizedTest
