@@ -19,3 +19,8 @@
 Likewise a `java.sql.Timestamp` is written to the millisecond, and refusing a finer one would fail nearly every `Timestamp.from(now)`. `aMaskedKeyAndATimestampArriveUnchanged` is expected to fail.
 
 **The fix first refused a sound key,** as an independent reader saw: a record's constructor could throw on the part of the text that was only being tried. `aKeyIsTakenWholeIfItsRecordRefusesAPartOfIt` shows it.
+
+## An attempt that is kept
+
+Commit cdab3c83 admits only a list of the JDK's types, with a property test for each, and keeps a time's region. It was taken out again because 79 tests failed with it.
+Those that were read use types that the list lacks, such as `StringBuffer` and `TimeZone`. One showed that the client still sent a key whose text does not give it back.
