@@ -11,16 +11,12 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.holdfast.runtime.app.Json;
 import java.math.BigDecimal;
-import java.sql.Timestamp;
-import java.time.Instant;
 import java.time.ZonedDateTime;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -213,16 +209,11 @@ class WrittenFormsTest {
   }
 
   @Test
-  void whatCannotBeMadeAgainIsNotTakenForAnotherValue() {
-    record Flags(BitSet set) {}
+  void aKeyThatCannotBeMadeAgainIsNotTakenForAnother() {
+    byte[] json = "{\"sized\":{\"Sized[code=a, size=3]\":1}}".getBytes(UTF_8);
 
-    for (Object value :
-        List.of(
-            new Keyed(Map.of(), Map.of(), Map.of(new Sized("a", 3), 1)),
-            new Flags(BitSet.valueOf(new long[] {5})))) {
-      assertThatIllegalArgumentException().isThrownBy(() -> atNode(value));
-      assertThatThrownBy(() -> atClient(value)).isInstanceOf(JacksonException.class);
-    }
+    assertThatIllegalArgumentException().isThrownBy(() -> Json.read(json, Keyed.class));
+    assertThatThrownBy(() -> Holdfast.read(json, Keyed.class)).isInstanceOf(JacksonException.class);
   }
 
   @Test
@@ -257,34 +248,32 @@ class WrittenFormsTest {
 
   @Test
   void aTimeKeepsItsRegionOnItsWayToTheClient() {
-    assertThat(atClient(new Zoned(IN_PARIS)))
-        .as("the known bug")
-        .isEqualTo(new Zoned(IN_PARIS.withFixedOffsetZone()));
-    Assumptions.abort("known bug: journal/bugs/three-values-changed-in-json.md");
+    record ByTime(Map<ZonedDateTime, Integer> counts) {}
+    var keyed = new ByTime(Map.of(IN_PARIS, 1));
+
+    assertThat(atClient(new Zoned(IN_PARIS))).isEqualTo(new Zoned(IN_PARIS));
+    assertThat(atClient(keyed)).isEqualTo(keyed);
   }
 
   @Test
-  void aMaskedKeyAndATimestampArriveUnchanged() {
-    record Cards(Map<Masked, Integer> all) {}
-    record Stamped(Timestamp at) {}
+  void aTimeHasNoRegionIfItHadNoneOrItsAuthorSaysSo() {
+    record ForPages(
+        @JsonFormat(without = JsonFormat.Feature.WRITE_DATES_WITH_ZONE_ID) ZonedDateTime at) {}
 
     for (Object value :
-        List.of(
-            new Cards(Map.of(new Masked("4111"), 1)),
-            new Stamped(Timestamp.from(Instant.ofEpochSecond(1, 1000))))) {
-      assertThat(atClient(value)).as("the known bug").isNotEqualTo(value);
+        List.of(new ForPages(IN_PARIS), new Zoned(IN_PARIS.withFixedOffsetZone()))) {
+      assertThat(Json.write(value))
+          .asString(UTF_8)
+          .isEqualTo("{\"at\":\"2026-10-25T02:30:00+01:00\"}");
     }
-    Assumptions.abort("known bug: journal/bugs/more-values-changed-in-json.md");
   }
 
   @Test
-  void anyKeyThatANodeWritesIsRead() {
-    record Seat(String row, String place) {}
-    record Plan(Map<Seat, Integer> prices) {}
-
-    assertThatThrownBy(() -> atClient(new Plan(Map.of(new Seat("a", "1"), 5))), "the known bug")
-        .isInstanceOf(JacksonException.class);
-    Assumptions.abort("known bug: journal/bugs/some-valid-json-cannot-be-read.md");
+  void aKeyThatItsTextDoesNotGiveBackIsNotSent() {
+    for (Object key : List.of(new Masked("4111"), new Sized("a", 3), Optional.of("a"))) {
+      assertThatThrownBy(() -> atNode(Map.of(key, 1))).hasMessageContaining("@JsonKey");
+      assertThatThrownBy(() -> atClient(Map.of(key, 1))).hasMessageContaining("@JsonKey");
+    }
   }
 
   private static Object atNode(Object value) {

@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.app;
 
 import java.text.DateFormat;
-import java.util.Calendar;
 import java.util.Date;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationContext;
@@ -12,8 +11,7 @@ final class EarlyDates {
 
   /** Returns null unless the text is just how such a date is written, so nothing is guessed. */
   static @Nullable Object read(String text, Class<?> type, DeserializationContext context) {
-    if ((type != Date.class && type != Calendar.class)
-        || !(text.startsWith("-") || text.startsWith("+0000-"))) {
+    if (type != Date.class || !(text.startsWith("-") || text.startsWith("+0000-"))) {
       return null;
     }
     Date date;
@@ -26,6 +24,6 @@ final class EarlyDates {
     if (!format.format(date).equals(text)) {
       return null;
     }
-    return type == Date.class ? date : context.constructCalendar(date);
+    return date;
   }
 }

@@ -6,15 +6,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Refuses a type that has annotations for another Jackson than the node's: one that the jar has
  * relocated, or the databind of version 2. Ignoring them would lose fields, and send hidden ones.
  * Only types that the node puts into JSON count, so a library may still use its own Jackson.
  */
-public class ForeignAnnotations extends JacksonAnnotationIntrospector {
-  private static final class Found extends IllegalStateException {
+class ForeignAnnotations extends JacksonAnnotationIntrospector {
+  static final class Found extends IllegalStateException {
     Found(Annotated where, Class<?> annotation) {
       super(
           """
@@ -27,22 +26,6 @@ public class ForeignAnnotations extends JacksonAnnotationIntrospector {
   }
 
   ForeignAnnotations() {}
-
-  /**
-   * Checks a declared type and all that it holds, so that its jar is refused before it serves.
-   *
-   * @throws IllegalArgumentException with the cause and the cure
-   */
-  public static void requireNoneIn(Class<?> type) {
-    if (JsonShapes.ofRecord(type) != null) {
-      return;
-    }
-    try {
-      JsonMapper.builder().annotationIntrospector(new ForeignAnnotations()).build().readerFor(type);
-    } catch (Found found) {
-      throw new IllegalArgumentException(found.getMessage(), found);
-    }
-  }
 
   @Override
   protected <A extends Annotation> @Nullable A _findAnnotation(Annotated where, Class<A> wanted) {

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.app;
 
-import java.util.Calendar;
 import java.util.Date;
 import java.util.HashSet;
 import java.util.Locale;
@@ -120,7 +119,7 @@ final class MapKeys {
     @Override
     public Object deserializeKey(String text, DeserializationContext context) {
       Object key = usual.deserializeKey(text, context);
-      if (key instanceof UUID || key instanceof Date || key instanceof Calendar) {
+      if (key instanceof UUID || key instanceof Date) {
         // Jackson guesses at these as keys, so they must pass as values too.
         context.readTreeAsValue(context.getNodeFactory().stringNode(text), type);
       }

@@ -22,7 +22,6 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
-import tools.jackson.databind.deser.bean.BeanDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.ext.jdk8.Jdk8OptionalDeserializer;
 import tools.jackson.databind.jsontype.TypeDeserializer;
@@ -42,16 +41,6 @@ final class WrittenForms extends ValueDeserializerModifier {
     return new SimpleModule("forms")
         .setDeserializerModifier(new WrittenForms())
         .setDeserializers(new Optionals());
-  }
-
-  @Override
-  public ValueDeserializer<?> modifyDeserializer(
-      DeserializationConfig config, BeanDescription.Supplier bean, ValueDeserializer<?> usual) {
-    return usual instanceof BeanDeserializer fields
-            && fields.getPropertyCount() == 0
-            && bean.getBeanClass().getName().startsWith("java.")
-        ? new Formless(usual)
-        : usual;
   }
 
   @Override
@@ -214,25 +203,6 @@ final class WrittenForms extends ValueDeserializerModifier {
       } catch (JacksonException refused) {
         return null;
       }
-    }
-  }
-
-  /** A class of the JDK's, such as a {@code BitSet}, that would be empty whatever was sent. */
-  private static final class Formless extends DelegatingDeserializer {
-    Formless(ValueDeserializer<?> usual) {
-      super(usual);
-    }
-
-    @Override
-    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> usual) {
-      return new Formless(usual);
-    }
-
-    @Override
-    public Object deserialize(JsonParser in, DeserializationContext context) {
-      return in.isExpectedStartObjectToken()
-          ? context.reportInputMismatch(this, "JSON has no form for %s", handledType().getName())
-          : super.deserialize(in, context);
     }
   }
 }

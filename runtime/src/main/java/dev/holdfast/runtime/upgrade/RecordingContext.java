@@ -21,7 +21,7 @@ import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.app.ForeignAnnotations;
+import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.call.HttpCallKind;
 import dev.holdfast.runtime.codec.AnswerSchema;
 import dev.holdfast.runtime.codec.Codec;
@@ -142,8 +142,8 @@ final class RecordingContext implements Context {
         Kind.CALLS,
         name,
         () -> {
-          ForeignAnnotations.requireNoneIn(requestType);
-          ForeignAnnotations.requireNoneIn(answerType);
+          Json.requireSupported(requestType);
+          Json.requireSupported(answerType);
           return schemasOfCalls(requestType, answerType);
         });
     return (_, _) -> {
@@ -225,8 +225,8 @@ final class RecordingContext implements Context {
         feed.name(),
         () -> {
           if (feed instanceof Feed.Json) {
-            ForeignAnnotations.requireNoneIn(feed.viewType());
-            ForeignAnnotations.requireNoneIn(feed.changeType());
+            Json.requireSupported(feed.viewType());
+            Json.requireSupported(feed.changeType());
           }
           return schemasOf(feed.viewType(), feed.changeType());
         });

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.Calendar;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +26,6 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 
 class OwnJsonTest {
   record Dated(Map<Date, Integer> byDate, Date date) {}
-
-  record Calendars(Map<Calendar, Calendar> days) {}
 
   record Id(@JsonValue long number) {}
 
@@ -82,13 +79,6 @@ class OwnJsonTest {
     assertThat(Json.read(Json.write(value), value.getClass())).isEqualTo(value);
     assertThat(Json.readAnswer(Json.writeForCall(value), value.getClass(), Set.of()))
         .isEqualTo(value);
-  }
-
-  @Test
-  void soItDoesACalendarBeforeTheYearOne() {
-    String json = "{'days':{'-0043-03-15T00:00:00.000Z':'+0000-01-01T00:00:00.000Z'}}";
-
-    assertThat(Json.write(Json.read(bytes(json), Calendars.class))).isEqualTo(bytes(json));
   }
 
   @Test
