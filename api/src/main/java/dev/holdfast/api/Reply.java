@@ -87,7 +87,8 @@ public sealed interface Reply
    * <p>The turn fails if a record's {@code getX()} or {@code isX()} differs from its component
    * {@code x}, unless {@code @JsonProperty("x")} marks the one to send. So it does if two constants
    * of an enum have one {@code toString()}, or its {@code @JsonCreator} reads that as another
-   * value.
+   * value, or if the body holds a type that would not come back as it was, such as a {@code Path}.
+   * The guide lists those that do.
    */
   record Success(int status, @Nullable Object body) implements Reply {
     public Success {

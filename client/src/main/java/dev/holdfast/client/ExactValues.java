@@ -79,8 +79,17 @@ final class ExactValues extends ValueSerializerModifier {
         plainMapper()
             .changeDefaultVisibility(it -> it.withFieldVisibility(JsonAutoDetect.Visibility.ANY))
             .build();
-    return new Checked(
-        usual, it -> !hasKeyReader(it), key -> requireKey(key, type.getRawClass(), plain));
+    boolean isCompound =
+        (type.isRecordType() || type.isContainerType() || type.isReferenceType())
+            && !hasReader(type.getRawClass(), plain);
+    Predicate<@Nullable BeanProperty> isNeededIn =
+        property -> {
+          if (isCompound && !hasKeyReader(property)) {
+            throw refusalOfKey(type.getRawClass());
+          }
+          return !hasKeyReader(property);
+        };
+    return new Checked(usual, isNeededIn, key -> requireKey(key, type.getRawClass(), plain));
   }
 
   /** A shared mapper would keep the classes of every jar that was ever loaded. */
@@ -121,10 +130,23 @@ final class ExactValues extends ValueSerializerModifier {
     if (!JsonTypes.isKey(type)
         && (JsonTypes.isOfTheJdk(type)
             || !(comesBack(key, declared, plain) || comesBack(key, type, plain)))) {
-      throw new IllegalStateException(
-          type.getName()
-              + " is a map's key that would not come back from its text. Use a String or a list of"
-              + " records, or put @JsonKey on a method that returns its text.");
+      throw refusalOfKey(type);
+    }
+  }
+
+  private static JsonTypes.Refused refusalOfKey(Class<?> type) {
+    return new JsonTypes.Refused(
+        type.getName()
+            + " is a map's key that would not come back from its text. Use a String or a list of"
+            + " records, or put @JsonKey on a method that returns its text.");
+  }
+
+  private static boolean hasReader(Class<?> key, JsonMapper plain) {
+    try {
+      plain.readValue("{}", plain.getTypeFactory().constructMapType(Map.class, key, Integer.class));
+      return true;
+    } catch (JacksonException _) {
+      return false;
     }
   }
 

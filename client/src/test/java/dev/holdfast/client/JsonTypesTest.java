@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonKey;
 import dev.holdfast.runtime.app.Json;
 import java.io.File;
 import java.io.IOException;
@@ -331,8 +332,32 @@ class JsonTypesTest {
         @JsonDeserialize(keyUsing = ToPlace.class) Map<Place, Integer> byPlace) {}
     var value = new Keyed(Map.of(new Code("a"), 1), Map.of(new Place(1, 2), 3));
 
+    Json.requireSupported(Keyed.class);
+
     assertThat(atNode(value, Keyed.class)).hasToString(value.toString());
     assertThat(atClient(value, Keyed.class)).hasToString(value.toString());
+  }
+
+  @Test
+  void aCompoundKeyIsRefusedAtTheStartUnlessItHasAForm() {
+    record Plan(List<Map<Place, Integer>> prices) {}
+    record Rows(Map<List<Integer>, Integer> prices) {}
+    record Seat(int row, int number) {
+      @JsonKey
+      String text() {
+        return row + "/" + number;
+      }
+    }
+    record Shown(Map<Seat, Integer> prices) {}
+
+    for (Class<?> type : List.of(Plan.class, Rows.class)) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> Json.requireSupported(type))
+          .withMessageContaining("@JsonKey");
+    }
+    Json.requireSupported(Shown.class);
+    var seat = new Seat(1, 2);
+    assertThat(Json.write(new Shown(Map.of(seat, 3)))).asString(UTF_8).contains(seat.text());
   }
 
   @Test

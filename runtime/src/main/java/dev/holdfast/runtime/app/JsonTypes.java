@@ -150,6 +150,10 @@ final class JsonTypes {
   static final class Refused extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
+    Refused(String causeAndCure) {
+      super(causeAndCure);
+    }
+
     Refused(Class<?> type) {
       super(
           "%s would not come back from JSON as it was. Use %s, or give the property a form with %s"
@@ -181,7 +185,8 @@ final class JsonTypes {
         && !KEYS.contains(type)
         && !VALUES.contains(type)
         && !UNTYPED.contains(type)
-        // These are written as the list of their elements.
+        // These are written as the number or the elements that they hold.
+        && !Number.class.isAssignableFrom(type)
         && !BaseStream.class.isAssignableFrom(type)
         && !Iterator.class.isAssignableFrom(type)
         && bean.get().findJsonValueAccessor() == null;
