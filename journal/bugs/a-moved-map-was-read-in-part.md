@@ -1,6 +1,6 @@
 # A moved map was read in part, or out of date
 
-**Fixed for copies that go entry for entry, and open for the cases at the end.**
+**Fixed** by [the author's mark](../refusing-maps-and-marking-copies.md). The counting that is described here came first, and is deleted.
 
 **How it showed.** A review of [the catalog](../an-objects-catalog.md) recorded it. The jar with both names wrote one entry to both maps, and the next jar then served the new map without the others, or with values that an old node had since changed.
 
@@ -19,14 +19,9 @@ Having the author say when a copy is whole would be exact, but would stop every 
 
 **An independent test of stored values** then got two unfinished copies past the count. Two maps that moved to one were compared with it singly; they are now summed. And our own advice, to empty the old map while copying it, made the new one the longer at half way. The advice is now to empty it at the end.
 
-**Still open.** Half of a copy that drains its source leaves the same rows as a whole one that changes its keys. Likewise for one that makes several entries of one, or of a cell. Only the author's word could tell them apart, and asking for it would shut objects that 0.1.0 has rightly moved. What fell behind before 0.1.0 left no trace.
+**What counting left open.** Half of a copy that drains its source leaves the same rows as a whole one that changes its keys. Likewise for one that makes several entries of one, or of a cell. Only the author's word could tell them apart, and asking for it would shut objects that 0.1.0 has rightly moved. What fell behind before 0.1.0 left no trace.
 
 **Tried, and undone.** We took an empty source for that word: an object waited while the old cell or map held anything. That caught the half-copied cell, and gave 503 in five stories whose copies were whole, as 0.1.0's guide has them made.
 Recording more cannot help, since an author who means to keep only half runs the very turns of one who stopped half way.
 
-**Tests.** `MovedMapTest`, in which `aMapThatHasOnlyPartOfACellWaitsToo` is expected to fail.
-
-## An attempt that is kept
-
-Commit a1399635 is in the history, but not in the tree. It adds `OrderedMap.markCopiedFrom`, deletes the guessing by counts, refuses maps with lookups of their own, and stores records whose accessors undo their constructors again.
-The whole suite has not run on it. It also has a cost: if a jar with `app.moved` already runs, objects whose map it has not yet written would wait after the upgrade. A JDK wrapper still hides an author's map class from it.
+**Tests.** `MovedMapTest`.

@@ -1,6 +1,6 @@
 # A sorted map reads back without its comparator
 
-**Fixed from format 7 for maps that ignore case, and for the natural order of decimals and records.** It is open for the rest, below. A record that sorts its map in its constructor was never affected.
+**Fixed** by [refusing such maps](../refusing-maps-and-marking-copies.md), but for the three orders of the JDK that can be kept exactly. The probing that is described here came first, and is deleted. A record that sorts its map in its constructor was never affected.
 
 **Found by** an independent test of stored values, at 965d927b. A `TreeMap` that ignores case read back as a map in which `get("ann")` was null.
 
@@ -16,7 +16,6 @@ That holds in cells, maps, calls, messages and feeds. The stored entries keep th
 
 **Cost.** Five bytes for such a map, and one look-up whenever a map of text or decimals is written, or one for each key if it is loose. We did not time it. Other maps have the same bytes as before.
 
-**Still open.** A comparator that takes other keys for one, as by stripping spaces or accents or by comparing one component, and a wrapped map of records. No question finds every such rule, and no mark could say it.
-Refusing all unknown comparators would again stop programs that only wanted an order.
+**What probing left open.** A final sigma, a dotless i, a wrapped map of records, and every comparator that takes other keys for one, as by stripping spaces.
 
-**Tests.** `SortedMapsTest` and `LooseMapTest`, whose `aMapStillFindsItsKeysByAnyOtherComparator` is expected to fail.
+**Tests.** `SortedMapsTest`, `LooseMapTest` and `StoredTypesTest`.

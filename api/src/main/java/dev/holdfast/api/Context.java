@@ -29,9 +29,11 @@ import java.util.function.Supplier;
  * surrogate pair. A value is copied as it is stored, so changing an array afterwards changes
  * nothing. One that would not read back the same is refused, as when a record's constructor would
  * change its own result again. A record's fields are stored, whatever its accessors show. A map
- * keeps its order. If it ignores case, or is a {@code SortedMap} in its keys' natural order, it
- * still finds its keys that way, though a dotless i matches only itself. Any other comparator is
- * code, and is not stored, so a record that needs one sorts its map in its constructor.
+ * keeps its order and finds the same keys, if it goes by {@code equals}, by its keys' natural order
+ * or by {@link String#CASE_INSENSITIVE_ORDER}, in either direction. Any other comparator is code,
+ * as is a {@code get} from outside the JDK. Such a map is refused, as is an {@code
+ * IdentityHashMap}, unless its record's constructor makes it. If only its order matters, store a
+ * {@code LinkedHashMap} copy.
  *
  * <p>Components and enum constants are matched by name, and a later version may add, reorder and
  * {@linkplain Retired retire} them. A jar uses a value only if it knows all of it: otherwise the

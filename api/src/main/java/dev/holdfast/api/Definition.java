@@ -45,9 +45,9 @@ public interface Definition {
    *
    * <p>An object whose copy is missing or out of date waits for such a jar. Once this jar has
    * written {@code to} in an object, that object waits under any jar that declares {@code from}.
-   * Any write to a cell counts as its copy. A map must have as many entries as the maps that it
-   * replaces, and all must have been written since a jar without it last wrote {@code from}. If a
-   * missing copy does not matter, use {@link #retired}.
+   * Any write to a cell counts as its copy. A map must have been {@linkplain
+   * OrderedMap#markCopiedFrom marked} since a jar without it last wrote {@code from}. If a missing
+   * copy does not matter, use {@link #retired}.
    *
    * @param from {@code "type/name"}, which this jar no longer declares
    * @param to {@code "type/name"}, which this jar declares in the same type

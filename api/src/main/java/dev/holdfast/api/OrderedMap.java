@@ -47,4 +47,13 @@ public interface OrderedMap<K, V> {
    * turn, and need not show changes that are made during it.
    */
   Iterable<Map.Entry<K, V>> entries();
+
+  /**
+   * Says that this object's map now holds all that it should of the cell or map called {@code
+   * source}. A jar which says that it has {@linkplain Definition#moved moved} here waits for that.
+   * The mark lapses if a jar without this map writes {@code source}.
+   *
+   * @throws IllegalArgumentException unless the object declares another cell or map of that name
+   */
+  void markCopiedFrom(String source);
 }

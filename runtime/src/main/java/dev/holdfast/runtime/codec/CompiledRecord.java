@@ -19,6 +19,11 @@ record CompiledRecord(RecordCompiler.Writer writer, RecordCompiler.Reader reader
         RecordCompiler.reader(type.javaClass(), slots));
   }
 
+  static ComponentWriter writerOf(RecordType type, int index) {
+    RecordType.Component component = type.components().get(index);
+    return new Slot(type, index, component.type(), component.absent());
+  }
+
   /** The mask comes first, but is known only when each component has been written. */
   void write(Object record, Encoder out, int depth) {
     int mask = out.size();

@@ -16,7 +16,9 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.net.URL;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Tells whether a record's constructor does only what the compiler's own does. Such a record reads
@@ -27,12 +29,27 @@ final class PlainRecords {
 
   /** Returns false too if the record's class file cannot be read. */
   static boolean isPlain(Class<?> record) {
+    return classFileShows(record, file -> isPlain(record, file));
+  }
+
+  /** Returns whether each accessor is known to return just its field. */
+  static boolean hasPlainAccessors(Class<?> record) {
+    return classFileShows(
+        record,
+        file ->
+            Arrays.stream(record.getRecordComponents())
+                .allMatch(it ->
+                    codeOf(file, it.getName(), MethodType.methodType(it.getType()))
+                        .equals(List.of("load 0", "GETFIELD " + it.getName(), "return"))));
+  }
+
+  private static boolean classFileShows(Class<?> record, Predicate<ClassModel> test) {
     URL url = record.getResource("/" + record.getName().replace('.', '/') + ".class");
     if (url == null) {
       return false;
     }
     try (InputStream file = url.openStream()) {
-      return isPlain(record, ClassFile.of().parse(file.readAllBytes()));
+      return test.test(ClassFile.of().parse(file.readAllBytes()));
     } catch (IOException | IllegalArgumentException _) {
       return false;
     }

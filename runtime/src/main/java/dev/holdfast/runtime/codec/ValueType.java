@@ -83,7 +83,7 @@ sealed interface ValueType
 
     @Override
     public void write(Object map, Encoder out, int depth) {
-      if (Codec.marksLooseMaps() && LooseMap.isLoose((Map<?, ?>) map, key)) {
+      if (Lookups.note((Map<?, ?>) map, key)) {
         out.number(LOOSE);
       }
       out.list(

@@ -22,6 +22,11 @@ public final class Catalog {
 
   /** A jar has written {@code to}, and said that it replaces what was called {@code from}. */
   record Move(String from, StateName to) {
+    /** Returns the name that counts as written once the author has marked the copy as finished. */
+    StateName mark() {
+      return new StateName(StateName.Kind.CELL, to.name() + "#" + from + "#copied");
+    }
+
     boolean isFrom(StateName name) {
       return name.name().equals(from) && to.mayReplace(name);
     }

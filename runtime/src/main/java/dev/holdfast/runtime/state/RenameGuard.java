@@ -22,7 +22,7 @@ public final class RenameGuard {
   private final Life life;
   private final FormerNames former;
   private final List<StateName> declared;
-  private final MapCopies copies;
+  private final List<Move> copied;
   private final List<Move> moves = new ArrayList<>();
 
   /**
@@ -36,7 +36,7 @@ public final class RenameGuard {
     this.life = life;
     this.former = former;
     declared = names.declared;
-    copies = new MapCopies(state);
+    copied = names.copied;
     for (StateName name : declared) {
       former.movedTo(name.name()).forEach(from -> moves.add(new Move(from, name)));
     }
@@ -66,8 +66,40 @@ public final class RenameGuard {
     unrecorded = unrecordedIn(catalog);
   }
 
-  /** Ends a turn that wrote. Only an instance's first write of a name can change the catalog. */
+  /** Ends a turn that wrote. */
   public void endTurn() {
+    recordWrites();
+    if (!copied.isEmpty()) {
+      recordCopies();
+      copied.clear();
+    }
+  }
+
+  private void recordCopies() {
+    Catalog catalog = Catalog.read(state, life);
+    boolean changed = false;
+    for (Move copy : copied) {
+      changed |= recordCopy(copy, catalog);
+      // What had moved to the source has gone with it, and this jar cannot name that in a mark.
+      for (Move earlier : moves) {
+        if (copy.isFrom(earlier.to())) {
+          changed |= recordCopy(new Move(earlier.from(), copy.to()), catalog);
+        }
+      }
+    }
+    if (changed) {
+      catalog.write(state, life);
+    }
+  }
+
+  private static boolean recordCopy(Move copy, Catalog catalog) {
+    boolean wasBehind =
+        catalog.lags.removeIf(it -> it.behind().equals(copy.to()) && copy.isFrom(it.ahead()));
+    return catalog.written.addAll(List.of(copy.to(), copy.mark())) || wasBehind;
+  }
+
+  /** Only an instance's first write of a name can change the catalog. */
+  private void recordWrites() {
     if (unrecorded == null) {
       unrecorded = unrecordedIn(Catalog.read(state, life));
     }
@@ -90,9 +122,6 @@ public final class RenameGuard {
     written.forEach(catalog.inherited::remove);
     for (StateName name : written) {
       changed |= catchUp(name, catalog);
-      if (catalog.lags.stream().anyMatch(lag -> lag.behind().equals(name))) {
-        unrecorded.put(name.prefix(), name);
-      }
     }
     for (Move move : moves) {
       changed |= written.contains(move.to()) && catalog.moves.add(move);
@@ -105,13 +134,12 @@ public final class RenameGuard {
 
   /**
    * Ends the lags of a name that has been written, and returns whether that changed the catalog. A
-   * map that still has entries from before stays behind. That holds up only a move to it, since a
-   * jar that uses it has now vouched for it.
+   * map stays behind until it is marked as copied. That holds up only a move to it, since a jar
+   * that uses it has now vouched for it.
    */
-  private boolean catchUp(StateName name, Catalog catalog) {
+  private static boolean catchUp(StateName name, Catalog catalog) {
     List<Lag> before = catalog.lags.stream().filter(lag -> lag.behind().equals(name)).toList();
-    boolean isWhole =
-        before.isEmpty() || name.kind() != Kind.MAP || copies.isRewritten(name.prefix());
+    boolean isWhole = name.kind() != Kind.MAP;
     List<Lag> after =
         isWhole ? List.of() : before.stream().map(lag -> new Lag(name, lag.ahead(), true)).toList();
     before.forEach(catalog.lags::remove);
@@ -173,10 +201,14 @@ public final class RenameGuard {
         throw new SchemaConflictException(
             "%s has not been copied to %s".formatted(lacked, move.to()));
       }
-      if (move.isFrom(lacked) && mayBeCopiedInPart(move.to(), catalog)) {
+      if (move.isFrom(lacked) && lacksMark(move, catalog)) {
         throw new SchemaConflictException(
-            "%s may not all be in %s, which has fewer entries than what it replaces, or too many to count. A jar with both must finish the copy, and may then empty the former"
-                .formatted(lacked, move.to()));
+            """
+            %s may not all be in %s. A jar with both must finish the copy, and call \
+            markCopiedFrom("%s"). If every object's copy is known to be whole, call app.retired \
+            instead of app.moved\
+            """
+                .formatted(lacked, move.to(), move.from()));
       }
     }
     if (!isExplained(lacked) && mayBeRenamed(lacked, catalog) && holdsData(lacked)) {
@@ -186,23 +218,13 @@ public final class RenameGuard {
     }
   }
 
-  private boolean mayBeCopiedInPart(StateName to, Catalog catalog) {
-    List<Key> sources =
-        catalog.names().stream()
-            .filter(from -> from.kind() == Kind.MAP && moves.contains(new Move(from.name(), to)))
-            .filter(from -> !mayHaveReplaced(to, from, catalog))
-            .map(StateName::prefix)
-            .toList();
-    return to.kind() == Kind.MAP
-        && !copies.isShownAsLong(to.prefix(), sources, MapCopies.COUNTED_BYTES_MAX);
-  }
-
-  /** Once a jar without the old map has used the new one, that may rightly have shrunk. */
-  private static boolean mayHaveReplaced(StateName to, StateName from, Catalog catalog) {
-    return catalog.inherited.contains(to)
-        || catalog.moves.stream().anyMatch(move -> move.isFrom(from))
-        || catalog.lags.stream()
-            .anyMatch(lag -> lag.behind().equals(from) && lag.ahead().equals(to));
+  /** Once a move has taken effect, no jar may declare its source, so none could mark it. */
+  private static boolean lacksMark(Move move, Catalog catalog) {
+    return move.to().kind() == Kind.MAP
+        && catalog.names().contains(move.to())
+        && !catalog.written.contains(move.mark())
+        && catalog.moves.stream()
+            .noneMatch(it -> it.from().equals(move.from()) && it.to().mayReplace(move.to()));
   }
 
   private void requireOneUse(StateName name, Set<StateName> known) {

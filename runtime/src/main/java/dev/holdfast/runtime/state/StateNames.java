@@ -20,6 +20,9 @@ public final class StateNames {
 
   final List<StateName> declared = new ArrayList<>();
 
+  /** The copies that the present turn has marked as finished. */
+  final List<Catalog.Move> copied = new ArrayList<>();
+
   /**
    * Notes a declaration among the {@link Layout#CELLS} or the {@link Layout#MAPS}.
    *

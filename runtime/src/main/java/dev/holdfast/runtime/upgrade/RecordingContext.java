@@ -314,6 +314,11 @@ final class RecordingContext implements Context {
 
   private static final class EmptyMap<K, V> implements OrderedMap<K, V> {
     @Override
+    public void markCopiedFrom(String source) {
+      refuse();
+    }
+
+    @Override
     public Optional<V> get(K key) {
       return Optional.empty();
     }

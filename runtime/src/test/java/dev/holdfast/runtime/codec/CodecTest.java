@@ -7,6 +7,7 @@ import dev.holdfast.replication.wire.Decoder;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -169,6 +170,36 @@ class CodecTest {
     assertThat(read.card()).isEqualTo("****1111");
     assertThat(read.price()).isZero();
     assertThat(reread(new Taxed(1), Taxed.class).price()).isEqualTo(2);
+  }
+
+  @Test
+  void anAccessorStandsInOnlyForAFieldThatCannotBeStored() {
+    record Note(String text, List<String> tags, String card, int count, Optional<String> by) {
+      Note {
+        text = ">" + text;
+      }
+
+      @Override
+      public String text() {
+        return text.substring(1);
+      }
+
+      @Override
+      public List<String> tags() {
+        return tags.stream().filter(Objects::nonNull).toList();
+      }
+
+      @Override
+      public String card() {
+        return "*" + card.substring(1);
+      }
+    }
+
+    Note read =
+        reread(new Note("abc", Arrays.asList("a", null), "4111", 7, Optional.empty()), Note.class);
+
+    assertThat(reread(read, Note.class))
+        .isEqualTo(new Note("abc", List.of("a"), "4111", 7, Optional.empty()));
   }
 
   @Test

@@ -3,23 +3,24 @@ package dev.holdfast.runtime.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.replication.wire.Encoder;
 import java.math.BigDecimal;
-import java.net.URI;
-import java.time.DayOfWeek;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A map that is read back finds the keys that it found before. */
+/** A map that is read back finds the keys that it found before, or it was refused. */
 class LooseMapTest {
   record Guests(Map<String, Long> byName) {}
 
@@ -30,11 +31,30 @@ class LooseMapTest {
     }
   }
 
+  private static final class Trimming extends LinkedHashMap<String, Long> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public Long get(Object key) {
+      return super.get(key.toString().strip());
+    }
+  }
+
+  private static final class Recent extends LinkedHashMap<String, Long> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    protected boolean removeEldestEntry(Map.Entry<String, Long> eldest) {
+      return size() > 2;
+    }
+  }
+
   static Stream<Map<String, Long>> ignoringCase() {
     return Stream.of(
         sorted(String.CASE_INSENSITIVE_ORDER, "7", "Ann", "bob"),
         sorted(String.CASE_INSENSITIVE_ORDER.reversed(), "7", "Ann", "Straße"),
-        sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "7", "Ann"),
+        sorted(String.CASE_INSENSITIVE_ORDER, "7", "Ann").descendingMap(),
+        new ConcurrentSkipListMap<>(sorted(String.CASE_INSENSITIVE_ORDER, "7", "Ann")),
         Collections.unmodifiableMap(sorted(String.CASE_INSENSITIVE_ORDER, "7", "Ann")));
   }
 
@@ -66,21 +86,40 @@ class LooseMapTest {
   }
 
   @Test
-  void aMapFindsNoKeyThatItDidNotFindBefore() {
-    var map = sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "akin");
+  void aMapThatAnEarlierReleaseMarkedFindsAFinalSigmaAndIsWrittenBack() {
+    var codec = Codec.of(Guests.class);
+    var out = new Encoder();
+    Header.INLINE.write(codec.schema(), out);
+    byte[] stored = out.number(1).number(1L << 31).number(1).text("Νικος").number(2).toBytes();
 
-    assertThat(map.get("akın")).isNull();
-    assertThat(reread(new Guests(map), Guests.class).byName.get("akın")).isNull();
+    Guests read = codec.decode(stored);
+
+    assertThat(read.byName.get("ΝΙΚΟΣ")).isOne();
+    assertThat(encode(read, 7)).isEqualTo(stored);
+    assertThat(encode(new Guests(Collections.unmodifiableMap(read.byName)), 7)).isEqualTo(stored);
+  }
+
+  @Test
+  void eachLetterFindsWhatItFoundBefore() {
+    var map = sorted(String.CASE_INSENSITIVE_ORDER);
+    List<String> letters = IntStream.range(0, 0x20000).mapToObj(Character::toString).toList();
+    letters.forEach(letter -> map.putIfAbsent(letter, (long) map.size()));
+
+    Guests read = reread(new Guests(map), Guests.class);
+
+    assertThat(letters).allMatch(letter -> map.get(letter).equals(read.byName.get(letter)));
   }
 
   static Stream<Map<String, Long>> exact() {
+    var recent = new Recent();
+    recent.put("Ann", 1L);
     return Stream.of(
         Map.of("Ann", 1L),
         Map.of("A", 1L, "a", 1L),
+        recent,
         sorted(Comparator.naturalOrder(), "Ann"),
-        sorted(String.CASE_INSENSITIVE_ORDER.thenComparing(Comparator.naturalOrder()), "Ann"),
-        sorted(Comparator.comparing(URI::create), "https://a.example/1", "https://a.example/aB3"),
-        sorted(Comparator.comparing(DayOfWeek::valueOf), "MONDAY"));
+        Collections.unmodifiableMap(Map.of("Ann", 1L)),
+        Collections.unmodifiableMap(sorted(Comparator.naturalOrder(), "Ann").descendingMap()));
   }
 
   @ParameterizedTest
@@ -96,16 +135,60 @@ class LooseMapTest {
         .isEqualTo(encode(new Guests(new LinkedHashMap<>(map)), 6));
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
-  @Test
-  void aMapStillFindsItsKeysByAnyOtherComparator() {
-    var guests = new Guests(sorted(Comparator.comparing(String::strip), "Ann"));
-
-    assertThat(reread(guests, Guests.class).byName.get(" Ann")).as("the known bug").isNull();
-    Assumptions.abort("known bug: journal/bugs/a-sorted-map-loses-its-comparator.md");
+  static Stream<Map<String, Long>> withLookupsOfTheirOwn() {
+    var stripping = sorted(Comparator.comparing(String::strip), "Ann");
+    return Stream.<Map<String, Long>>of(
+            stripping,
+            stripping.descendingMap(),
+            Collections.unmodifiableNavigableMap(stripping),
+            sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "akin"),
+            new IdentityHashMap<>(),
+            new Trimming())
+        .flatMap(map ->
+            Stream.of(
+                map,
+                Collections.unmodifiableMap(map),
+                Collections.checkedMap(
+                    Collections.synchronizedMap(map), String.class, Long.class)));
   }
 
-  private static Map<String, Long> sorted(Comparator<String> order, String... keys) {
+  @ParameterizedTest
+  @MethodSource("withLookupsOfTheirOwn")
+  void anyOtherLookupIsRefusedEvenInsideWrappers(Map<String, Long> map) {
+    assertThatThrownBy(() -> encode(new Guests(map), 7))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("Make that map in its record's constructor");
+  }
+
+  @Test
+  void anAccessorThatCopiesTheMapDoesNotGetItThrough() {
+    record Guarded(Map<String, Long> byName) {
+      @Override
+      public Map<String, Long> byName() {
+        return Map.copyOf(byName);
+      }
+    }
+    var guarded = new Guarded(sorted(Comparator.comparing(String::strip), "Ann"));
+
+    assertThatThrownBy(() -> encode(guarded, 7)).hasMessageContaining("a lookup of its own");
+  }
+
+  @Test
+  void aConstructorThatMakesTheMapGivesAnyLookupToWhatIsStoredAndIsWrittenBack() {
+    record Mended(Map<String, Long> byName) {
+      Mended {
+        var stripping = sorted(Comparator.comparing(String::strip));
+        stripping.putAll(byName);
+        byName = Collections.unmodifiableMap(stripping);
+      }
+    }
+
+    Mended read = reread(reread(new Guests(Map.of("Ann", 1L)), Mended.class), Mended.class);
+
+    assertThat(read.byName.get(" Ann")).isOne();
+  }
+
+  private static TreeMap<String, Long> sorted(Comparator<String> order, String... keys) {
     var map = new TreeMap<String, Long>(order);
     for (String key : keys) {
       map.put(key, (long) map.size());

@@ -12,6 +12,11 @@ final class StoredRuns implements OrderedMap<Integer, Run> {
   final TreeMap<Integer, Run> stored = new TreeMap<>();
 
   @Override
+  public void markCopiedFrom(String source) {
+    throw new AssertionError("a feed moves no map");
+  }
+
+  @Override
   public Optional<Run> get(Integer key) {
     return Optional.ofNullable(stored.get(key));
   }

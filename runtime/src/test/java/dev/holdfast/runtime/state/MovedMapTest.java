@@ -1,20 +1,19 @@
 package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.OrderedMap;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
-/** One write to a map does not show that all of it has been copied. */
+/** Only its author knows that all of a map has been copied. */
 class MovedMapTest {
   /** It reads its first map, and writes them all. */
   private record Jar(List<String> maps, Consumer<Definition> word) {}
@@ -24,6 +23,7 @@ class MovedMapTest {
   private static final Jar BOTH = new Jar(List.of("old", "new"), _ -> {});
   private static final Jar MOVED =
       new Jar(List.of("new"), it -> it.moved("thing/old", "thing/new"));
+  private static final Jar RETIRED = new Jar(List.of("new"), it -> it.retired("thing/old"));
 
   private final Rig rig = new Rig();
   private final List<OrderedMap<Integer, String>> declared = new ArrayList<>();
@@ -38,24 +38,28 @@ class MovedMapTest {
     assertThat(read(MOVED, 99)).isEqualTo(WAITS);
 
     copy(99, 100);
+    mark("old");
     assertThat(read(MOVED, 99)).isEqualTo("a");
   }
 
   @Test
   void anEntryThatAnOldNodeChangedIsNotRefreshedByAWriteToAnother() {
     put(BOTH, 0, 100, "a");
+    mark("old");
     put(FIRST, 70, 71, "b");
     put(BOTH, 0, 1, "c");
     assertThat(read(MOVED, 70)).isEqualTo(WAITS);
 
     copy(0, 50);
     rig.turn("x", _ -> copyWithinATurn(50, 100));
+    mark("old");
     assertThat(read(MOVED, 70)).isEqualTo("b");
   }
 
   @Test
   void theNewMapMayShrinkOnceTheMoveHasTakenEffect() {
     put(BOTH, 0, 3, "a");
+    mark("old");
     assertThat(read(MOVED, 1)).isEqualTo("a");
     rig.turn("x", _ -> declared.getFirst().remove(0));
 
@@ -71,10 +75,12 @@ class MovedMapTest {
     rig.turn("x", _ -> declared.get(0).put(0, "a"));
     rig.turn("x", _ -> declared.get(1).put(1, "b"));
     rig.turn("x", _ -> declared.get(2).put(0, "a"));
+    mark("old");
     assertThat(read(merged, 1)).isEqualTo(WAITS);
 
     assertThat(read(all, 0)).isEqualTo("a");
     rig.turn("x", _ -> declared.get(2).put(1, "b"));
+    mark("other");
     assertThat(read(merged, 1)).isEqualTo("b");
   }
 
@@ -89,34 +95,10 @@ class MovedMapTest {
     assertThat(read(MOVED, 20)).isEqualTo(WAITS);
 
     copy(20, 21);
+    mark("old");
     assertThat(read(MOVED, 20)).isEqualTo("not copied");
   }
 
-  @Test
-  void aCountThatIsCutShortShowsNothingUnlessTheOldMapIsEmpty() {
-    var state =
-        new ObjectState(
-            new ObjectAddress("thing", "y"),
-            new ShardStore(rig.store, 0),
-            () -> false,
-            new KeyHash(1),
-            Runnable::run,
-            () -> rig.format);
-    state.begin(0, 1 << 20);
-    Key old = Layout.MAPS.name("old");
-    Key copy = Layout.MAPS.name("copy");
-    for (int key = 0; key < 100; key++) {
-      state.write(old.text("k" + key), new byte[1000]);
-      state.write(copy.text("k" + key), new byte[1000]);
-    }
-    var copies = new MapCopies(state);
-
-    assertThat(copies.isShownAsLong(copy, List.of(old), 300_000)).isTrue();
-    assertThat(copies.isShownAsLong(copy, List.of(old), 100_000)).isFalse();
-    assertThat(copies.isShownAsLong(copy, List.of(Layout.MAPS.name("empty")), 100_000)).isTrue();
-  }
-
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aMapThatHasOnlyPartOfACellWaitsToo() {
     var cells = new ArrayList<Cell<String>>();
@@ -129,8 +111,97 @@ class MovedMapTest {
     rig.turn("x", _ -> cells.getLast().set("a,b"));
     rig.turn("x", _ -> declared.getLast().put(0, "a"));
 
-    assertThat(read(MOVED, 1)).as("the known bug is gone").isEqualTo("missing");
-    Assumptions.abort("known bug: journal/bugs/a-moved-map-was-read-in-part.md");
+    assertThat(read(MOVED, 1)).isEqualTo(WAITS);
+  }
+
+  @Test
+  void aCopyThatDrainsItsSourceWaitsForItsMark() {
+    put(FIRST, 0, 2, "a");
+    copy(0, 1);
+    rig.turn("x", _ -> declared.getFirst().remove(0));
+    assertThat(read(MOVED, 1)).isEqualTo(WAITS);
+
+    copy(1, 2);
+    mark("old");
+    assertThat(read(MOVED, 1)).isEqualTo("a");
+  }
+
+  @Test
+  void aMarkedCopyMayBeEmpty() {
+    put(FIRST, 0, 2, "a");
+    copy(0, 0);
+    mark("old");
+
+    assertThat(read(MOVED, 1)).isEqualTo("missing");
+  }
+
+  @Test
+  void aWholeCopyWithNoMarkIsReadOnceItsSourceIsRetired() {
+    put(BOTH, 0, 2, "a");
+    assertThat(read(MOVED, 1)).isEqualTo(WAITS);
+
+    assertThat(read(RETIRED, 1)).isEqualTo("a");
+  }
+
+  @Test
+  void aWriteByAJarThatRetiredTheSourceIsNoMark() {
+    put(FIRST, 0, 2, "a");
+    put(RETIRED, 0, 1, "a");
+
+    assertThat(read(MOVED, 1)).isEqualTo(WAITS);
+  }
+
+  @Test
+  void aMapThatMovesTwiceNeedsOneMarkEachTime() {
+    var both = new Jar(List.of("new", "newest"), MOVED.word);
+    var last =
+        new Jar(
+            List.of("newest"),
+            it ->
+                List.of("thing/old", "thing/new").forEach(from -> it.moved(from, "thing/newest")));
+    put(BOTH, 0, 2, "a");
+    mark("old");
+    assertThat(turn(both, _ -> copyWithinATurn(0, 2))).isEqualTo("done");
+    assertThat(read(last, 1)).isEqualTo(WAITS);
+
+    assertThat(read(both, 1)).isEqualTo("a");
+    mark("new");
+    assertThat(read(last, 1)).isEqualTo("a");
+  }
+
+  @Test
+  void aMarkIsUndoneWithItsTurn() {
+    put(BOTH, 0, 2, "a");
+    Rig.Answer failed =
+        rig.owner()
+            .send(
+                rig.post(
+                    "x",
+                    _ -> {
+                      declared.getLast().markCopiedFrom("old");
+                      throw new IllegalStateException("the copy failed");
+                    }));
+    assertThat(failed.status).isEqualTo(500);
+    rig.turn("x", _ -> declared.getLast().put(2, "a"));
+
+    assertThat(read(MOVED, 1)).isEqualTo(WAITS);
+  }
+
+  @Test
+  void aMarkMustNameAnotherCellOrMapOfItsObject() {
+    put(BOTH, 0, 1, "a");
+
+    for (String source : List.of("new", "odl", "thing/old")) {
+      rig.turn(
+          "x",
+          _ ->
+              assertThatThrownBy(() -> declared.getLast().markCopiedFrom(source))
+                  .hasMessageContaining("name another cell or map"));
+    }
+  }
+
+  private void mark(String source) {
+    rig.turn("x", _ -> declared.getLast().markCopiedFrom(source));
   }
 
   private void put(Jar jar, int from, int to, String value) {

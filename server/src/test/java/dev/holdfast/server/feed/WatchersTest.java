@@ -562,6 +562,11 @@ class WatchersTest {
   /** Recent changes may always be missing. */
   private record Forgetful() implements OrderedMap<Integer, Run> {
     @Override
+    public void markCopiedFrom(String source) {
+      throw new AssertionError("a feed moves no map");
+    }
+
+    @Override
     public Optional<Run> get(Integer key) {
       return Optional.empty();
     }
