@@ -198,6 +198,8 @@ class CodecTest {
     Note read =
         reread(new Note("abc", Arrays.asList("a", null), "4111", 7, Optional.empty()), Note.class);
 
+    assertThat(List.of(read.text(), read.tags(), read.card()))
+        .containsExactly("abc", List.of("a"), "*111");
     assertThat(reread(read, Note.class))
         .isEqualTo(new Note("abc", List.of("a"), "4111", 7, Optional.empty()));
   }
