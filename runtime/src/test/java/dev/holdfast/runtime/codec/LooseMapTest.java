@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -28,6 +29,21 @@ class LooseMapTest {
     @Override
     public int compareTo(Seat other) {
       return Integer.compare(number, other.number);
+    }
+  }
+
+  record Guarded(Map<String, Long> byName) {
+    @Override
+    public Map<String, Long> byName() {
+      return Map.copyOf(byName);
+    }
+  }
+
+  record Mended(Map<String, Long> byName) {
+    Mended {
+      var stripping = sorted(Comparator.comparing(String::strip));
+      stripping.putAll(byName);
+      byName = Collections.unmodifiableMap(stripping);
     }
   }
 
@@ -162,12 +178,6 @@ class LooseMapTest {
 
   @Test
   void anAccessorThatCopiesTheMapDoesNotGetItThrough() {
-    record Guarded(Map<String, Long> byName) {
-      @Override
-      public Map<String, Long> byName() {
-        return Map.copyOf(byName);
-      }
-    }
     var guarded = new Guarded(sorted(Comparator.comparing(String::strip), "Ann"));
 
     assertThatThrownBy(() -> encode(guarded, 7)).hasMessageContaining("a lookup of its own");
@@ -175,20 +185,12 @@ class LooseMapTest {
 
   @Test
   void aConstructorThatMakesTheMapGivesAnyLookupToWhatIsStoredAndIsWrittenBack() {
-    record Mended(Map<String, Long> byName) {
-      Mended {
-        var stripping = sorted(Comparator.comparing(String::strip));
-        stripping.putAll(byName);
-        byName = Collections.unmodifiableMap(stripping);
-      }
-    }
-
     Mended read = reread(reread(new Guests(Map.of("Ann", 1L)), Mended.class), Mended.class);
 
     assertThat(read.byName.get(" Ann")).isOne();
   }
 
-  private static TreeMap<String, Long> sorted(Comparator<String> order, String... keys) {
+  private static NavigableMap<String, Long> sorted(Comparator<String> order, String... keys) {
     var map = new TreeMap<String, Long>(order);
     for (String key : keys) {
       map.put(key, (long) map.size());
