@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Refuses the numbers that pass a handler's checks and then do harm, whatever type they are read
  * into. {@code 1e999} would be infinite, and adding {@code 1e-300000000} to a balance takes hours.
  */
-final class BoundedNumbers extends JsonParserDelegate {
+sealed class BoundedNumbers extends JsonParserDelegate permits RepeatedNames {
   /** As many digits as the parser lets a number spell out. Every double fits. */
   private static final int SCALE_MAX = 1_000;
 

@@ -16,28 +16,28 @@ final class JsonParsers {
   private JsonParsers() {}
 
   static BoundedNumbers of(byte[] json) {
-    return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
+    return new BoundedNumbers(newFactory(true).createParser(ObjectReadContext.empty(), json));
   }
 
   static BoundedNumbers of(String json) {
-    return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
+    return new BoundedNumbers(newFactory(true).createParser(ObjectReadContext.empty(), json));
   }
 
   static BoundedNumbers of(InputStream json) {
-    return new BoundedNumbers(newFactory().createParser(ObjectReadContext.empty(), json));
+    return new BoundedNumbers(newFactory(true).createParser(ObjectReadContext.empty(), json));
   }
 
   static JsonParser allowingRepeats(byte[] json) {
-    return newFactory()
-        .rebuild()
-        .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-        .build()
-        .createParser(ObjectReadContext.empty(), json);
+    return newFactory(false).createParser(ObjectReadContext.empty(), json);
   }
 
-  private static JsonFactory newFactory() {
+  static JsonParser allowingRepeats(String json) {
+    return newFactory(false).createParser(ObjectReadContext.empty(), json);
+  }
+
+  private static JsonFactory newFactory(boolean refusesRepeats) {
     return JsonFactory.builder()
-        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .configure(StreamReadFeature.STRICT_DUPLICATE_DETECTION, refusesRepeats)
         // It is bounded and has no lock, which a handler's overflowing stack could leave held.
         .recyclerPool(JsonRecyclerPools.sharedStripedArrayPool())
         .build();

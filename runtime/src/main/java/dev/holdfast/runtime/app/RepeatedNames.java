@@ -1,71 +1,116 @@
 package dev.holdfast.runtime.app;
 
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.ObjectReader;
 
-/** The ways to take JSON in which an object has a name twice: by its first value, or its last. */
-final class RepeatedNames {
-  private RepeatedNames() {}
+/**
+ * Reads JSON in which an object has a name more than once, if nothing reads that name: Jackson must
+ * skip each of its values, alone or within a larger one. What is read is never compared, since an
+ * author's {@code equals} may leave out the very field.
+ */
+final class RepeatedNames extends BoundedNumbers {
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
-  /** Returns both, or none if the JSON is malformed, repeats nothing or has further readings. */
-  static List<byte[]> readingsOf(byte[] json) {
-    var firsts = new BitSet();
-    var lasts = new BitSet();
-    var open = new ArrayDeque<Map<String, Integer>>();
-    try (JsonParser in = JsonParsers.allowingRepeats(json)) {
-      for (int at = 0; in.nextToken() != null; at++) {
-        switch (in.currentToken()) {
-          case START_OBJECT -> open.push(new HashMap<>());
-          case END_OBJECT -> open.pop();
-          case PROPERTY_NAME -> {
-            Integer earlier = open.element().put(in.currentName(), at);
-            if (earlier != null) {
-              firsts.set(earlier);
-              lasts.set(at);
-            }
-          }
-          default -> {}
-        }
+  /** Where each value of a repeated name begins, until it has been skipped. */
+  private final BitSet unskipped;
+
+  private RepeatedNames(JsonParser parser, BitSet values) {
+    super(parser);
+    unskipped = values;
+  }
+
+  /**
+   * Reads again what a strict parser has refused, if that was for a repeat.
+   *
+   * @throws IllegalArgumentException if a repeated name is read
+   */
+  static <V> V readAfter(
+      StreamReadException refusal, byte[] json, Class<V> type, ObjectReader reader) {
+    if (!String.valueOf(refusal.getOriginalMessage()).startsWith("Duplicate")) {
+      throw refusal;
+    }
+    return HalfPairs.read(
+        json,
+        () -> read(() -> JsonParsers.allowingRepeats(json), type, reader),
+        text -> read(() -> JsonParsers.allowingRepeats(text), type, reader));
+  }
+
+  private static <V> V read(Supplier<JsonParser> parsers, Class<V> type, ObjectReader reader) {
+    BitSet values = valuesOfRepeats(parsers.get());
+    try (var parser = new RepeatedNames(parsers.get(), values)) {
+      try {
+        V value = parser.readWith(reader.forType(type));
+        parser.requireSkippedBefore(Integer.MAX_VALUE);
+        return value;
+      } catch (JacksonException e) {
+        parser.requireSkippedBefore(offsetOfToken(parser));
+        throw e;
       }
-      return firsts.isEmpty() || firsts.intersects(lasts)
-          ? List.of()
-          : List.of(without(json, lasts, firsts), without(json, firsts, lasts));
-    } catch (JacksonException _) {
-      return List.of();
     }
   }
 
-  private static byte[] without(byte[] json, BitSet dropped, BitSet kept) {
-    var bytes = new ByteArrayOutputStream();
-    try (JsonParser in = JsonParsers.allowingRepeats(json);
-        JsonGenerator out = JsonMapper.shared().createGenerator(bytes)) {
-      for (int at = 0; in.nextToken() != null; at++) {
-        if (dropped.get(at)) {
-          int depth = 0;
-          do {
-            JsonToken token = in.nextToken();
-            depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-            if (kept.get(++at)) {
-              throw new StreamReadException(in, "a repeat within a repeat has more readings");
-            }
-          } while (depth > 0);
-        } else if (in.currentToken().isNumeric()) {
-          out.writeNumber(in.getString());
-        } else {
-          out.copyCurrentEvent(in);
+  /** An author's deserializer may call this after it has read the value, so that does not count. */
+  @Override
+  public JsonParser skipChildren() {
+    int first = offsetOfToken(this);
+    super.skipChildren();
+    int last = offsetOfToken(this);
+    if (!unskipped.get(first, last + 1).isEmpty()
+        && STACK.getCallerClass().getName().startsWith("tools.jackson.databind.")) {
+      unskipped.clear(first, last + 1);
+    }
+    return this;
+  }
+
+  private void requireSkippedBefore(int offset) {
+    if (unskipped.previousSetBit(offset - 1) >= 0) {
+      throw new IllegalArgumentException("The body has a field twice. Send each name only once.");
+    }
+  }
+
+  private static BitSet valuesOfRepeats(JsonParser in) {
+    var values = new BitSet();
+    var open = new ArrayDeque<Map<String, Integer>>();
+    try (in) {
+      for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
+        if (token != JsonToken.PROPERTY_NAME) {
+          track(token, open);
+          continue;
         }
+        String name = in.currentName();
+        JsonToken value = in.nextToken();
+        Integer earlier = open.element().put(name, offsetOfToken(in));
+        if (earlier != null) {
+          values.set(earlier);
+          values.set(offsetOfToken(in));
+        }
+        track(value, open);
       }
     }
-    return bytes.toByteArray();
+    return values;
+  }
+
+  private static void track(JsonToken token, ArrayDeque<Map<String, Integer>> open) {
+    if (token == JsonToken.START_OBJECT) {
+      open.push(new HashMap<>());
+    } else if (token == JsonToken.END_OBJECT) {
+      open.pop();
+    }
+  }
+
+  /** A parser counts either bytes or characters, and gives -1 for the other. */
+  private static int offsetOfToken(JsonParser in) {
+    TokenStreamLocation at = in.currentTokenLocation();
+    return Math.toIntExact(Math.max(0, Math.max(at.getByteOffset(), at.getCharOffset())));
   }
 }

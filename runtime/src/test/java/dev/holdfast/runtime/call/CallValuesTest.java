@@ -99,6 +99,16 @@ class CallValuesTest {
   }
 
   @Test
+  void anAnswerWithTwoMeaningsIsNotHandledAndTheListingSaysWhy() {
+    post(1L, Line.class);
+
+    answer("{\"sku\":\"a\",\"sku\":\"b\"}");
+
+    assertThat(handled).isEmpty();
+    assertThat(rig.troubledCalls().getFirst().lastFailure()).contains("a field twice");
+  }
+
+  @Test
   void aRenamedComponentKeepsItsNameInTheJson() {
     assertSentAndEchoed(new Renamed("o1", -0.0), ORDER);
     assertSentAndEchoed(new Explicit("o1"), "{\"ref\":\"o1\"}");
@@ -190,6 +200,14 @@ class CallValuesTest {
     record Is(String id, Object more) {}
 
     assertWaits(Is.class, Was.class, "{\"id\":\"a\",\"more\":" + json + "}");
+  }
+
+  @Test
+  void orIfItMayBeTheNameThatComesTwice() {
+    record Was(String id) {}
+    record Is(String id, Long fee) {}
+
+    assertWaits(Is.class, Was.class, "{\"id\":\"a\",\"fee\":1,\"fee\":2}");
   }
 
   @Test
