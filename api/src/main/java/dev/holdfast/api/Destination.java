@@ -11,10 +11,10 @@ import java.util.function.IntPredicate;
  * An outside HTTP service that objects {@linkplain Calls call}, and the limits that each node keeps
  * to in calling it. Start from {@link #at}.
  *
- * <p>If attempts at one of its addresses only fail for ten seconds, a node looks its name up again
- * and tries one call at another. It moves there only if that is answered. Beyond a few, connections
- * are closed after two idle seconds, or sooner if hundreds fall idle, since all nodes share the
- * service's limit.
+ * <p>Calls follow its name to a new address within a few seconds, on open connections too. If
+ * attempts at one of its addresses only fail for ten seconds, a node tries one call at another. It
+ * moves there only if that is answered. Beyond a few, connections are closed after two idle
+ * seconds, or sooner if hundreds fall idle, since all nodes share the service's limit.
  *
  * @param name what objects know it by
  * @param url the base of every call: {@code http}, {@code https}, or {@code h2c} for HTTP/2 without

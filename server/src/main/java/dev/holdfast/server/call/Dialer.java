@@ -30,8 +30,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections to one endpoint for one pool: name, socket, TLS, and then the protocol. */
 final class Dialer {
-  /** Short, because the JDK keeps a cache of its own. This one saves a thread for each dial. */
-  private static final long LOOKUP_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
+  /**
+   * Short, because the resolver keeps a cache of its own. This one saves a thread for each dial.
+   */
+  private static final long LOOKUP_LIFE_NANOS = Duration.ofMillis(250).toNanos();
 
   /**
    * Probes and time-outs rely on one look at a socket reading all that has come, and with HTTP/2
@@ -117,6 +119,12 @@ final class Dialer {
   Future<Connection> dialBeside(InetAddress address, long withinNanos) {
     int turn = dialsBeside++;
     return dial(found -> found.beside(address, turn), withinNanos, _ -> {});
+  }
+
+  /** Tells where the name points now, or no address if the look-up fails. */
+  void findAddresses(Consumer<List<InetAddress>> done) {
+    Future<Lookup> found = lookUp();
+    found.addListener(_ -> done.accept(found.isSuccess() ? found.getNow().addresses() : List.of()));
   }
 
   /** Has later dials go to this address, for as long as the name has it and they succeed. */

@@ -64,6 +64,7 @@ final class Pool {
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final Failover failover = new Failover();
   private final Vetting vetting;
+  private final NameWatch nameWatch;
   private final SoloCalls solo;
   private final SocketBudget sockets;
   private final Capacity capacity;
@@ -110,6 +111,7 @@ final class Pool {
     this.connectionsMax = connectionsMax;
     this.onEnded = onEnded;
     vetting = new Vetting(thread);
+    nameWatch = new NameWatch(thread, dialer, open);
     solo = new SoloCalls(dialer, sockets, this::sendAlone, this::queueAgain);
     expectedCapacity = dialer.mayMultiplex() ? Integer.MAX_VALUE : 1;
   }
@@ -265,7 +267,6 @@ final class Pool {
     }
   }
 
-  /** A name is looked up only to dial, so only new connections follow it to another address. */
   private void move(InetAddress from, InetAddress to) {
     dialer.prefer(to);
     open.stream()
@@ -361,6 +362,7 @@ final class Pool {
       onRejected();
     } else {
       open.add(connection);
+      nameWatch.start();
       capacity.onOpened(connection.capacity());
       capacity.leaveRoomIfFullSince(dialedAtNanos);
       looks.addSockets(1);

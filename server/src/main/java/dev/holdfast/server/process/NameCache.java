@@ -40,7 +40,10 @@ public final class NameCache extends InetAddressResolverProvider {
 
   @Override
   public InetAddressResolver get(Configuration configuration) {
-    InetAddressResolver system = configuration.builtinResolver();
+    return around(configuration.builtinResolver());
+  }
+
+  static InetAddressResolver around(InetAddressResolver system) {
     SYSTEM.set(system);
     var addresses = new LastAnswers<Question, List<InetAddress>>(PATIENCE);
     var hosts = new LastAnswers<InetAddress, String>(PATIENCE);

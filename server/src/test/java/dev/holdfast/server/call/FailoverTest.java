@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A name has two addresses. Each test waits out the ten seconds after which the second is tried.
+ * A name has two addresses. Most tests wait out the ten seconds after which the second is tried.
  */
 class FailoverTest {
   private static final InetAddress FIRST = InetAddress.getLoopbackAddress();
@@ -37,6 +38,7 @@ class FailoverTest {
   private final AtomicReference<InetAddress[]> name =
       new AtomicReference<>(new InetAddress[] {FIRST, SECOND});
   private final Semaphore lookUps = new Semaphore(1);
+  private final AtomicInteger failedLookUps = new AtomicInteger();
   private final Caller caller = new Caller(1, 10, _ -> lookUp(), new OutsideTls(null));
   private int port;
   private volatile int bodyBytes;
@@ -90,6 +92,52 @@ class FailoverTest {
 
     assertThat(call("next")).startsWith("200");
     assertThat(askedAtSecond).containsExactly("charge", "next");
+  }
+
+  @Test
+  void aBusyConnectionIsGivenUpOnceItsNameHasMovedThoughItsAddressStillAnswers()
+      throws IOException {
+    name.set(new InetAddress[] {FIRST});
+    serve(FIRST, _ -> 200, false);
+    serve(SECOND, _ -> 200, false);
+    assertThat(call("charge")).startsWith("200");
+
+    name.set(new InetAddress[] {SECOND});
+    await()
+        .atMost(PATIENCE)
+        .until(() -> {
+          assertThat(call("charge")).startsWith("200");
+          return !askedAtSecond.isEmpty();
+        });
+
+    assertThat(call("next")).startsWith("200");
+    assertThat(askedAtSecond).containsExactly("charge", "next");
+  }
+
+  @Test
+  void aTrialThatIsAnsweredEndsTheConnectionsToTheFailingAddress() throws IOException {
+    serve(FIRST, _ -> 503, false);
+    serve(SECOND, _ -> 200);
+
+    await().atMost(PATIENCE).until(() -> call("charge").startsWith("200"));
+
+    assertThat(call("next")).startsWith("200");
+    assertThat(askedAtSecond).containsExactly("charge", "next");
+  }
+
+  @Test
+  void lookUpsThatFailCostNoOpenConnection() throws IOException {
+    serve(FIRST, _ -> 200, false);
+    assertThat(call("charge")).startsWith("200");
+
+    name.set(null);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> {
+          assertThat(call("charge")).startsWith("200");
+          return failedLookUps.get() > 8;
+        });
   }
 
   @ParameterizedTest
@@ -148,20 +196,28 @@ class FailoverTest {
   void aTrialThatGetsNoConnectionGoesTheUsualWay() throws Exception {
     serve(FIRST, _ -> 503, false);
     assertThat(call("charge")).startsWith("503");
+    long failedAtNanos = System.nanoTime();
     lookUps.acquire();
 
     await()
         .atMost(PATIENCE)
         .until(() -> {
+          // The pool looks its name up all the time, so a look-up alone does not show a trial.
+          boolean isTrialDue = System.nanoTime() - failedAtNanos > Failover.OUTAGE_NANOS;
           assertThat(call("charge")).startsWith("503");
-          return lookUps.hasQueuedThreads();
+          return isTrialDue && lookUps.hasQueuedThreads();
         });
   }
 
-  private InetAddress[] lookUp() {
+  private InetAddress[] lookUp() throws UnknownHostException {
     lookUps.acquireUninterruptibly();
     lookUps.release();
-    return name.get();
+    InetAddress[] addresses = name.get();
+    if (addresses == null) {
+      failedLookUps.incrementAndGet();
+      throw new UnknownHostException("the name server is down");
+    }
+    return addresses;
   }
 
   private static void waitOutPatience() throws InterruptedException {
