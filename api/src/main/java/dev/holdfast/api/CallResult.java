@@ -20,8 +20,9 @@ public sealed interface CallResult {
     byte[] bytes();
 
     /**
-     * Reads the body as JSON, or throws {@link IllegalArgumentException}. Unlike the answer type of
-     * {@link Calls}, this type is not compared between versions of the application.
+     * Reads the body as JSON, in its declared charset if it is not UTF-8, or throws {@link
+     * IllegalArgumentException}. Unlike the answer type of {@link Calls}, this type is not compared
+     * between versions of the application.
      */
     <B> B body(Class<B> type);
   }

@@ -60,6 +60,9 @@ public interface Request {
    * must be within 1,000 of zero, and no two keys of a map may be equal. To validate further, throw
    * {@link IllegalArgumentException} from the record's constructor; the client sees its message.
    *
+   * <p>A name may come more than once only if nothing reads it. A body that is not UTF-8 is read in
+   * the charset that its {@code Content-Type} declares, as is a form.
+   *
    * <p>In a plain class, a primitive field may be left out if its initial value is not zero or
    * false, or if it is marked {@code @JsonProperty(isRequired = OptBoolean.FALSE)}. A class that
    * uses {@code @JsonMerge} is not supported, and its request gets 500.

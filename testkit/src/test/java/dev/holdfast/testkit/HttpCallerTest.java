@@ -1,5 +1,6 @@
 package dev.holdfast.testkit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.Duration.ofSeconds;
 import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -165,6 +166,17 @@ class HttpCallerTest {
     assertThat(call.headers().first("Content-Type")).hasValue("application/x-www-form-urlencoded");
   }
 
+  @Test
+  void anAnswerIsReadInItsDeclaredCharset() {
+    byte[] latin = "{\"state\":\"payé\"}".getBytes(ISO_8859_1);
+    bank()
+        .answer(
+            _ -> new Response(200, latin).withHeader("Content-Type", "text/json;charset=latin1"));
+    run("do=a");
+
+    assertThat(notesAfter(1)).isEqualTo("200 payé; may be charged");
+  }
+
   @ParameterizedTest
   @CsvSource({"401, not charged", "502, may be charged"})
   void aDeclineSaysWhetherAnEarlierAttemptMayHaveTakenEffect(int earlier, String verdict) {
@@ -193,8 +205,8 @@ class HttpCallerTest {
     cluster.crashOwner();
 
     // An attempt that the former owner sent just before the deadline has its whole time-out.
-    assertThat(notesAfter(35)).isEmpty();
-    assertThat(notesAfter(7)).startsWith("expired").endsWith("; may be charged; timer");
+    assertThat(notesAfter(39)).isEmpty();
+    assertThat(notesAfter(3)).startsWith("expired").endsWith("; may be charged; timer");
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.holdfast.testkit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class HttpTest {
   @RegisterExtension final TestCluster cluster = TestCluster.of(HttpTest::define);
+
+  record Guest(String name) {}
 
   static final class Book {
     final Counter guests;
@@ -45,6 +48,7 @@ class HttpTest {
         .withClientAddress()
         .post("/books/{id}/undeclared", Book::sign)
         .post("/books/{id}/echo", (_, it) -> Reply.bytes(200, "image/png", it.bytes()))
+        .post("/books/{id}/names", Guest.class, (_, it) -> Reply.ok(it.name()))
         .post("/books/{id}/ticks", (_, it) -> Reply.ok(it.formValues("tick")))
         .post(
             "/books/{id}/closed",
@@ -93,6 +97,29 @@ class HttpTest {
     for (String body : new String[] {"tick=%ff", "{\"tick\":1}", "--x\r\nContent-Disposition: a"}) {
       assertThat(cluster.post("/books/b/ticks", body).code()).isEqualTo("bad_request");
     }
+  }
+
+  @Test
+  void aBodyIsReadInItsDeclaredCharsetThroughAnyNodeAndItsBytesStayAsSent() {
+    byte[] latin = "{\"name\":\"Zoë\"}".getBytes(ISO_8859_1);
+    assertThat(cluster.post("/books/b/names", latin).code()).isEqualTo("bad_request");
+
+    cluster.setHeader("Content-Type", "application/json; charset=ISO-8859-1");
+    for (int i = 0; i < 10; i++) {
+      assertThat(cluster.post("/books/b/names", latin).body()).isEqualTo("\"Zoë\"");
+    }
+    assertThat(cluster.post("/books/b/names", new Guest("Zoë")).body()).isEqualTo("\"Zoë\"");
+    assertThat(cluster.post("/books/b/echo", latin).bytes()).isEqualTo(latin);
+  }
+
+  @Test
+  void soIsAForm() {
+    cluster.setHeader("Content-Type", "application/x-www-form-urlencoded; charset=ISO-8859-1");
+
+    assertThat(cluster.post("/books/b/ticks", "tick=Zo%EB&tick=Zo%C3%AB").body())
+        .isEqualTo("[\"Zoë\",\"Zoë\"]");
+    assertThat(cluster.post("/books/b/guests", "name=Zo%EB").headers().all("Set-Cookie"))
+        .contains("guest=Zo%C3%AB");
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.holdfast.runtime.app;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -17,6 +19,10 @@ public final class Form {
    * Returns the values of a field. JSON or a multipart body must not pass for a form without it.
    */
   public static List<String> values(byte[] body, String name) {
+    return values(body, name, UTF_8);
+  }
+
+  static List<String> values(byte[] body, String name, Charset declared) {
     String text =
         BEYOND_ASCII
             .matcher(new String(body, ISO_8859_1))
@@ -31,8 +37,8 @@ public final class Form {
     try {
       for (String pair : text.split("&", -1)) {
         String[] parts = pair.split("=", 2);
-        if (Target.decode(parts[0]).equals(name)) {
-          values.add(parts.length == 1 ? "" : Target.decode(parts[1]));
+        if (Target.decode(parts[0], declared).equals(name)) {
+          values.add(parts.length == 1 ? "" : Target.decode(parts[1], declared));
         }
       }
     } catch (BadRequest _) {
@@ -42,6 +48,7 @@ public final class Form {
   }
 
   private static BadRequest malformed() {
-    return new BadRequest("The body must be application/x-www-form-urlencoded, in UTF-8.");
+    return new BadRequest(
+        "The body must be application/x-www-form-urlencoded, in UTF-8 or its declared charset.");
   }
 }

@@ -81,13 +81,13 @@ final class RouteRequest implements Request {
 
   @Override
   public List<String> formValues(String name) {
-    return Form.values(body, name);
+    return Form.values(body, name, WantedDetails.charsetIn(details));
   }
 
   @Override
   public <B> B body(Class<B> type) {
     try {
-      return Json.read(body, type);
+      return Json.read(Charsets.toUtf8(body, WantedDetails.charsetIn(details)), type);
     } catch (IllegalArgumentException e) {
       boolean isGzip = body.length > 1 && body[0] == 0x1f && body[1] == (byte) 0x8b;
       throw new BadRequest(

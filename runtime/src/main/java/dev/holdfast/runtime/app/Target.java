@@ -3,7 +3,7 @@ package dev.holdfast.runtime.app;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -71,8 +71,11 @@ public final class Target {
     return next < 0 ? pathEnd : next;
   }
 
-  /** Strict, because a decoder that replaces what it cannot read makes one name out of several. */
-  static String decode(String text) {
+  private static String decode(String text) {
+    return decode(text, UTF_8);
+  }
+
+  static String decode(String text, Charset declared) {
     if (isPlain(text)) {
       return text;
     }
@@ -89,8 +92,9 @@ public final class Target {
           bytes.put((byte) (next == '+' ? ' ' : next));
         }
       }
-      return UTF_8.newDecoder().decode(bytes.flip()).toString();
-    } catch (IllegalArgumentException | IndexOutOfBoundsException | CharacterCodingException e) {
+      byte[] sent = Arrays.copyOf(bytes.array(), bytes.position());
+      return Charsets.decode(Charsets.toUtf8(sent, declared), UTF_8).orElseThrow(Target::malformed);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw malformed();
     }
   }

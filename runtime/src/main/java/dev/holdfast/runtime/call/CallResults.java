@@ -4,9 +4,11 @@ import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Headers;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.app.Charsets;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.HeaderCodec;
+import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -33,7 +35,8 @@ final class CallResults {
 
     @Override
     public <B> B body(Class<B> type) {
-      return Json.readAnswer(received, type, Set.of());
+      Charset charset = Charsets.declaredBy(String.join(", ", headers.all("content-type")));
+      return Json.readAnswer(Charsets.toUtf8(received, charset), type, Set.of());
     }
   }
 

@@ -15,6 +15,9 @@ public record RequestDetails(List<Detail> details) {
   /** The name under which the client's address is listed. No header can have it. */
   public static final String CLIENT_ADDRESS = ":client";
 
+  /** The name under which the body's charset is listed, unasked, if that is not UTF-8. */
+  public static final String CHARSET = ":charset";
+
   /** A name in lower case, and its value if the request had one. */
   public record Detail(String name, @Nullable String value) {
     private static Detail read(Decoder in) {

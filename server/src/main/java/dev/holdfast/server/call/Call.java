@@ -1,6 +1,7 @@
 package dev.holdfast.server.call;
 
 import dev.holdfast.api.Headers;
+import dev.holdfast.runtime.app.Charsets;
 import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
@@ -44,8 +45,8 @@ final class Call {
   private @Nullable InetAddress avoided;
   private int status;
   private Headers headers = Headers.NONE;
-  private @Nullable CharSequence coding;
-  private @Nullable CharSequence contentType;
+  private @Nullable String codings;
+  private @Nullable String contentType;
   private boolean responseBegun;
   private boolean foundNoRoom;
   private long missingBytes;
@@ -162,9 +163,13 @@ final class Call {
    */
   void receiveHeaders(
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> lines) {
+    contentType = null; // Those of an interim response say nothing of the body.
+    codings = null;
     for (var line : lines) {
       if (HttpHeaderNames.CONTENT_TYPE.contentEqualsIgnoreCase(line.getKey())) {
-        contentType = line.getValue();
+        contentType = joined(contentType, line.getValue());
+      } else if (HttpHeaderNames.CONTENT_ENCODING.contentEqualsIgnoreCase(line.getKey())) {
+        codings = joined(codings, line.getValue());
       }
     }
     if (attempt.head() != null || hasRefusal()) {
@@ -176,8 +181,8 @@ final class Call {
     }
   }
 
-  void receiveCoding(@Nullable CharSequence contentEncoding) {
-    coding = contentEncoding;
+  private static String joined(@Nullable String earlier, CharSequence line) {
+    return earlier == null ? line.toString() : earlier + "," + line;
   }
 
   /** Follows {@link #receiveStatus}. Netty lets an HTTP/2 stream end with none of its body. */
@@ -285,15 +290,15 @@ final class Call {
       return;
     }
     require(spill.restore(body));
-    if (coding != null && outcome == null && !hasRefusal()) {
-      require(body.decode(coding.toString()));
+    if (codings != null && outcome == null && !hasRefusal()) {
+      require(body.decode(codings));
       if (body.isEncoded()) {
         fail("the response's Content-Encoding is not sound gzip or deflate");
       }
     }
     // A caller that sees the headers gets the bytes that they describe.
     if (contentType != null && attempt.head() == null && outcome == null && !hasRefusal()) {
-      require(body.recode(contentType));
+      require(body.recode(Charsets.declaredBy(contentType)));
     }
     boolean isUsable = proven || hasRefusal() || bodyProvesItsEnd();
     endWhole(isUsable ? new Answered(status, body.toBytes(), headers) : new Unproven(status));

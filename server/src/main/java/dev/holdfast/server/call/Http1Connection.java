@@ -12,7 +12,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
@@ -198,7 +197,6 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
       reusable &= HttpUtil.isKeepAlive(head);
       current.receiveStatus(head.status().code());
       current.receiveHeaders(head.headers());
-      current.receiveCoding(head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
     }
     if (part instanceof HttpContent content) {
       current.receiveBody(content.content());

@@ -2,16 +2,17 @@ package dev.holdfast.server.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.runtime.app.Charsets;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.CallTransport.Room;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
@@ -21,6 +22,9 @@ import java.util.zip.InflaterInputStream;
 final class ResponseBody {
   private static final byte[] EMPTY = {};
   private static final int INFLATED_PART_BYTES = 4096;
+
+  /** Each may cost the inflating of a whole answer. */
+  private static final int CODINGS_MAX = 4;
 
   /** The last bytes of an object, an array, a string, true, false and null. */
   private static final String JSON_ENDS = "}]\"el";
@@ -71,38 +75,39 @@ final class ResponseBody {
   }
 
   /**
-   * Undoes a {@code Content-Encoding}. A body that cannot be decoded stays as it is: see {@link
-   * #isEncoded}.
+   * Undoes a {@code Content-Encoding}, last coding first. What is plain text has only been labelled
+   * wrongly. Anything else that cannot be decoded stays as it is: see {@link #isEncoded}.
    */
-  Fit decode(String coding) {
-    return switch (coding.toLowerCase(Locale.ROOT)) {
-      case "gzip", "x-gzip" -> inflate(true);
-      case "deflate" -> inflate(false);
-      case "", "identity", "none", "utf-8", "utf8", "binary" -> Fit.FITS;
-      default -> {
-        undecoded = true;
-        yield Fit.FITS;
+  Fit decode(String codings) {
+    List<String> applied = List.of(codings.toLowerCase(Locale.ROOT).split(",", CODINGS_MAX));
+    Fit fit = Fit.FITS;
+    for (String coding : applied.reversed()) {
+      if (fit != Fit.FITS || undecoded || isPlainText()) {
+        break;
       }
-    };
+      switch (coding.strip()) {
+        case "gzip", "x-gzip" -> fit = inflate(true);
+        case "deflate" -> fit = inflate(false);
+        case "", "identity", "none", "utf-8", "utf8", "binary" -> {}
+        default -> undecoded = true;
+      }
+    }
+    return fit;
   }
 
-  /** Whether {@link #decode} failed. Sound UTF-8 shows that only the label was wrong. */
+  /** Whether {@link #decode} failed. */
   boolean isEncoded() {
-    return undecoded && !ByteBufUtil.isText(Unpooled.wrappedBuffer(toBytes()), UTF_8);
+    return undecoded;
   }
 
-  /** Turns JSON that is not UTF-8 into it, if its {@code Content-Type} says what it is instead. */
-  Fit recode(CharSequence contentType) {
-    Charset charset = HttpUtil.getCharset(contentType.toString().replace("\"", ""), UTF_8);
-    if (charset.equals(UTF_8)) {
+  /** Turns the body into UTF-8, by the rule of {@link Charsets}. */
+  Fit recode(Charset declared) {
+    if (declared.equals(UTF_8)) {
       return Fit.FITS;
     }
-    ByteBuf sent = Unpooled.wrappedBuffer(toBytes());
-    if (ByteBufUtil.isText(sent, UTF_8) || !ByteBufUtil.isText(sent, charset)) {
-      return Fit.FITS;
-    }
+    byte[] text = Charsets.toUtf8(toBytes(), declared);
     clear();
-    return add(Unpooled.wrappedBuffer(sent.toString(charset).getBytes(UTF_8)));
+    return add(Unpooled.wrappedBuffer(text));
   }
 
   /** A part of most JSON cannot be read, so only an empty body or a bare number can hide a cut. */
@@ -122,6 +127,13 @@ final class ResponseBody {
   void clear() {
     bytes = EMPTY;
     length = 0;
+  }
+
+  /** A short compressed body may be sound UTF-8, but then has control characters around it. */
+  private boolean isPlainText() {
+    ByteBuf body = Unpooled.wrappedBuffer(bytes, 0, length);
+    return body.forEachByte(it -> it < 0 || it >= ' ' || it == '\t' || it == '\n' || it == '\r') < 0
+        && ByteBufUtil.isText(body, UTF_8);
   }
 
   private boolean isOversizedWith(int more) {
