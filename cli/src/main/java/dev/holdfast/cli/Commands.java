@@ -23,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -86,11 +87,14 @@ public final class Commands {
   }
 
   static CommandLine commandLine(Map<String, String> environment) {
+    // The parser's warnings quote whole arguments, and a setting may be a secret.
+    CommandLine.tracer().setLevel(CommandLine.TraceLevel.OFF);
     return Configuration.applyTo(new CommandLine(new Commands()), environment)
         .registerConverter(InetSocketAddress.class, Commands::address)
         .registerConverter(ConnectString.class, ConnectString::parse)
         .registerConverter(String.class, Commands::text)
         .registerConverter(Duration.class, Commands::duration)
+        .registerConverter(Path.class, Commands::path)
         .setExpandAtFiles(false)
         .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler((failure, _) -> badUsage(failure))
@@ -118,6 +122,15 @@ public final class Commands {
           "this locale cannot decode it. Use a UTF-8 one, as with LC_ALL=C.UTF-8");
     }
     return given;
+  }
+
+  /** A URL would pass for a local path. It is not quoted, since it may hold a password. */
+  private static Path path(String text) {
+    if (text.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
+      throw new TypeConversionException(
+          "it is a URL. Give a path on this machine, and copy files to or from there yourself");
+    }
+    return Path.of(text);
   }
 
   private static Duration duration(String text) {

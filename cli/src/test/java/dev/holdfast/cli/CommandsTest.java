@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 @Timeout(60)
 class CommandsTest {
@@ -52,6 +53,9 @@ class CommandsTest {
           node --name a --tls @ --insecure                | leave one out
           coordinator --members 192.0.2.1:2181            | give --tls
           certs --dir @ ../up                             | not a host's name
+          backup s3://bucket/monday                       | it is a URL
+          restore s3://bucket/monday                      | it is a URL
+          certs --dir gs://bucket/certs alpha             | it is a URL
           expect show/demo                                | --writes
           expect demo --writes 1                          | TYPE/ID
           expect show/demo --writes -1                    | --writes is 0 to 9999999
@@ -79,6 +83,15 @@ class CommandsTest {
       String arguments, String explanation) {
     assertThat(run(arguments)).isEqualTo(1);
     assertThat(errors.toString()).contains(explanation).doesNotContain("\tat ");
+  }
+
+  @Test
+  void theParserGivesNoWarningsSinceTheyQuoteSettings() {
+    CommandLine.tracer().setLevel(CommandLine.TraceLevel.WARN);
+
+    Commands.commandLine(Map.of()).parseArgs("node", "--set=password=hu\"sh");
+
+    assertThat(CommandLine.tracer().isWarn()).isFalse();
   }
 
   @Test
