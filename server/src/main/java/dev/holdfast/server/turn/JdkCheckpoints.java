@@ -186,7 +186,7 @@ public final class JdkCheckpoints {
   private static byte[] withCheckpoints(Class<?> type, byte[] classFile) {
     boolean links = LINKING.contains(type.getName().substring("java.".length()));
     return new Rewriter(classFile)
-        .withEachBody((code, out, _) -> {
+        .withEachBody((code, out) -> {
           String method = code.parent().orElseThrow().methodName().stringValue();
           if (CancellationPoints.exits(type.getName(), method)) {
             out.getstatic(BRIDGE, "exits", LISTENER).iload(1).i2l();

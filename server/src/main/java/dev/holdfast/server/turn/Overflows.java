@@ -1,38 +1,68 @@
 package dev.holdfast.server.turn;
 
-/**
- * Tells whether an application's code has overflowed a stack, on any thread, since some moment. The
- * code itself says so before it releases a lock ({@link OverflowNotes}). It does that through
- * fields, since its stack may have no room for a call.
- */
-public final class Overflows {
-  /** It is replaced only once it has {@link #seen} one. */
-  @SuppressWarnings("NonFinalStaticField")
-  public static volatile Overflows present = new Overflows();
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.management.JMException;
+import javax.management.ObjectName;
+import org.jspecify.annotations.Nullable;
 
-  public volatile boolean seen;
+/**
+ * Tells whether a thread may have overflowed its stack since some moment. The JVM counts each
+ * overflow before it unwinds a frame, and so before any lock is released. The count names no
+ * thread.
+ */
+final class Overflows {
+  /** The line is left out while the count is zero. */
+  private static final Pattern COUNT = Pattern.compile("\nStackOverflowErrors=([0-9]+)");
+
+  private static final AtomicLong LAST_COUNT = new AtomicLong();
+
+  private final long threadId = Thread.currentThread().threadId();
+
+  /** It may be out of date, which only leads to a false alarm. */
+  private final long countBefore = LAST_COUNT.get();
+
+  /** How far the thread had got before the last count that found nothing. */
+  private volatile @Nullable Progress cleared;
+
+  private record Progress(long cpuNanos, long allocatedBytes) {}
 
   private Overflows() {}
 
+  /** Watches the calling thread, at next to no cost until somebody asks. */
   static Overflows fromNowOn() {
-    Overflows current = present;
-    return current.seen ? renewed() : current;
+    return new Overflows();
   }
 
-  /** A loader's first search for this class takes calls, so it must not come at an overflow. */
-  static void introduceTo(ClassLoader loader) {
+  /** Reads the JVM's count, which takes a millisecond or two. */
+  static long count() {
     try {
-      Class.forName(Overflows.class.getName(), true, loader);
-    } catch (ClassNotFoundException e) {
-      throw new IllegalStateException(
-          "the application's loader does not see the node's classes", e);
+      var commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
+      Object report =
+          ManagementFactory.getPlatformMBeanServer().invoke(commands, "vmInfo", null, null);
+      Matcher line = COUNT.matcher(report.toString());
+      return LAST_COUNT.accumulateAndGet(
+          line.find() ? Long.parseLong(line.group(1)) : 0, Math::max);
+    } catch (JMException e) {
+      throw new IllegalStateException("an authenticator needs a HotSpot JVM, such as OpenJDK's", e);
     }
   }
 
-  private static synchronized Overflows renewed() {
-    if (present.seen) {
-      present = new Overflows();
+  /** For any thread. It counts only if the watched thread has run since the last time. */
+  boolean mayHaveHappened() {
+    var progress =
+        new Progress(
+            CheckedThread.METER.getThreadCpuTime(threadId),
+            CheckedThread.METER.getThreadAllocatedBytes(threadId));
+    if (progress.cpuNanos > 0 && progress.equals(cleared)) {
+      return false;
     }
-    return present;
+    if (count() != countBefore) {
+      return true;
+    }
+    cleared = progress;
+    return false;
   }
 }

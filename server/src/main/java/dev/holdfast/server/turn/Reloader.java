@@ -66,7 +66,10 @@ public final class Reloader implements AutoCloseable {
       Blueprint blueprint,
       Map<String, String> settings) {
     Load {
-      Overflows.introduceTo(loader);
+      if (blueprint.doorkeeper().isPresent()) {
+        // So that no earlier overflow is held against this load.
+        Overflows.count();
+      }
     }
   }
 

@@ -21,10 +21,8 @@ import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
-import java.lang.classfile.attribute.StackMapFrameInfo;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
-import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
@@ -38,11 +36,10 @@ import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -113,25 +110,16 @@ final class Rewriter {
     return withEachBody(Rewriter::rewrite);
   }
 
-  /** Copies a method's code. If it adds a branch or a handler, it must add their frames. */
-  interface Copier {
-    void copy(CodeModel code, CodeBuilder out, List<StackMapFrameInfo> frames);
-  }
-
-  /** Returns the class with its methods' code copied by {@code copier}. */
-  byte[] withEachBody(Copier copier) {
+  /** Returns the class with its methods' code copied by {@code copier}, which adds no branch. */
+  byte[] withEachBody(BiConsumer<CodeModel, CodeBuilder> copier) {
     return CLASS_FILES.transformClass(
         original,
         ClassTransform.transformingMethods((method, element) -> {
           if (element instanceof CodeModel code) {
             method.withCode(out -> {
-              var frames = new ArrayList<StackMapFrameInfo>();
+              copier.accept(code, out);
               code.findAttribute(Attributes.stackMapTable())
-                  .ifPresent(table -> frames.addAll(table.entries()));
-              copier.copy(code, out, frames);
-              if (!frames.isEmpty()) {
-                out.with(StackMapTableAttribute.of(frames));
-              }
+                  .ifPresent(table -> out.with(StackMapTableAttribute.of(table.entries())));
             });
           } else {
             method.with(element);
@@ -139,14 +127,13 @@ final class Rewriter {
         }));
   }
 
-  private static void rewrite(CodeModel code, CodeBuilder out, List<StackMapFrameInfo> frames) {
+  private static void rewrite(CodeModel code, CodeBuilder out) {
     // A lambda is often the body of a loop in the JDK's code, such as a stream's.
     if (code.parent().orElseThrow().methodName().stringValue().startsWith("lambda$")) {
       out.invokestatic(CHECKPOINTS, "pass", MTD_void);
     }
     var passed = new HashSet<Label>();
     Set<Label> catches = catchesOf(code);
-    var notes = new OverflowNotes(code, out);
     boolean catching = false;
     for (CodeElement element : code) {
       // A stack map knows an object that is not yet constructed by the label of its instruction.
@@ -161,7 +148,6 @@ final class Rewriter {
         beforeArray(elements, out);
       }
       switch (element) {
-        case ExceptionCatch entry -> notes.before(entry);
         case LabelTarget target -> {
           passed.add(target.label());
           catching |= catches.contains(target.label());
@@ -187,7 +173,6 @@ final class Rewriter {
             CHECKPOINTS, "harmless", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle));
       }
     }
-    notes.finish(frames);
   }
 
   /**

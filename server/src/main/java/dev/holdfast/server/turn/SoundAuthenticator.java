@@ -114,7 +114,7 @@ final class SoundAuthenticator implements Authenticator {
         running.remove(other);
       } else if (running.contains(other)) {
         other.isSlow = true;
-        if (other.overflows.seen) {
+        if (other.overflows.mayHaveHappened()) {
           other.loader.spoil(this);
           other.loader.askForRetirement();
         }

@@ -24,7 +24,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -162,10 +161,7 @@ class ReloaderTest {
 
   @Test
   void norIfItOverflowsWhollyWithinALockOfTheJdks() {
-    assertThat(statusesBesideAndOfASlowCall("WithinTheJdk").getFirst())
-        .as("the known bug still shows")
-        .isEqualTo(401);
-    Assumptions.abort("known bug: journal/bugs/an-overflow-admitted-revoked-tokens.md");
+    assertThat(statusesBesideAndOfASlowCall("WithinTheJdk")).containsExactly(200, 500);
   }
 
   private List<Integer> statusesBesideAndOfASlowCall(String where) {
