@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.queue.Chore;
 import dev.holdfast.runtime.turn.Event;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -494,9 +495,17 @@ final class Attempts {
   private void noticeStall() {
     ranAtNanos = clock.nanos();
     ranAtMillis = clock.wallMillis();
-    long stalls = pulse.beat();
-    if (stalls != stallsSeen) {
-      stallsSeen = stalls;
+    Pulse.Stall stall = pulse.beat();
+    if (stall.number() != stallsSeen) {
+      stallsSeen = stall.number();
+      if (!underWay.isEmpty()) {
+        // The outside check reads this line, since no probe sees every stall.
+        LOG.info(
+            "Calls to {} are in doubt after a stall or a jump of {} ms, which ended at {}",
+            destination.name(),
+            stall.lastedMillis(),
+            Instant.ofEpochMilli(stall.untilMillis()));
+      }
       underWay.forEach(attempt -> attempt.doubt(Doubt.STALLED));
     }
   }

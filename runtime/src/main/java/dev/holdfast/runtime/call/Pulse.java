@@ -14,19 +14,26 @@ final class Pulse {
   private final Clock clock;
   private long beatAtNanos;
   private long leadNanos;
-  private long stalls;
+  private Stall latest = new Stall(0, 0, 0);
+
+  /** The {@code number}th stall, which lasted so long and ended at that time of the wall clock. */
+  record Stall(long number, long lastedMillis, long untilMillis) {}
 
   Pulse(Clock clock) {
     this.clock = clock;
   }
 
-  /** For any thread: returns how many stalls there have been, with any that has just ended. */
-  synchronized long beat() {
+  /** For any thread: returns the latest stall, which may have just ended. */
+  synchronized Stall beat() {
     long nowNanos = clock.nanos();
-    long newLeadNanos = TimeUnit.MILLISECONDS.toNanos(clock.wallMillis()) - nowNanos;
+    long nowMillis = clock.wallMillis();
+    long newLeadNanos = TimeUnit.MILLISECONDS.toNanos(nowMillis) - nowNanos;
     long gapNanos = Math.max(nowNanos - beatAtNanos, newLeadNanos - leadNanos);
     beatAtNanos = nowNanos;
     leadNanos = newLeadNanos;
-    return gapNanos >= STALL_NANOS ? ++stalls : stalls;
+    if (gapNanos >= STALL_NANOS) {
+      latest = new Stall(latest.number + 1, TimeUnit.NANOSECONDS.toMillis(gapNanos), nowMillis);
+    }
+    return latest;
   }
 }
