@@ -160,7 +160,7 @@ function retryButton({ object }) {
   const button = element("button", "Retry");
   button.onclick = () =>
     ask(`/parked/${object}/retry`, "POST").then(
-      ({ asked }) => ($("#parked-note").textContent = `Asked ${asked} to try again.`),
+      () => ($("#parked-note").textContent = `${object} is trying again.`),
       (failure) => ($("#parked-note").textContent = failure.message),
     );
   return button;

@@ -56,10 +56,10 @@ public final class ParkedCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (retry != null) {
       admin.ask("POST", "/parked/" + InspectCommand.object(retry) + "/retry", "");
-      report.result(Map.of("retrying", retry), ParkedText.ASKED);
+      report.result(Map.of("retrying", retry), ParkedText.RETRYING);
     } else if (drop != null) {
       admin.ask("POST", "/parked/" + InspectCommand.object(drop.object) + "/drop", drop.event);
-      report.result(Map.of("dropping", drop.event), ParkedText.ASKED);
+      report.result(Map.of("dropping", drop.event), "The event is dropped.");
     } else {
       Parked all = admin.get("/parked", Parked.class);
       report.result(all, ParkedText.of(all));

@@ -5,7 +5,8 @@ import java.util.List;
 
 /** Stopped objects and parked events, for people. */
 final class ParkedText {
-  static final String ASKED = "Its owner has been asked. Run holdfast parked to see the outcome.";
+  static final String RETRYING =
+      "It runs, and tries its parked events. Run holdfast parked to see which are left.";
 
   private static final int OBJECTS_IN_SUMMARY_MAX = 10;
 

@@ -20,7 +20,7 @@ public final class ResumeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     admin.ask("DELETE", "/objects/" + InspectCommand.object(subject) + "/suspended", "");
-    report.result(Map.of("resuming", subject), ParkedText.ASKED);
+    report.result(Map.of("resuming", subject), ParkedText.RETRYING);
     return 0;
   }
 }

@@ -23,7 +23,7 @@ public final class SuspendCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     admin.ask("PUT", "/objects/" + InspectCommand.object(subject) + "/suspended", "");
-    report.result(Map.of("suspending", subject), ParkedText.ASKED);
+    report.result(Map.of("suspending", subject), "It is suspended.");
     return 0;
   }
 }

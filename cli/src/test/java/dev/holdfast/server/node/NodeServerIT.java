@@ -205,7 +205,7 @@ class NodeServerIT {
     await(() -> call("GET", admin(owner, "/metrics")).body().contains("holdfast_parked_events 1"));
 
     Tallies.rejectsGifts = false;
-    assertThat(call("POST", admin(other, "/parked/tally/to/retry")).body()).contains("n" + owner);
+    assertThat(call("POST", admin(other, "/parked/tally/to/retry")).statusCode()).isEqualTo(200);
 
     await(() -> json(http(0, "/tallies/to")).asInt() == 5);
     await(() -> json(admin(owner, "/parked")).get("parked").isEmpty());

@@ -66,6 +66,7 @@ public final class ShardEngine {
   private final DeferredReplies replies;
   private final ShardSockets sockets;
   private final Clerk clerk;
+  private final Confirmations confirmations;
   private final ShardTimers timers;
   private final ShardQueues queues;
   private final ShardMessages messages;
@@ -106,6 +107,7 @@ public final class ShardEngine {
             isShortOfDisk,
             application.router().typesWithSockets());
     clerk = new Clerk(objects);
+    confirmations = new Confirmations(ownership);
     queues = new ShardQueues(objects, origin.ordinalOf(ownership), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
     timers = new ShardTimers(parked, node.ports().clock());
@@ -117,9 +119,24 @@ public final class ShardEngine {
     return objects;
   }
 
-  /** Deletes an event that is parked or quarantined, and has its object try the others. */
-  public void drop(ObjectAddress object, String event) {
-    parked.drop(object, event);
+  /** Stops an object. It says so once that is committed, and nothing if fenced first. */
+  public void suspend(ObjectAddress object, Runnable saved) {
+    objects.quarantine().suspend(object);
+    confirmations.await(saved);
+  }
+
+  /** Lets an object run, and begins to try its parked events. It answers like {@link #suspend}. */
+  public void resume(ObjectAddress object, Runnable saved) {
+    objects.quarantine().resume(object);
+    confirmations.await(saved);
+  }
+
+  /**
+   * Deletes an event that is parked or quarantined, and has its object try the others. It answers
+   * like {@link #suspend}.
+   */
+  public void drop(ObjectAddress object, String event, Runnable saved) {
+    parked.drop(object, event, () -> objects.soon(() -> confirmations.await(saved)));
     parked.retry(object);
     objects.quarantine().drop(object, event);
   }
@@ -182,11 +199,13 @@ public final class ShardEngine {
   void advanced() {
     objects.advanced();
     clerk.advanced();
+    confirmations.advanced();
   }
 
   void fence() {
     objects.fence();
     clerk.fence();
+    confirmations.fence();
     sockets.fence();
     queues.fence();
   }

@@ -137,7 +137,7 @@ class CallOrdersTest {
     assertThat(shards().callsInDoubt()).isOne();
 
     if (dropped) {
-      shard.drop(X, rig.parked().getFirst().event());
+      shard.drop(X, rig.parked().getFirst().event(), () -> {});
       rig.passMillis(100);
     }
     rig.retry("x");

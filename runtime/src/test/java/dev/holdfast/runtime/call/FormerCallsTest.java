@@ -46,7 +46,7 @@ class FormerCallsTest {
     assertThat(rig.diary("x")).isEmpty();
     assertThat(rig.parked().stream().mapToLong(it -> it.waiting()).sum()).isEqualTo(20);
 
-    IntStream.range(0, 20).forEach(it -> rig.engine().drop(X, "answer call/1-" + it));
+    IntStream.range(0, 20).forEach(it -> rig.engine().drop(X, "answer call/1-" + it, () -> {}));
     rig.passMillis(2000);
 
     assertThat(rig.diary("x")).containsExactly("expiry");

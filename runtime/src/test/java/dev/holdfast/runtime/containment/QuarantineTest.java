@@ -186,7 +186,7 @@ class QuarantineTest {
     rig.leap(Duration.ofDays(1));
     assertThat(deaths).isEqualTo(3);
 
-    rig.engine().drop(X, "timer alarm/lethal");
+    rig.engine().drop(X, "timer alarm/lethal", () -> {});
     rig.passMillis(100);
 
     assertThat(deaths).isEqualTo(3);

@@ -134,7 +134,7 @@ class ParkingTest {
     rig.turn("y", y -> y.notes.send("x", "good"));
     rig.passMillis(3000);
 
-    rig.engine().drop(X, rig.parked().getFirst().event());
+    rig.engine().drop(X, rig.parked().getFirst().event(), () -> {});
     rig.settle();
 
     assertThat(rig.diary("x")).containsExactly("good");
@@ -148,7 +148,7 @@ class ParkingTest {
     String first = rig.parked().getFirst().event();
 
     for (int i = 0; i < 2; i++) {
-      rig.engine().drop(X, first);
+      rig.engine().drop(X, first, () -> {});
       rig.settle();
     }
     rig.retry("x");
@@ -186,7 +186,7 @@ class ParkingTest {
     rig.passMillis(1100);
     rig.onLine = fired::add;
 
-    rig.engine().drop(X, typed);
+    rig.engine().drop(X, typed, () -> {});
     rig.retry("x");
 
     assertThat(fired).containsExactlyInAnyOrderElementsOf(others);

@@ -126,10 +126,10 @@ public final class AdminService implements Service {
     route("GET", SHARD, (at, it) -> at.inspector.shard(it.number(1)));
     route("GET", "/activity", (at, _) -> at.inspector.activity());
     route("GET", "/parked", (at, _) -> at.inspector.parked());
-    remedy("POST", "/parked" + NAME + NAME + "/retry", Remedy.RETRY);
+    objectOrder("POST", "/parked" + NAME + NAME + "/retry", OwnerOrders.Order.RESUME);
     ownerOrder("/parked" + NAME + NAME + "/drop", OwnerOrders.Order.DROP_EVENT);
-    remedy("PUT", "/objects" + NAME + NAME + "/suspended", Remedy.SUSPEND);
-    remedy("DELETE", "/objects" + NAME + NAME + "/suspended", Remedy.RETRY);
+    objectOrder("PUT", "/objects" + NAME + NAME + "/suspended", OwnerOrders.Order.SUSPEND);
+    objectOrder("DELETE", "/objects" + NAME + NAME + "/suspended", OwnerOrders.Order.RESUME);
 
     route("GET", "/calls", (at, _) -> at.inspector.calls());
     ownerOrder("/calls" + NAME + NAME + "/retry", OwnerOrders.Order.RETRY_CALL);
@@ -229,8 +229,8 @@ public final class AdminService implements Service {
   }
 
   /** The path names an object. */
-  private void remedy(String method, String path, Remedy remedy) {
-    route(method, path, (at, it) -> at.inspector.order(remedy, it.name(1), it.name(2)));
+  private void objectOrder(String method, String path, OwnerOrders.Order order) {
+    route(method, path, (at, it) -> at.inspector.orderOwner(order, it.name(1), it.name(2)));
   }
 
   /** The path names an object, and the body one of its calls or events. */

@@ -15,7 +15,6 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -133,16 +132,6 @@ public final class Inspector {
     return lookout.parked();
   }
 
-  CompletableFuture<Response> order(Remedy remedy, String type, String id) {
-    return withOwner(
-        type,
-        id,
-        (object, owner) -> {
-          lookout.order(owner, remedy, object);
-          return CompletableFuture.completedFuture(ok(Map.of("asked", owner.name())));
-        });
-  }
-
   CompletableFuture<TroubledCalls> calls() {
     return lookout.calls();
   }
@@ -154,6 +143,26 @@ public final class Inspector {
       return CompletableFuture.completedFuture(
           Problems.badRequest("The body must be a call's id or an event's name, as it is listed."));
     }
+    return give(order, type, id, name);
+  }
+
+  /** For an order that names no call or event. */
+  CompletableFuture<Response> orderOwner(OwnerOrders.Order order, String type, String id) {
+    return give(order, type, id, "");
+  }
+
+  CompletableFuture<Response> expect(String type, String id, int writesPerSecond, int minutes) {
+    return withObject(
+        type,
+        id,
+        object ->
+            lookout
+                .expect(object.shard(map), writesPerSecond, Duration.ofMinutes(minutes))
+                .thenApply(_ -> Orders.DONE));
+  }
+
+  private CompletableFuture<Response> give(
+      OwnerOrders.Order order, String type, String id, String name) {
     return withOwner(
         type,
         id,
@@ -161,17 +170,7 @@ public final class Inspector {
             lookout
                 .ownerOrders()
                 .give(owner, order, object, name)
-                .thenApply(it -> tell(it, object)));
-  }
-
-  CompletableFuture<Response> expect(String type, String id, int writesPerSecond, int minutes) {
-    return withObject(
-        type,
-        id,
-        object -> {
-          lookout.expect(object.shard(map), writesPerSecond, Duration.ofMinutes(minutes));
-          return CompletableFuture.completedFuture(Orders.DONE);
-        });
+                .thenApply(it -> tell(it, object, owner)));
   }
 
   /**
@@ -199,7 +198,7 @@ public final class Inspector {
             (fresh, failure) -> failure == null ? fresh : map.record(shard));
   }
 
-  private static Response tell(OwnerOrders.Outcome outcome, ObjectAddress object) {
+  private static Response tell(OwnerOrders.Outcome outcome, ObjectAddress object, NodeId owner) {
     return switch (outcome) {
       case DONE -> Orders.DONE;
       case NO_SUCH_CALL ->
@@ -222,6 +221,12 @@ public final class Inspector {
               "unavailable",
               "The object's owner has not confirmed the order, which may or may not take effect."
                   + " Repeat it.");
+      case NOT_GIVEN ->
+          Problems.of(
+              503,
+              "unavailable",
+              "Nothing was done: the object's owner, %s, is out of reach or runs an earlier release. Repeat the order, or give it at that node's admin port."
+                  .formatted(owner.name()));
     };
   }
 

@@ -4,12 +4,10 @@ import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
-import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.inspect.ObjectView;
 import dev.holdfast.runtime.inspect.StateQuery;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import java.time.Duration;
@@ -23,7 +21,6 @@ import java.util.function.Supplier;
 public final class Lookout {
   private static final byte VITALS = (byte) 254;
   private static final byte PARKED = (byte) 253;
-  private static final byte REMEDY = (byte) 252;
   private static final byte CALLS = (byte) 250;
   private static final int ASKINGS_MAX = 6;
   private static final Duration OUT_OF_MEMORY_SHOWN_FOR = Duration.ofMinutes(10);
@@ -64,7 +61,13 @@ public final class Lookout {
   /** Whether frames that begin with this byte are for {@link #onFrame}. */
   public static boolean speaks(byte protocol) {
     return switch (protocol) {
-      case VITALS, PARKED, REMEDY, CALLS, OwnerOrders.PROTOCOL, StateReader.PROTOCOL -> true;
+      case VITALS,
+          PARKED,
+          CALLS,
+          OwnerOrders.PROTOCOL,
+          OwnerOrders.UNANSWERED_PROTOCOL,
+          StateReader.PROTOCOL ->
+          true;
       default -> false;
     };
   }
@@ -76,14 +79,7 @@ public final class Lookout {
       case PARKED -> parked.onFrame(from, frame);
       case CALLS -> calls.onFrame(from, frame);
       case StateReader.PROTOCOL -> stateQueries.onFrame(from, frame);
-      case OwnerOrders.PROTOCOL -> ownerOrders.onFrame(from, frame);
-      default -> {
-        var in = new Decoder(frame);
-        in.tag();
-        Remedy remedy = in.choice(Remedy.values());
-        ObjectAddress object = ObjectAddress.read(in);
-        node.shards().engineOf(object).ifPresent(shard -> remedy.apply(shard, object));
-      }
+      default -> ownerOrders.onFrame(from, frame);
     }
   }
 
@@ -125,15 +121,9 @@ public final class Lookout {
   }
 
   /** Tells the balancer of a load that is yet to come. */
-  void expect(int shard, long writesPerSecond, Duration time) {
-    reach.loop().execute(() -> node.replicator().expect(shard, writesPerSecond, time.toNanos()));
-  }
-
-  /** Asks an object's owner to apply a remedy. {@link #parked} shows the outcome. */
-  void order(NodeId owner, Remedy remedy, ObjectAddress object) {
-    var frame = new Encoder().tag(REMEDY).choice(remedy);
-    object.write(frame);
-    reach.loop().execute(() -> reach.network().send(owner, Network.Lane.LIVE, frame.toBytes()));
+  CompletableFuture<?> expect(int shard, long writesPerSecond, Duration time) {
+    return CompletableFuture.runAsync(
+        () -> node.replicator().expect(shard, writesPerSecond, time.toNanos()), reach.loop());
   }
 
   private void listCalls(Consumer<TroubledCalls> done) {
