@@ -1,6 +1,6 @@
 # A stack overflow in the authenticator admitted revoked tokens
 
-**Fixed, but for an instant after a slow call overflows wholly within the JDK.**
+**Fixed.**
 
 **How it showed.** An authenticator overflowed its stack half way through refilling its set of revoked tokens. The node used the half-filled set until its next reload, up to a minute later.
 
@@ -14,15 +14,20 @@ The JVM releases an overflow's locks before anything can catch it. So an answer 
 **Cost.** Calls on different threads wait for each other's ends. A token that overflows the stack now holds up other callers for a reload. Like a stop, it counts towards the restart of a node whose application's threads keep 256 loads.
 
 **Slow calls.** That wait ends after about a fifth of a second, or one hanging call would stop all threads. So a slower call that then overflowed could let another in for as long as it unwound.
-The application's code now notes an overflow before each `finally`, before it leaves a `synchronized` block, and as it leaves each method (`OverflowNotes`). That takes no call, so it needs no stack.
-If any overflow has been noted since a slow call began, its neighbour takes the load for spoiled.
+A neighbour of a slow call now reads the JVM's own count of overflows, which rises before any frame is unwound (`Overflows`). If it has risen, the load is spoiled.
 
-We rejected a reload for every slow call, since a slow token service would then never be waited for. A call in the `finally` itself could overflow again.
+| option | result |
+|---|---|
+| a handler in most of the application's methods, which notes the overflow | Built first. It missed an overflow wholly within a lock of the JDK's, and is deleted |
+| wait for every slow call | One hanging call would stop all threads |
+| reload for every slow call | A slow refresh of revoked tokens would never be used |
+| a canary half way down the thread's stack | Not built: it needs native code for each system |
+| the count in `VM.info` | Chosen. A reading took 1.4 to 1.8 ms in an empty JVM |
 
-That costs a handler in most methods, which we did not time. A note does not name its thread, so a handler's overflow beside a slow call also brings a reload.
+**What the count costs.** Nothing while no call is slow, but for one reading at each load. Beside a slow call that is blocked, one reading serves, since its thread's CPU time and allocation stand still.
+Beside one that computes, every call pays for a reading. Allocation alone would spare most of those, but the JVM allocates the error before it counts it.
+The count names no thread, so any overflow since the last reading brings a reload beside a slow call.
 
-**What is left.** An overflow that has no frame of the application's inside its lock, as within one call of a synchronized collection, is noted only at the next such frame.
-`ReloaderTest.norIfItOverflowsWhollyWithinALockOfTheJdks` holds a thread between the two as a stream closes, and is expected to fail.
-Closing that gap needs a note in each lock of the JDK's, or a wait for every slow call, and one hanging call would then stop all threads. We built neither.
+**Outside the promise.** Code that has the JDK swallow its overflow, as in a `FutureTask` whose result it never reads, and then returns. The node sees no error there, just as with any other that is swallowed.
 
-**Tests.** `CheckpointsIT.noCallerIsJudgedByWhatAnOverflowLeftHalfChanged` and `ReloaderTest.nobodyIsJudgedByWhatASlowCallLeavesAsItOverflows`.
+**Tests.** `CheckpointsIT.noCallerIsJudgedByWhatAnOverflowLeftHalfChanged` and, in `ReloaderTest`, `nobodyIsJudgedByWhatASlowCallLeavesAsItOverflows` and `norIfItOverflowsWhollyWithinALockOfTheJdks`.

@@ -149,7 +149,7 @@ public final class Commands {
 
   private static int badUsage(ParameterException failure) {
     CommandLine command = failure.getCommandLine();
-    complain(command, failure.getMessage() + Configuration.sourceOf(failure));
+    complain(command, UsageErrors.withoutSettings(failure) + Configuration.sourceOf(failure));
     command.getErr().println("See " + command.getCommandSpec().qualifiedName() + " --help");
     return ExitCode.USAGE;
   }

@@ -85,6 +85,20 @@ class CommandsTest {
     assertThat(errors.toString()).contains(explanation).doesNotContain("\tat ");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "--set hush, KEY=VALUE",
+    "--sett=password=hush, Unknown option: '--sett'",
+    "--sett password=hush, Unknown option: '--sett'",
+    "--set password=two hush, belongs to no option",
+    "--port --set=password=hush, but found '--set'"
+  })
+  void anErrorQuotesNoSetting(String flags, String explanation) {
+    assertThat(run("node --name a --app @/a.jar --data @ --coordinator 127.0.0.1:1 " + flags)).isEqualTo(2);
+
+    assertThat(errors.toString()).contains(explanation).doesNotContain("hush");
+  }
+
   @Test
   void theParserGivesNoWarningsSinceTheyQuoteSettings() {
     CommandLine.tracer().setLevel(CommandLine.TraceLevel.WARN);
