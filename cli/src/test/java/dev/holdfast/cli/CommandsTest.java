@@ -94,7 +94,8 @@ class CommandsTest {
     "--port --set=password=hush, but found '--set'"
   })
   void anErrorQuotesNoSetting(String flags, String explanation) {
-    assertThat(run("node --name a --app @/a.jar --data @ --coordinator 127.0.0.1:1 " + flags)).isEqualTo(2);
+    assertThat(run("node --name a --app @/a.jar --data @ --coordinator 127.0.0.1:1 " + flags))
+        .isEqualTo(2);
 
     assertThat(errors.toString()).contains(explanation).doesNotContain("hush");
   }

@@ -19,7 +19,8 @@ class OrdersIT {
 
   @Test
   void anOrderGets200OnlyOnceAMajorityHasIt() throws IOException {
-    try (var site = new Site("orders", "--nodes=3", "--shards=1", "--app=" + Jars.of(Mistakes.class))) {
+    try (var site =
+        new Site("orders", "--nodes=3", "--shards=1", "--app=" + Jars.of(Mistakes.class))) {
       Node owner = site.cluster.placement("thing", "a").owner();
       List<Node> others = site.cluster.nodes().stream().filter(it -> !it.equals(owner)).toList();
       Node door = others.getFirst();
