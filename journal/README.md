@@ -185,6 +185,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Containing an author's mistakes](containing-an-authors-mistakes.md): one guard, quarantine, parking, suspension and the bulkhead.
 - [Quarantine needs a cause of death](quarantine-needs-a-cause-of-death.md): why innocent objects were stopped, and how a node says that its heap ran out.
 - [Blaming the right object](blaming-the-right-object.md): overlapping trials, runaway messages, large blocked requests, and a resume that outlasts its owner.
+- [Three old reports of wrong answers](three-old-reports-settled.md): the verdicts, and the stalls that the judge could not see.
 
 ## Checking, and what it found
 
