@@ -52,6 +52,14 @@ groups:
           summary: "{{ $value }} shards are short of a copy, and repair has not finished."
           runbook: docs/runbook.md#holdfastshardsshortofacopy
 
+      - alert: HoldfastMajorityInOnePlace
+        expr: sum by (job) (holdfast_shards_with_majority_in_one_zone) > 0 or sum by (job) (holdfast_shards_with_majority_on_one_machine) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards have most of their copies in one zone or on one machine."
+          runbook: docs/runbook.md#holdfastmajorityinoneplace
+
       - alert: HoldfastCoordinatorUnreachable
         expr: holdfast_coordinator_connected == 0
         for: 2m

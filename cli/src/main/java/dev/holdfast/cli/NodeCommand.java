@@ -74,6 +74,15 @@ final class NodeCommand implements Callable<Integer> {
   String zone = "default";
 
   @Option(
+      names = "--machine",
+      paramLabel = "NAME",
+      description =
+          "The computer that the node runs on. Replicas are spread over zones, and then over"
+              + " machines. By default, nodes on one running kernel share a machine, in containers"
+              + " too. Set it for virtual machines that share a host.")
+  @Nullable String machine;
+
+  @Option(
       names = "--capacity",
       paramLabel = "CORES",
       showDefaultValue = Visibility.NEVER,
@@ -209,6 +218,8 @@ final class NodeCommand implements Callable<Integer> {
     String nodeName = name != null ? name : InetAddress.getLocalHost().getHostName();
     Applicant.checkName(nodeName);
     Applicant.checkName(zone);
+    String machineName = machine != null ? machine : Boot.machineName();
+    Applicant.checkName(machineName);
     logs.apply(nodeName);
     Path dataFolder = (data != null ? data : Path.of(".holdfast", nodeName)).toAbsolutePath();
     Boot.checkRunFolder(runFolder, dataFolder);
@@ -229,6 +240,7 @@ final class NodeCommand implements Callable<Integer> {
     return new NodeConfig(
         new NodeId(nodeName),
         zone,
+        machineName,
         capacity,
         dataFolder,
         runFolder,

@@ -46,6 +46,7 @@ class CommandsTest {
           coordinator --members a:1,b:1,c:1 --presume-lost 2,3 | only a minority
           coordinator --data @ --run-dir @/run            | outside the data folder
           node --name a/b                                 | not a valid name
+          node --name a --machine rack/7                  | not a valid name
           node --name a --data @ --run-dir @/run          | outside the data folder
           node --repair-grace soon                        | is not a time
           node --name a --host a --bind 0.0.0.0           | give --tls

@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 public record Applicant(
     NodeId node,
     String zone,
+    String machine,
     int capacity,
     long disk,
     long lastRun,
@@ -35,9 +36,10 @@ public record Applicant(
   public Applicant {
     checkName(node.name());
     checkName(zone);
+    checkName(machine);
   }
 
-  /** Refuses what cannot be the name of a node or of a zone. */
+  /** Refuses what cannot be the name of a node, a zone or a machine. */
   public static void checkName(String name) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(

@@ -15,23 +15,31 @@ record Bulletin(long serial, List<Listing> nodes, List<ShardMetadata> shards) {
   /** A node, and whether it had a session with the coordinator. */
   record Listing(Registrant registrant, boolean hasSession) {
     static Listing read(Decoder in) {
-      return new Listing(Registrant.read(in), in.flag());
+      return new Listing(Registrant.readWithoutMachine(in), in.flag());
+    }
+
+    Listing readMachine(Decoder in) {
+      return new Listing(registrant.readMachine(in), hasSession);
     }
 
     void write(Encoder out) {
-      registrant.write(out);
+      registrant.writeWithoutMachine(out);
       out.flag(hasSession);
     }
   }
 
   static Bulletin read(Decoder compressed) {
     var in = new Decoder(Deflated.inflate(compressed.bytes()));
-    return new Bulletin(in.number(), in.list(Listing::read), in.list(ShardMetadata::read));
+    long serial = in.number();
+    List<Listing> nodes = in.list(Listing::read);
+    List<ShardMetadata> shards = in.list(ShardMetadata::read);
+    return new Bulletin(serial, nodes.stream().map(it -> it.readMachine(in)).toList(), shards);
   }
 
   void write(Encoder compressed) {
     var out = new Encoder().number(serial);
     out.list(nodes, Listing::write).list(shards, ShardMetadata::write);
+    nodes.forEach(it -> it.registrant().writeMachine(out));
     compressed.bytes(Deflated.of(out.toBytes()));
   }
 }

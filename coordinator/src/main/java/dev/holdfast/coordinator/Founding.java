@@ -139,8 +139,8 @@ public final class Founding {
     List<Registrant> present =
         new Registry(layout).readAll(znodes, names.stream().map(NodeId::new).toList());
     znodes.commit(
-        List.of(Znodes.create(layout.founders(), out -> out.list(present, Registrant::write))));
-    return znodes.read(layout.founders(), in -> in.list(Registrant::read)).stream()
+        List.of(Znodes.create(layout.founders(), out -> Registrant.writeAll(present, out))));
+    return znodes.read(layout.founders(), Registrant::readAll).stream()
         .map(Registrant::member)
         .toList();
   }

@@ -67,6 +67,7 @@ record Registry(Layout layout) {
           new Member(
               new ReplicaId(applicant.node(), applicant.disk()),
               applicant.zone(),
+              applicant.machine(),
               applicant.capacity(),
               state);
       int version = found.map(known -> known.version() + 1).orElse(0);

@@ -3,6 +3,7 @@ package dev.holdfast.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.host.security.Security;
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMetadata;
@@ -29,6 +30,7 @@ class HintsTest extends CoordinatorFixture {
     assertThat(bystander.coordinator.directory().find(newcomer.id()))
         .map(registrant -> registrant.addresses().peer().getHostString())
         .contains("newcomer.example");
+    assertThat(bystander.roster.members().values()).extracting(Member::machine).containsOnly("m");
   }
 
   @Test

@@ -358,6 +358,7 @@ class JoiningTest extends CoordinatorFixture {
         new Applicant(
             usual.node(),
             "z",
+            "m",
             1,
             usual.disk(),
             2,
@@ -520,6 +521,7 @@ class JoiningTest extends CoordinatorFixture {
         new Applicant(
             usual.node(),
             "z",
+            "m",
             1,
             usual.disk(),
             0,

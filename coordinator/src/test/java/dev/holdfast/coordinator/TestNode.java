@@ -47,6 +47,7 @@ final class TestNode implements AutoCloseable {
     return new Applicant(
         new NodeId(name),
         "z",
+        "m",
         1,
         name.hashCode() * 0x9E3779B97F4A7C15L,
         lastRun,
@@ -63,6 +64,7 @@ final class TestNode implements AutoCloseable {
     return new Applicant(
         usual.node(),
         "z",
+        "m",
         1,
         usual.disk() + 1,
         0,

@@ -40,7 +40,7 @@ class ZnodeBytesTest {
             linesOf(
                 RECORD::write,
                 new ClusterSettings("c", 8, 3, 4, "b", GENERATION)::write,
-                new Registrant(MEMBER, Addresses.UNKNOWN, 5, 6, 7)::write,
+                new Registrant(MEMBER, Addresses.UNKNOWN, 5, 6, 7)::writeWithoutMachine,
                 addresses::write,
                 new Session(PEER, Build.UNRELEASED, "j")::write,
                 new Progress(PEER, 4)::write,

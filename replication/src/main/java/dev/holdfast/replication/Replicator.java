@@ -206,6 +206,11 @@ public final class Replicator {
     return replicas.values().stream().map(Replica::record).toList();
   }
 
+  /** The newest that this node has heard. */
+  public Roster roster() {
+    return host.roster();
+  }
+
   /** Whether an operator has declared a node lost (D4). */
   public boolean isBarred(NodeId node) {
     return host.roster().isBarred(node);

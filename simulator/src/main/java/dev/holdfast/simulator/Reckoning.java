@@ -9,6 +9,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.simulator.check.Hold;
+import dev.holdfast.simulator.check.Spread;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.users.Account;
 import dev.holdfast.simulator.users.Answer;
@@ -51,6 +52,14 @@ final class Reckoning {
         PROGRESS,
         world.cluster::isAtFullStrength,
         () -> "the cluster is not back at full strength:" + world.cluster.describe());
+  }
+
+  void awaitSpread() {
+    await(
+        Promise.COPIES_SPREAD_OUT,
+        () -> Spread.isWidest(world.cluster),
+        () ->
+            "copies share a zone or a machine, though one could move:" + world.cluster.describe());
   }
 
   void awaitServed(Crowd crowd) {

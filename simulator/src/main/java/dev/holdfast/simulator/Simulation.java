@@ -48,7 +48,8 @@ final class Simulation {
 
   private Simulation(long seed, Options options) {
     dice = new Dice(seed);
-    Layout layout = Layout.draw(dice.fork());
+    Dice shaping = dice.fork();
+    Layout layout = Layout.draw(shaping).drawSharing(shaping);
     world = new World(layout, dice.fork(), options, seed % 4 == 0);
     world.story.tell("seed " + seed, layout::toString);
     reckoning = new Reckoning(world);
@@ -106,6 +107,7 @@ final class Simulation {
     world.watchers.forEach(watcher -> watcher.setRestlessness(0));
     reckoning.timeExpiries(world.offices.getFirst());
     reckoning.audit();
+    reckoning.awaitSpread();
     reckoning.awaitFullStrength();
     reckoning.awaitCommittedMarks();
     world.watchers.forEach(Watcher::leave);

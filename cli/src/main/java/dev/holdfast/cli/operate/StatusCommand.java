@@ -23,7 +23,8 @@ import picocli.CommandLine.Mixin;
           + " 5 if short disks have writes refused,"
           + " an object is quarantined, suspended, stuck, backlogged or waiting, an"
           + " event is parked or a node has lately run out of heap, and otherwise with 0.",
-      "It also reports outside calls that keep failing, which do not change how it exits."
+      "It also reports outside calls that keep failing, and any zone or machine that holds a"
+          + " shard's majority. Neither changes how it exits."
     })
 public final class StatusCommand implements Callable<Integer> {
   private static final int SHORT = 3;

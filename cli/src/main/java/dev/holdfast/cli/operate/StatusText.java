@@ -6,13 +6,17 @@ import dev.holdfast.host.release.Rollout;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.ClusterHealth.Node;
 import dev.holdfast.server.admin.ClusterHealth.Trouble;
+import dev.holdfast.server.admin.Concentration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** A cluster's health, for people. */
 final class StatusText {
   static final String AFTER_A_LOSS = "docs/runbook.md#holdfastlossaccepted";
+
+  private static final String ON_SPREADING = "docs/runbook.md#holdfastmajorityinoneplace";
 
   private static final int SHARDS_SHOWN_MAX = 12;
 
@@ -45,6 +49,11 @@ final class StatusText {
           "A loss was accepted in the past for %s. See %s\n"
               .formatted(shards(health.shardsWithAcceptedLoss()), AFTER_A_LOSS));
     }
+    for (Concentration it : health.concentrations()) {
+      text.append(
+          "Losing %s %s would shut %s. See %s\n"
+              .formatted(it.kind(), it.name(), shards(it.shards()), ON_SPREADING));
+    }
     health.troubles().forEach(trouble -> text.append('\n').append(of(trouble)));
     return text.toString();
   }
@@ -68,7 +77,8 @@ final class StatusText {
   }
 
   private static String table(List<Node> nodes, Rollout rollout) {
-    var table = new Table("NODE", "ZONE", "UP", "STATE", "REPLICAS", "OWNED", "RELEASE", "JAR");
+    var table =
+        new Table("NODE", "ZONE", "UP", "STATE", "REPLICAS", "OWNED", "RELEASE", "JAR", "MACHINE");
     Map<String, Rollout.Node> running =
         rollout.nodes().stream().collect(Collectors.toMap(Rollout.Node::name, it -> it));
     for (Node it : nodes) {
@@ -81,7 +91,8 @@ final class StatusText {
           it.replicas(),
           it.owned(),
           runs == null ? "?" : runs.build().release() + " " + runs.build().commit(),
-          runs == null ? "?" : runs.jar());
+          runs == null ? "?" : runs.jar(),
+          Objects.requireNonNullElse(it.machine(), "?"));
     }
     return table.toString();
   }

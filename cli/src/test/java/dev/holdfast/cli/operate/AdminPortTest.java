@@ -107,9 +107,10 @@ class AdminPortTest {
     List<ClusterHealth.Node> nodes =
         Stream.of("n1", "n2", "n3")
             .map(it ->
-                new ClusterHealth.Node(it, names.contains(it), true, "default", "active", 1, 0, 0))
+                new ClusterHealth.Node(
+                    it, names.contains(it), true, "default", "m", "active", 1, 0, 0))
             .toList();
-    var health = new ClusterHealth(nodes, true, 1, 1, 0, List.of(), List.of());
+    var health = new ClusterHealth(nodes, true, 1, 1, 0, List.of(), List.of(), List.of());
     return new FakeAdminPort(path ->
         names.isEmpty() ? Optional.empty() : Optional.of(path.equals("/nodes") ? roll : health));
   }

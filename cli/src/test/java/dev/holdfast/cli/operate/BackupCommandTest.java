@@ -183,7 +183,7 @@ class BackupCommandTest {
           ? new Exports.Part(chunks.get(next), Layout.STATE.bytes()).encode()
           : new Exports.Part(new byte[0], null).encode();
     }
-    var node = new ClusterHealth.Node("n1", true, true, "default", "active", 1, 1, 0);
+    var node = new ClusterHealth.Node("n1", true, true, "default", "m", "active", 1, 1, 0);
     return switch (path) {
       case "/schemas" -> Json.write(Schemas.Encoded.of(SchemaHistory.EMPTY));
       case "/format" -> Json.write(nodesFormat);
@@ -196,7 +196,8 @@ class BackupCommandTest {
                       new Roll.Entry(
                           "n1", port.getAddress().getHostString(), port.getAddress().getPort()))));
       case "/cluster" ->
-          Json.write(new ClusterHealth(List.of(node), true, 1, 0, 0, List.of(), List.of()));
+          Json.write(
+              new ClusterHealth(List.of(node), true, 1, 0, 0, List.of(), List.of(), List.of()));
       default -> "{\"epochs\":{\"0\":1}}".getBytes(UTF_8);
     };
   }

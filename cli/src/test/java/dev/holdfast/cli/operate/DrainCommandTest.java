@@ -23,7 +23,8 @@ class DrainCommandTest {
 
   @Test
   void norCanItBeSwitchedOffWhileAShardIsShort() throws Exception {
-    assertThatItWaitsOut(new ClusterHealth(EMPTY.nodes(), true, 1, 1, 0, List.of(), List.of()));
+    assertThatItWaitsOut(
+        new ClusterHealth(EMPTY.nodes(), true, 1, 1, 0, List.of(), List.of(), List.of()));
   }
 
   private void assertThatItWaitsOut(ClusterHealth first) throws Exception {

@@ -38,8 +38,10 @@ final class FakeAdminPort implements AutoCloseable {
 
   static ClusterHealth health(boolean coordinatorUp, String state, int replicas, int leftOut) {
     var node =
-        new ClusterHealth.Node("n1", true, true, "default", state, replicas, replicas, leftOut);
-    return new ClusterHealth(List.of(node), coordinatorUp, 1, 0, 0, List.of(), List.of());
+        new ClusterHealth.Node(
+            "n1", true, true, "default", "m", state, replicas, replicas, leftOut);
+    return new ClusterHealth(
+        List.of(node), coordinatorUp, 1, 0, 0, List.of(), List.of(), List.of());
   }
 
   InetSocketAddress address() {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.host.release.Rollout;
+import dev.holdfast.runtime.app.Json;
 import dev.holdfast.server.admin.ClusterHealth;
+import dev.holdfast.server.admin.Concentration;
 import dev.holdfast.server.admin.Parked;
 import dev.holdfast.server.admin.TroubledCalls;
 import java.io.ByteArrayOutputStream;
@@ -12,6 +14,7 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.api.parallel.Resources;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,9 +50,36 @@ class StatusCommandTest {
         .isEqualTo(isReported);
   }
 
+  @Test
+  void aMachineWithAMajorityIsNamedAndDoesNotChangeTheExit() throws Exception {
+    var laptop = new Concentration("machine", "laptop", List.of(0, 1));
+    var health = new ClusterHealth(List.of(), true, 2, 0, 0, List.of(), List.of(), List.of(laptop));
+
+    assertThat(status(health, false)).isZero();
+    assertThat(StatusText.of(health, new Rollout(6, List.of(), List.of())))
+        .contains("Losing machine laptop would shut 2 shards: 0 1.");
+  }
+
+  @Test
+  void theAnswerOfAReleaseThatKnowsNoMachinesIsRead() throws Exception {
+    String answer =
+        """
+        {"nodes": [{"name": "n1", "up": true, "takesClients": true, "zone": "z", "state": "active",
+                    "replicas": 1, "owned": 1, "leftOut": 0}],
+         "coordinatorUp": true, "shards": 1, "underReplicatedShards": 0, "unservedShards": 0,
+         "troubles": [], "shardsWithAcceptedLoss": []}
+        """;
+
+    assertThat(status(Json.read(answer.getBytes(UTF_8), ClusterHealth.class), false)).isZero();
+  }
+
   private static int status(boolean coordinatorUp, boolean heldUp, TroubledCalls.Call... calls)
       throws Exception {
-    ClusterHealth health = FakeAdminPort.health(coordinatorUp, "active", 1, 0);
+    return status(FakeAdminPort.health(coordinatorUp, "active", 1, 0), heldUp, calls);
+  }
+
+  private static int status(ClusterHealth health, boolean heldUp, TroubledCalls.Call... calls)
+      throws Exception {
     List<String> outOfMemory = heldUp ? List.of("n1") : List.of();
     var parked = new Parked(List.of(), 0, List.of(), 0, outOfMemory, List.of());
     var answers =

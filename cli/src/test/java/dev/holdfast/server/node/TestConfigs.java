@@ -33,6 +33,7 @@ record TestConfigs(Path folder, String coordinator, int basePort, Build build) {
     return new NodeConfig(
         new NodeId("n" + node),
         "zone",
+        "machine",
         build.capacity.applyAsInt(node),
         folder.resolve("data" + node),
         RunFolders.of(folder.resolve("data" + node)),

@@ -22,6 +22,14 @@ public final class Boot {
     }
   }
 
+  /**
+   * The same for every process on this running kernel. A host name would not do: each container has
+   * its own, and cloned machines often have the same.
+   */
+  public static String machineName() {
+    return "boot-%08x".formatted(id().strip().hashCode());
+  }
+
   /** A folder in memory, which does not depend on the environment that a process starts from. */
   public static Path defaultRunFolder() {
     Path memory = Path.of("/dev/shm");

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Places a new cluster's shards on a small number of replica sets that span zones.
+ * Places a new cluster's shards on a small number of replica sets that span zones and machines.
  *
  * <p>Few sets bound each node's links and heartbeats, and make it unlikely that a handful of dead
  * nodes is some shard's majority. More than one set for each node spreads the repair of a lost one.
@@ -29,25 +29,37 @@ public final class Copysets {
   /** How many typical hosts there would have to be, to do as much as these. */
   private final int size;
 
-  private static final class Zone {
+  /** A zone or a machine. */
+  private static final class Domain {
     int hosts;
     int capacity;
     int seats;
+
+    void add(Member member) {
+      hosts++;
+      capacity += member.capacity();
+    }
+
+    double seatsPerCore() {
+      return (double) seats / capacity;
+    }
   }
 
   private static final class Host {
     final int index;
     final Member member;
-    final Zone zone;
+    final Domain zone;
+    final Domain machine;
     final BitSet neighbours = new BitSet();
     int sets;
     int shards;
     int owned;
 
-    Host(int index, Member member, Zone zone) {
+    Host(int index, Member member, Domain zone, Domain machine) {
       this.index = index;
       this.member = member;
       this.zone = zone;
+      this.machine = machine;
     }
 
     double perCore(int count) {
@@ -57,12 +69,14 @@ public final class Copysets {
 
   private Copysets(Collection<Member> members, int replicas) {
     this.replicas = replicas;
-    var zones = new HashMap<String, Zone>();
+    var zones = new HashMap<String, Domain>();
+    var machines = new HashMap<String, Domain>();
     for (Member member : members.stream().sorted(Comparator.comparing(Member::node)).toList()) {
-      Zone zone = zones.computeIfAbsent(member.zone(), _ -> new Zone());
-      zone.hosts++;
-      zone.capacity += member.capacity();
-      hosts.add(new Host(hosts.size(), member, zone));
+      Domain zone = zones.computeIfAbsent(member.zone(), _ -> new Domain());
+      Domain machine = machines.computeIfAbsent(member.machine(), _ -> new Domain());
+      zone.add(member);
+      machine.add(member);
+      hosts.add(new Host(hosts.size(), member, zone, machine));
     }
     seatsPerZoneMax = leastSeatsPerZone(zones.values(), replicas);
     int capacity = members.stream().mapToInt(Member::capacity).sum();
@@ -96,10 +110,13 @@ public final class Copysets {
 
   private List<Host> nextCopyset(int shards) {
     var chosen = new ArrayList<Host>();
+    // Machines are an order and not a bound, as the zones' bound may leave no other machine.
     Comparator<Host> best =
-        Comparator.<Host>comparingDouble(host -> host.perCore(host.sets))
+        Comparator.<Host>comparingInt(host -> onMachineOf(host, chosen))
+            .thenComparingDouble(host -> host.perCore(host.sets))
             .thenComparingInt(host -> inZoneOf(host, chosen))
-            .thenComparingDouble(host -> (double) host.zone.seats / host.zone.capacity)
+            .thenComparingDouble(host -> host.zone.seatsPerCore())
+            .thenComparingDouble(host -> host.machine.seatsPerCore())
             .thenComparingInt(host -> neighboursAmong(host, chosen))
             // The last to be chosen in a round have no choice, so the lonely go first.
             .thenComparingInt(host -> host.neighbours.cardinality())
@@ -114,6 +131,7 @@ public final class Copysets {
     for (Host host : chosen) {
       host.sets++;
       host.zone.seats++;
+      host.machine.seats++;
       host.shards += shards;
       chosen.forEach(other -> host.neighbours.set(other.index));
     }
@@ -139,6 +157,14 @@ public final class Copysets {
     return count;
   }
 
+  private static int onMachineOf(Host host, List<Host> others) {
+    int count = 0;
+    for (Host other : others) {
+      count += other.machine == host.machine ? 1 : 0;
+    }
+    return count;
+  }
+
   private static int neighboursAmong(Host host, List<Host> others) {
     int count = 0;
     for (Host other : others) {
@@ -148,7 +174,7 @@ public final class Copysets {
   }
 
   /** The widest spread that these zones allow. It outranks an even load. */
-  private static int leastSeatsPerZone(Collection<Zone> zones, int replicas) {
+  private static int leastSeatsPerZone(Collection<Domain> zones, int replicas) {
     return IntStream.rangeClosed(1, replicas)
         .filter(each -> zones.stream().mapToInt(z -> Math.min(z.hosts, each)).sum() >= replicas)
         .findFirst()

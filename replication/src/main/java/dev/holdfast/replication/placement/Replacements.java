@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -40,8 +41,8 @@ public final class Replacements {
   }
 
   /**
-   * The best node to take {@code leaving}'s seat: first for the spread over zones, then for not
-   * being overloaded, and then for needing the fewest new links.
+   * The best node to take {@code leaving}'s seat: first for the least {@link Crowding}, then for
+   * not being overloaded, and then for needing the fewest new links.
    *
    * @param available whether a node is believed to be up
    * @return empty if every active, available node already has a seat
@@ -50,6 +51,8 @@ public final class Replacements {
       ShardMetadata record, NodeId leaving, Predicate<NodeId> available) {
     List<NodeId> electors = record.electors();
     List<NodeId> staying = electors.stream().filter(node -> !node.equals(leaving)).toList();
+    List<Member> beside =
+        staying.stream().map(roster.members()::get).filter(Objects::nonNull).toList();
     List<Member> active =
         roster.members().values().stream()
             .filter(member -> member.state() == Member.State.ACTIVE)
@@ -60,7 +63,7 @@ public final class Replacements {
         active.stream()
             .filter(member -> !electors.contains(member.node()))
             .min(
-                Comparator.<Member>comparingLong(member -> inZoneOf(member, staying))
+                Comparator.comparing((Member member) -> Crowding.of(member, beside))
                     .thenComparingDouble(member -> Math.max(load(member), loadMax))
                     .thenComparingLong(member -> strangersTo(member, staying))
                     .thenComparingLong(member -> lot(record.shard(), member)));
@@ -75,13 +78,6 @@ public final class Replacements {
 
   private double load(Member member) {
     return (double) loads.getOrDefault(member.node(), 0) / member.capacity();
-  }
-
-  private long inZoneOf(Member member, List<NodeId> nodes) {
-    return nodes.stream()
-        .map(roster.members()::get)
-        .filter(other -> other != null && other.zone().equals(member.zone()))
-        .count();
   }
 
   private long strangersTo(Member member, List<NodeId> nodes) {

@@ -171,8 +171,9 @@ public final class Balancer {
 
   private void reportDemand() {
     reportedAt = host.now();
-    var report =
-        new Message.Demand(demand.takeReport(host.now(), shareOf(Weights.WRITES_PER_WEIGHT)));
+    long rateMin = shareOf(Weights.WRITES_PER_WEIGHT);
+    long hotRate = shareOf(Weights.HOT_WRITES_PER_CORE);
+    var report = new Message.Demand(demand.takeReport(host.now(), rateMin, hotRate));
     if (host.isSelf(elected())) {
       onDemand(elected(), report);
     } else if (!report.shards().isEmpty()) {

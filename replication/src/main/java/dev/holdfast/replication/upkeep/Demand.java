@@ -12,7 +12,10 @@ import java.util.TreeMap;
  */
 final class Demand {
   /** A crowd's shard is among the busiest at any node where much of it enters. */
-  private static final int REPORTED_MAX = 8;
+  private static final int BUSIEST = 8;
+
+  /** Hot shards are reported beyond the busiest, up to this many in all. */
+  private static final int REPORTED_MAX = 64;
 
   /** Chance seldom adds so many to twice a shard's usual count. */
   private static final int SURGE_WRITES_MIN = 10;
@@ -35,16 +38,20 @@ final class Demand {
         });
   }
 
-  /** Returns the busiest shards of those that reach {@code rateMin}, and counts afresh. */
-  List<ShardLoad> takeReport(long nowNanos, long rateMin) {
+  /**
+   * Returns the busiest shards of those that reach {@code rateMin}, with any others that reach
+   * {@code hotRate}, and counts afresh.
+   */
+  List<ShardLoad> takeReport(long nowNanos, long rateMin, long hotRate) {
     double seconds = secondsUntil(nowNanos);
     lastRates = new TreeMap<>(counts);
     lastRates.replaceAll((_, writes) -> (long) (writes / seconds));
     restart(nowNanos);
+    long hot = lastRates.values().stream().filter(rate -> rate >= hotRate).count();
     return lastRates.entrySet().stream()
         .filter(rate -> rate.getValue() >= rateMin)
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-        .limit(REPORTED_MAX)
+        .limit(Math.clamp(hot, BUSIEST, REPORTED_MAX))
         .map(rate -> new ShardLoad(rate.getKey(), rate.getValue()))
         .toList();
   }

@@ -7,6 +7,7 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.placement.Crowding;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -130,7 +131,7 @@ final class Draft {
     return !onProbation.contains(station.member.node());
   }
 
-  /** Whether {@code to} may have {@code from}'s seat, with the spread over zones no worse. */
+  /** Whether {@code to} may have {@code from}'s seat, with no more {@link Crowding}. */
   boolean maySwap(ShardMetadata record, Station from, Station to) {
     return takesMore(to) && maySwapAsLastResort(record, from, to);
   }
@@ -139,7 +140,7 @@ final class Draft {
   boolean maySwapAsLastResort(ShardMetadata record, Station from, Station to) {
     return !mayBeRebuiltAgain
         && staying(record, from).noneMatch(to::equals)
-        && inZoneOf(to, record, from) <= inZoneOf(from, record, from);
+        && crowdsNoMore(record, from, to);
   }
 
   /** The other voters that are available. */
@@ -176,10 +177,14 @@ final class Draft {
     return new Message.HandOver(record, to.member.node());
   }
 
-  /** How many of the copies that would stay are in the zone of {@code station}. */
-  long inZoneOf(Station station, ShardMetadata record, Station leaving) {
-    String zone = station.member.zone();
-    return staying(record, leaving).filter(other -> other.member.zone().equals(zone)).count();
+  /** The nodes of the copies that would stay. */
+  List<Member> beside(ShardMetadata record, Station leaving) {
+    return staying(record, leaving).map(other -> other.member).toList();
+  }
+
+  private boolean crowdsNoMore(ShardMetadata record, Station from, Station to) {
+    List<Member> beside = beside(record, from);
+    return !Crowding.of(from.member, beside).isLessThan(Crowding.of(to.member, beside));
   }
 
   private List<ReplicaId> votersOf(ShardMetadata record) {

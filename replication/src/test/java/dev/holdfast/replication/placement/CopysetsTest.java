@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -62,6 +63,41 @@ class CopysetsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3,4,1,3,1",
+    "4,3,1,3,1",
+    "4,4,2,3,1",
+    "30,10,1,3,1",
+    "6,4,3,5,1",
+    "3,4,1,5,2",
+    "2,6,1,3,2",
+    "1,12,1,3,3"
+  })
+  void noMachineHoldsMoreOfAShardThanItMust(
+      int machines, int nodesOnEach, int zones, int replicas, long mostOnAMachine) {
+    List<Member> fleet = Fleets.onMachines(machines, nodesOnEach, zones);
+    Map<NodeId, String> machineOf = fleet.stream().collect(toMap(Member::node, Member::machine));
+
+    List<ShardMetadata> records = Copysets.place(fleet, 16 * fleet.size(), replicas);
+
+    for (ShardMetadata record : records) {
+      var seats = record.members().stream().collect(groupingBy(machineOf::get, counting()));
+      assertThat(seats.values()).allMatch(count -> count <= mostOnAMachine);
+    }
+    List<Member> apart = fleet.stream().map(it -> it.on(it.node().name())).toList();
+    double evenMax = mostOnANode(Copysets.place(apart, records.size(), replicas));
+    assertThat(mostOnANode(records)).isLessThan(1.05 * evenMax);
+  }
+
+  @Test
+  void zonesThatShareOneMachineArePlacedAsIfTheyDidNot() {
+    List<Member> apart = Fleets.of(12, 3);
+    List<Member> together = apart.stream().map(it -> it.on("laptop")).toList();
+
+    assertThat(Copysets.place(together, 192, 3)).isEqualTo(Copysets.place(apart, 192, 3));
+  }
+
   @Test
   void theOrderOfTheNodesMakesNoDifference() {
     List<Member> fleet = Fleets.of(20, 3);
@@ -77,6 +113,11 @@ class CopysetsTest {
   @Test
   void tooFewNodesAreRefused() {
     assertThatIllegalArgumentException().isThrownBy(() -> Copysets.place(Fleets.of(4, 1), 64, 5));
+  }
+
+  private static double mostOnANode(List<ShardMetadata> records) {
+    Stream<NodeId> seats = records.stream().flatMap(record -> record.members().stream());
+    return Collections.max(seats.collect(groupingBy(node -> node, counting())).values());
   }
 
   private static void assertEven(Stream<NodeId> seats, int nodes, double mean) {

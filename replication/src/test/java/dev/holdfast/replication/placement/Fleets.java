@@ -19,6 +19,13 @@ final class Fleets {
     return IntStream.range(0, nodes).mapToObj(i -> member("n" + i, "z" + i % zones)).toList();
   }
 
+  /** Each machine lies in one zone. */
+  static List<Member> onMachines(int machines, int nodesOnEach, int zones) {
+    return IntStream.range(0, machines * nodesOnEach)
+        .mapToObj(i -> member("n" + i, "z" + i / nodesOnEach % zones).on("m" + i / nodesOnEach))
+        .toList();
+  }
+
   static Member member(String name, String zone) {
     return new Member(new ReplicaId(new NodeId(name), 7), zone, Member.State.ACTIVE);
   }

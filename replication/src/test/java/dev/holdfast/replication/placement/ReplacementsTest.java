@@ -42,6 +42,32 @@ class ReplacementsTest {
   }
 
   @Test
+  void aLostNodesSeatsGoToAMachineThatHasNoOtherCopy() {
+    List<Member> fleet = Fleets.onMachines(3, 4, 1);
+    Roster roster = Roster.of(fleet);
+    List<ShardMetadata> records = Copysets.place(fleet, 192, 3);
+    var replacements = new Replacements(roster, mapOf(records));
+
+    assertThat(records.stream().filter(record -> record.members().contains(LOST)))
+        .map(record -> replacements.choose(record, LOST, n -> !n.equals(LOST)).orElseThrow())
+        .map(newcomer -> roster.members().get(newcomer.node()).machine())
+        .containsOnly("m0");
+  }
+
+  @Test
+  void anotherZoneCountsForMoreThanAnotherMachine() {
+    var fleet = new ArrayList<>(Fleets.onMachines(3, 1, 1));
+    List<ShardMetadata> records = Copysets.place(fleet, 1, 3);
+    Member inAnotherZone = Fleets.member("far", "z1").on("m1");
+    fleet.addAll(List.of(inAnotherZone, Fleets.member("near", "z0").on("m3")));
+
+    var replacements = new Replacements(Roster.of(fleet), mapOf(records));
+
+    assertThat(replacements.choose(records.getFirst(), LOST, _ -> true))
+        .contains(inAnotherZone.replica());
+  }
+
+  @Test
   void anEmptyNodeIsPreferredToOverloadedOnes() {
     var fleet = new ArrayList<>(Fleets.of(4, 1));
     List<ShardMetadata> records = Copysets.place(fleet, 64, 3);

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BalancingTest {
@@ -62,6 +63,48 @@ class BalancingTest {
       assertThat(map.record(shard).voters().stream().map(v -> draft.stationOf(v).member.zone()))
           .doesNotHaveDuplicates();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,4", "4,3", "10,6"})
+  void aClusterThatLearnsOfItsMachinesSpreadsOverThemEvenly(int machines, int nodesOnEach) {
+    List<Member> unaware =
+        members(machines * nodesOnEach).stream().map(BalancingTest::inOneZone).toList();
+    found(unaware);
+    List<Member> aware =
+        IntStream.range(0, unaware.size())
+            .mapToObj(i -> unaware.get(i).on("m" + i / nodesOnEach))
+            .toList();
+
+    Draft draft = settle(aware, Map.of());
+
+    for (int shard = 0; shard < SHARDS; shard++) {
+      assertThat(map.record(shard).voters().stream().map(v -> draft.stationOf(v).member.machine()))
+          .doesNotHaveDuplicates();
+    }
+    double mean = 3.0 * SHARDS / aware.size();
+    assertThat(draft.stations())
+        .allSatisfy(it -> assertThat((double) it.seats).isCloseTo(mean, within(0.15 * mean)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newcomersToASmallZoneOrMachineGetTheirShareBesideALargeOneThatCanTakeNoMore(
+      boolean byMachine) {
+    var members = new ArrayList<Member>();
+    for (Member it : members(110)) {
+      String place = members.size() < 60 ? "large" : members.size() < 80 ? "small" : "growing";
+      members.add(
+          byMachine ? inOneZone(it).on(place) : new Member(it.replica(), place, it.state()));
+    }
+    found(members.subList(0, 100));
+
+    Draft draft = settle(members, Map.of());
+
+    assertThat(members.subList(80, 110))
+        .allSatisfy(it ->
+            assertThat(draft.stationOf(it.replica()).seats)
+                .isBetween(SHARDS / 30, SHARDS / 30 + 1));
   }
 
   @Test

@@ -13,9 +13,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code GET /cluster}.
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
  * @param unservedShards not known to have an owner that is serving, with a majority behind it
  * @param troubles the worst first
  * @param shardsWithAcceptedLoss those that have ever gone on after an accepted loss (D4)
+ * @param concentrations the zones, and then the machines, that hold some shard's majority
  */
 public record ClusterHealth(
     List<Node> nodes,
@@ -33,13 +36,20 @@ public record ClusterHealth(
     int underReplicatedShards,
     int unservedShards,
     List<Trouble> troubles,
-    List<Integer> shardsWithAcceptedLoss) {
+    List<Integer> shardsWithAcceptedLoss,
+    List<Concentration> concentrations) {
+
+  /** A node of an earlier release tells of no concentrations. */
+  public ClusterHealth {
+    concentrations = Objects.requireNonNullElse(concentrations, List.of());
+  }
 
   /**
    * One node.
    *
    * @param up the node answered this census
    * @param takesClients it is up, and neither starting nor stopping
+   * @param machine null in the answer of an earlier release
    * @param replicas the shards whose records give it a seat
    * @param leftOut the other shards of which it keeps a copy that a rebuild left out (R6), or may
    *     keep one, if it did not answer
@@ -49,6 +59,7 @@ public record ClusterHealth(
       boolean up,
       boolean takesClients,
       String zone,
+      @Nullable String machine,
       String state,
       int replicas,
       int owned,
@@ -93,7 +104,8 @@ public record ClusterHealth(
             .map(ShardHealth::record)
             .filter(record -> record.lossEpoch() > 0)
             .map(ShardMetadata::shard)
-            .toList());
+            .toList(),
+        Concentration.allIn(survey));
   }
 
   /** Such shards may have all their copies, and a node may be restarted to be given more room. */
@@ -117,7 +129,8 @@ public record ClusterHealth(
         underReplicatedShards,
         unservedShards,
         troubles.stream().map(it -> blame(it, strangers)).toList(),
-        shardsWithAcceptedLoss);
+        shardsWithAcceptedLoss,
+        concentrations);
   }
 
   private static Trouble blame(Trouble trouble, List<Rollout.Node> strangers) {
@@ -154,6 +167,7 @@ public record ClusterHealth(
               survey.up().contains(node),
               survey.takingClients().contains(node),
               member.zone(),
+              member.machine(),
               word(member.state()),
               seats.getOrDefault(node, 0),
               owned.getOrDefault(node, 0),

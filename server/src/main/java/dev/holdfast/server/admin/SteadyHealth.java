@@ -63,7 +63,8 @@ public final class SteadyHealth {
             .map(it -> PASSING.contains(it.condition()) ? withoutExcused(it) : it)
             .filter(it -> !it.shards().isEmpty())
             .toList(),
-        latest.shardsWithAcceptedLoss());
+        latest.shardsWithAcceptedLoss(),
+        latest.concentrations());
   }
 
   private Stream<Trouble> passing() {

@@ -2,6 +2,8 @@ package dev.holdfast.server.metrics;
 
 import dev.holdfast.replication.Event;
 import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.placement.Majorities;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -27,6 +29,7 @@ public final class ShardMonitor {
   private final LongAdder takeovers = new LongAdder();
   private final Map<Event.Kind, Set<String>> unlogged = new LinkedHashMap<>();
   private volatile List<ShardStatus> replicas = List.of();
+  private volatile Majorities majorities = new Majorities(Roster.of(List.of()));
 
   public ShardMonitor(Metrics metrics) {
     this(metrics, LoggerFactory.getLogger(ShardMonitor.class));
@@ -53,6 +56,15 @@ public final class ShardMonitor {
         "under_replicated_shards",
         "Shards that this node serves at less than full strength.",
         () -> count(status -> status.serving() && !status.isAtFullStrength()));
+    metrics.gauge(
+        "shards_with_majority_in_one_zone",
+        "Shards that this node serves, with most of their voters in one of several zones.",
+        () -> count(status -> status.serving() && majorities.zoneOf(status.record()).isPresent()));
+    metrics.gauge(
+        "shards_with_majority_on_one_machine",
+        "Shards that this node serves, with most of their voters on one machine.",
+        () ->
+            count(status -> status.serving() && majorities.machineOf(status.record()).isPresent()));
     metrics.gauge(
         "untrusted_replicas",
         "Replicas on this node that cannot prove that they hold all they acknowledged.",
@@ -84,7 +96,8 @@ public final class ShardMonitor {
   }
 
   /** Gives the gauges their values. */
-  public void onStatus(List<ShardStatus> statuses) {
+  public void onStatus(List<ShardStatus> statuses, Roster roster) {
+    majorities = new Majorities(roster);
     replicas = statuses;
   }
 

@@ -289,6 +289,7 @@ final class Assembly {
     return new Applicant(
         config.name(),
         config.zone(),
+        config.machine(),
         config.capacity(),
         disk,
         found.lastRun(),

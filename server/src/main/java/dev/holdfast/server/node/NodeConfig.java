@@ -15,6 +15,7 @@ import java.util.Map;
  * All that an operator says about one node.
  *
  * @param zone replicas of a shard are spread over zones
+ * @param machine and then over machines
  * @param capacity how much the node can do, in cores
  * @param data the folder that holds everything the node stores
  * @param runFolder a folder that a reboot empties, outside {@code data} (D2)
@@ -35,6 +36,7 @@ import java.util.Map;
 public record NodeConfig(
     NodeId name,
     String zone,
+    String machine,
     int capacity,
     Path data,
     Path runFolder,

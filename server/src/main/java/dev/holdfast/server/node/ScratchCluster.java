@@ -182,6 +182,7 @@ final class ScratchCluster {
     return new NodeConfig(
         name,
         "scratch",
+        "scratch",
         1,
         folder.resolve(name.name()),
         runFolder,

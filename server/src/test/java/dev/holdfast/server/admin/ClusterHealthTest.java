@@ -69,6 +69,31 @@ class ClusterHealthTest {
   }
 
   @Test
+  void aZoneThatHoldsAMajorityWhileAnotherIsDownIsNamed() {
+    assertThat(health(1).concentrations()).isEmpty();
+
+    members.put("c", new Member(seats("c").getFirst(), "east", Member.State.ACTIVE));
+    members.put("d", new Member(seats("d").getFirst(), "west", Member.State.ACTIVE));
+
+    assertThat(health(1).concentrations())
+        .containsExactly(new Concentration("zone", "zone", List.of(0)));
+    assertThat(health(1).troubles()).isEmpty();
+  }
+
+  @Test
+  void aClusterOnOneMachineIsToldSoAndIsStillWhole() {
+    join("d");
+    members.replaceAll((_, member) -> member.on("laptop"));
+
+    ClusterHealth health = new SteadyHealth(health(1).withMismatches(List.of())).health();
+
+    assertThat(health.concentrations())
+        .containsExactly(new Concentration("machine", "laptop", List.of(0)));
+    assertThat(health.underReplicatedShards()).isZero();
+    assertThat(health.troubles()).isEmpty();
+  }
+
+  @Test
   void aShardIsNotCalledCrowdedIfNoMoveCouldSpreadIt() {
     members.put("c", new Member(seats("c").getFirst(), "east", Member.State.ACTIVE));
     members.put("d", new Member(seats("d").getFirst(), "west", Member.State.DRAINING));

@@ -21,7 +21,7 @@ class SteadyHealthTest {
 
     assertThat(steady.isInDoubt()).isFalse();
     assertThat(steady.health())
-        .isEqualTo(new ClusterHealth(List.of(), true, 4, 0, 0, List.of(), List.of()));
+        .isEqualTo(new ClusterHealth(List.of(), true, 4, 0, 0, List.of(), List.of(), List.of()));
   }
 
   @Test
@@ -35,7 +35,8 @@ class SteadyHealthTest {
   @Test
   void norIsAShardWholeBecauseNothingWasKnownOfIt() {
     var steady =
-        new SteadyHealth(new ClusterHealth(List.of(), true, 4, 1, 1, List.of(), List.of()));
+        new SteadyHealth(
+            new ClusterHealth(List.of(), true, 4, 1, 1, List.of(), List.of(), List.of()));
     steady.add(census(CHANGING_OWNER, 0));
 
     assertThat(steady.health()).isEqualTo(census(CHANGING_OWNER, 0));
@@ -53,6 +54,7 @@ class SteadyHealthTest {
   private static ClusterHealth census(Condition condition, Integer... shards) {
     var trouble = ClusterHealth.describe(new Diagnosis(condition, List.of()), List.of(shards));
     int shut = condition.shut ? shards.length : 0;
-    return new ClusterHealth(List.of(), true, 4, shards.length, shut, List.of(trouble), List.of());
+    return new ClusterHealth(
+        List.of(), true, 4, shards.length, shut, List.of(trouble), List.of(), List.of());
   }
 }

@@ -4,6 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ShardStatus;
+import dev.holdfast.replication.cluster.Member;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
+import dev.holdfast.replication.cluster.Roster;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.replication.log.LogPoint;
+import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +45,40 @@ class MetricsTest {
 
     assertThat(lines())
         .contains("holdfast_takeovers_total 1.0", "holdfast_overloaded_requests_total 1.0");
+  }
+
+  @Test
+  void onlyAShardsOwnerCountsItsMajorityInOnePlace() {
+    List<Member> members =
+        List.of(
+            member("a", "east", "m1"),
+            member("b", "east", "m1"),
+            member("c", "east", "m2"),
+            member("d", "west", "m3"),
+            member("e", "north", "m4"));
+    var shards = new ShardMonitor(metrics);
+
+    shards.onStatus(
+        List.of(
+            status(members.subList(0, 3), true),
+            status(members.subList(0, 3), false),
+            status(members.subList(1, 4), true),
+            status(members.subList(2, 5), true)),
+        Roster.of(members));
+
+    assertThat(lines())
+        .contains(
+            "holdfast_shards_with_majority_in_one_zone 2.0",
+            "holdfast_shards_with_majority_on_one_machine 1.0");
+  }
+
+  private static Member member(String name, String zone, String machine) {
+    return new Member(new ReplicaId(new NodeId(name), 1), zone, machine, 1, Member.State.ACTIVE);
+  }
+
+  private static ShardStatus status(List<Member> voters, boolean serving) {
+    var record = ShardMetadata.initial(0, voters.stream().map(Member::replica).toList());
+    return new ShardStatus(record, Trust.TRUSTED, LogPoint.ORIGIN, 0, serving, List.of(), !serving);
   }
 
   private List<String> lines() {

@@ -60,6 +60,10 @@ public enum Promise {
   SERVICE_GOES_ON,
   /** A load that the cluster carried before a fault is soon carried as well again after it. */
   BACKLOG_DRAINS,
+  /**
+   * Once the faults stop, no move is left that would spread a shard over more zones or machines.
+   */
+  COPIES_SPREAD_OUT,
   /** Once the faults stop, requests are answered and every shard returns to full strength. */
   PROGRESS;
 

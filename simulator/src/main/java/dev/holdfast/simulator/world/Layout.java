@@ -13,6 +13,7 @@ import java.util.List;
  * A cluster's shape, speed and settings.
  *
  * @param zones how many zones the nodes are dealt out to
+ * @param machines how many machines the nodes say that they run on, dealt out likewise
  * @param spares how many of the nodes start with no shard
  * @param hintNanos how late the coordinator may tell nodes of a change
  * @param sessionNanos how long a node may be paused before the coordinator can find it absent
@@ -20,6 +21,7 @@ import java.util.List;
 public record Layout(
     int nodes,
     int zones,
+    int machines,
     int spares,
     int replicas,
     int shards,
@@ -35,6 +37,34 @@ public record Layout(
 
   /** A few relays form a chain, or a tree, or all hear from the owner. */
   private static final List<Integer> FEED_FAN_OUTS = List.of(1, 1, 2, Limits.DEFAULTS.feedFanOut());
+
+  /** Each node has a machine of its own. */
+  public Layout(
+      int nodes,
+      int zones,
+      int spares,
+      int replicas,
+      int shards,
+      long latencyNanos,
+      long syncNanos,
+      long hintNanos,
+      Settings settings,
+      Limits limits,
+      long sessionNanos) {
+    this(
+        nodes,
+        zones,
+        nodes,
+        spares,
+        replicas,
+        shards,
+        latencyNanos,
+        syncNanos,
+        hintNanos,
+        settings,
+        limits,
+        sessionNanos);
+  }
 
   /** Three quick nodes with the settings of production. */
   public static Layout ordinary(int shards) {
@@ -84,6 +114,30 @@ public record Layout(
         settings,
         limits,
         sessionNanos);
+  }
+
+  /** The same nodes, dealt out to fewer zones and machines. */
+  public Layout sharing(int zones, int machines) {
+    return new Layout(
+        nodes,
+        zones,
+        machines,
+        spares,
+        replicas,
+        shards,
+        latencyNanos,
+        syncNanos,
+        hintNanos,
+        settings,
+        limits,
+        sessionNanos);
+  }
+
+  /** Now and then, where placement has a choice, nodes share machines. */
+  public Layout drawSharing(Dice dice) {
+    return nodes > replicas && dice.chance(0.25)
+        ? sharing(dice.between(1, 2), dice.between(2, nodes - 1))
+        : this;
   }
 
   private static Settings drawSettings(Dice dice) {

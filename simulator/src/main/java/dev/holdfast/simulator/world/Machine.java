@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
   private final NodeId id;
   private final String zone;
+  private final String machineName;
   private final Cluster cluster;
   private final Dice dice;
   private final Drive drive;
@@ -44,9 +45,10 @@ public final class Machine {
   private long turnNanos = micros(30);
   private WorkCosts costs = WorkCosts.NONE;
 
-  Machine(NodeId id, String zone, Cluster cluster, Dice dice) {
+  Machine(NodeId id, String zone, String machineName, Cluster cluster, Dice dice) {
     this.id = id;
     this.zone = zone;
+    this.machineName = machineName;
     this.cluster = cluster;
     this.dice = dice;
     drive = new Drive(dice.fork(), cluster.layout.syncNanos());
@@ -59,6 +61,11 @@ public final class Machine {
 
   public String zone() {
     return zone;
+  }
+
+  /** What its node says of itself. Several nodes may name one machine, and still fail apart. */
+  Member member() {
+    return new Member(replica(), zone, machineName, 1, Member.State.ACTIVE);
   }
 
   public ReplicaId replica() {
@@ -113,8 +120,7 @@ public final class Machine {
     if (loop == null || loop.isPaused() || joined) {
       return Optional.empty();
     }
-    var self = new Member(replica(), zone, Member.State.ACTIVE);
-    var report = DiskReport.answering(asked, self, folder().promised(), folder().open());
+    var report = DiskReport.answering(asked, member(), folder().promised(), folder().open());
     folder().promise(report.promised());
     return Optional.of(report);
   }
@@ -139,6 +145,7 @@ public final class Machine {
       coordinator.register(
           replica(),
           zone,
+          machineName,
           StartNote.markedRunOf(mark()),
           found.shardsHeld(),
           started,
