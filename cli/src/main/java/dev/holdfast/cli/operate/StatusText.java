@@ -49,11 +49,7 @@ final class StatusText {
           "A loss was accepted in the past for %s. See %s\n"
               .formatted(shards(health.shardsWithAcceptedLoss()), AFTER_A_LOSS));
     }
-    for (Concentration it : health.concentrations()) {
-      text.append(
-          "Losing %s %s would shut %s. See %s\n"
-              .formatted(it.kind(), it.name(), shards(it.shards()), ON_SPREADING));
-    }
+    text.append(of(health.concentrations()));
     health.troubles().forEach(trouble -> text.append('\n').append(of(trouble)));
     return text.toString();
   }
@@ -65,6 +61,21 @@ final class StatusText {
             shards(trouble.shards()),
             trouble.why(),
             trouble.remedy());
+  }
+
+  private static String of(List<Concentration> concentrations) {
+    if (concentrations.isEmpty()) {
+      return "";
+    }
+    return concentrations.stream()
+        .map(it -> "  %s %s: %s\n".formatted(it.kind(), it.name(), shards(it.shards())))
+        .collect(
+            joining(
+                "",
+                "One place holds most copies of these shards, and its loss would shut them. See "
+                    + ON_SPREADING
+                    + "\n",
+                ""));
   }
 
   static String shards(List<Integer> shards) {

@@ -57,7 +57,7 @@ class StatusCommandTest {
 
     assertThat(status(health, false)).isZero();
     assertThat(StatusText.of(health, new Rollout(6, List.of(), List.of())))
-        .contains("Losing machine laptop would shut 2 shards: 0 1.");
+        .contains("its loss would shut them", "machine laptop: 2 shards: 0 1");
   }
 
   @Test

@@ -102,6 +102,21 @@ class ConsoleIT {
   }
 
   @Test
+  void nodesFindThatTheyShareAMachineAndStatusSaysSo() {
+    assertThat(door.askAdmin("/cluster").body())
+        .containsOnlyOnce("\"kind\":\"machine\"")
+        .doesNotContain("\"kind\":\"zone\"");
+    Site.await(
+        "an owner counts its shards",
+        () ->
+            site.cluster.nodes().stream()
+                .map(node -> node.askAdmin("/metrics").body())
+                .anyMatch(
+                    Pattern.compile("(?m)^holdfast_shards_with_majority_on_one_machine [1-6]")
+                        .asPredicate()));
+  }
+
+  @Test
   void everyAlertIsOnMetricsThatExistAndHasItsSectionInTheRunbook() {
     String rules = read(Cluster.checkout().resolve("deploy/alerts.yml"));
     String runbook = read(Cluster.checkout().resolve("docs/runbook.md"));
