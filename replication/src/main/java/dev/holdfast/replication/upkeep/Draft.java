@@ -179,7 +179,14 @@ final class Draft {
 
   /** The nodes of the copies that would stay. */
   List<Member> beside(ShardMetadata record, Station leaving) {
-    return staying(record, leaving).map(other -> other.member).toList();
+    var beside = new ArrayList<Member>();
+    for (ReplicaId voter : votersOf(record)) {
+      Station station = stations.get(voter.node());
+      if (station != null && !station.equals(leaving)) {
+        beside.add(station.member);
+      }
+    }
+    return beside;
   }
 
   private boolean crowdsNoMore(ShardMetadata record, Station from, Station to) {
