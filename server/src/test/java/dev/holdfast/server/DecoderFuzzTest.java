@@ -42,8 +42,9 @@ class DecoderFuzzTest {
   private static final int STEPS = 40_000;
   private static final int MUTANTS = 10_000;
   private static final int FIELDS_MAX = 60;
+  private static final long SEED = 1;
 
-  private final Random random = new Random(1);
+  private final Random random = new Random(SEED);
 
   private interface Target {
     void decode(byte[] bytes) throws ReflectiveOperationException;
@@ -123,6 +124,7 @@ class DecoderFuzzTest {
   }
 
   private void fuzz(Method decoder) throws IOException {
+    random.setSeed(SEED); // So that no decoder's inputs depend on which others come before it.
     decoder.setAccessible(true);
     boolean raw = decoder.getParameterTypes()[0] == byte[].class;
     Target target = bytes -> decoder.invoke(null, new Object[] {raw ? bytes : new Decoder(bytes)});
@@ -169,7 +171,7 @@ class DecoderFuzzTest {
 
   private byte[] field() throws IOException {
     var out = new Encoder();
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(11)) {
       case 0 -> out.number(random.nextLong() >> random.nextInt(Long.SIZE));
       case 1, 2, 3 -> out.text(random.nextBoolean() ? "GET" : "n1");
       case 4 ->
@@ -177,6 +179,7 @@ class DecoderFuzzTest {
               new DeflaterInputStream(new ByteArrayInputStream(new byte[] {1, 0, 0}))
                   .readAllBytes());
       case 5 -> out.tag(random.nextInt(16));
+      case 6 -> out.number(random.nextInt(1024)); // Such as an HTTP status.
       default -> out.tag(random.nextInt(4));
     }
     return out.toBytes();
