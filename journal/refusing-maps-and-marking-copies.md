@@ -18,6 +18,7 @@ So a constructor that makes the map passes, and whatever was read can be written
 
 **Wrappers.** That attempt looked through `Collections.unmodifiableMap` by its keys' spliterator, which shows a comparator but not an author's class, and nothing of a descending view.
 Reflection needs `--add-opens`, which an author's tests would lack. Refusing every wrapper would stop many right programs. But a wrapper's serial form is public, and `ObjectOutputStream.replaceObject` is handed the wrapped map before any of it is written.
+The same goes for a sorted map's ranges, whose `get` is their map's. A `LinkedHashMap`'s reversed view has no serial form, and is reversed again.
 In two runs of a loop on a shared machine, storing a record with a wrapped map of five entries took 1.1 and 1.3 µs, against 0.82 and 0.85 before. A bare map took 0.5 and 0.8, against 0.75 and 0.78. Types without a map pay nothing for this.
 
 **What it costs authors.** A comparator that only orders, and a library's map that goes by `equals`, cannot be told from those that do more, so they are refused too.

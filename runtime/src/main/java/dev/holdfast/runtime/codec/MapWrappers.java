@@ -5,35 +5,53 @@ import java.io.ObjectOutputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks inside wrappers such as {@link Collections#unmodifiableMap}. Their fields are closed to
- * reflection, but their serial form is public, and begins with what they wrap.
+ * Looks inside views, and wrappers such as {@link Collections#unmodifiableMap}. Their fields are
+ * closed to reflection, but their serial form is public, and begins with what they wrap.
  */
 final class MapWrappers {
   private static final Set<Class<?>> WRAPPERS = wrappers();
 
+  /** Views of a sorted map's range. Their serial form has the bounds before the map. */
+  private static final Set<Class<?>> RANGES =
+      Set.of(
+          new TreeMap<String, String>().headMap("").getClass(),
+          new TreeMap<String, String>().descendingMap().getClass(),
+          new ConcurrentSkipListMap<String, String>().headMap("").getClass());
+
+  /** Has no serial form, but gives its map back when it is reversed again. */
+  private static final Class<?> REVERSED =
+      new LinkedHashMap<String, String>().reversed().getClass();
+
   private MapWrappers() {}
 
   /**
-   * Returns the map inside any wrappers, or its serial proxy if it has one, as {@code Map.of}'s.
+   * Returns the map inside any wrappers and views, or its serial proxy if it has one, as {@code
+   * Map.of}'s.
    */
-  static Object innermost(Map<?, ?> map) {
-    if (!WRAPPERS.contains(map.getClass())) {
+  static Object innermost(Object map) {
+    Class<?> type = map.getClass();
+    if (type == REVERSED) {
+      return ((SequencedMap<?, ?>) map).reversed();
+    }
+    if (!WRAPPERS.contains(type) && !RANGES.contains(type)) {
       return map;
     }
-    try (var peek = new Peek()) {
+    try (var peek = new Peek(map, RANGES.contains(type) ? Map.class : Object.class)) {
       peek.writeObject(map);
-      return Objects.requireNonNull(peek.wrapped);
+      return peek.wrapped == null ? map : innermost(peek.wrapped);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot look inside a " + map.getClass().getName(), e);
+      throw new UncheckedIOException("cannot look inside a " + type.getName(), e);
     }
   }
 
@@ -54,21 +72,28 @@ final class MapWrappers {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Follows only wrappers, so no entry is ever serialized. */
+  /** Opens only the outer map, so no entry is ever serialized. */
   private static final class Peek extends ObjectOutputStream {
+    private final Object outer;
+    private final Class<?> wanted;
     @Nullable Object wrapped;
 
-    Peek() throws IOException {
+    Peek(Object outer, Class<?> wanted) throws IOException {
       super(OutputStream.nullOutputStream());
+      this.outer = outer;
+      this.wanted = wanted;
       enableReplaceObject(true);
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality") // A wrapper equals the map that it wraps.
     protected @Nullable Object replaceObject(Object part) {
-      if (wrapped == null && WRAPPERS.contains(part.getClass())) {
+      if (part == outer) {
         return part;
       }
-      wrapped = wrapped == null ? part : wrapped;
+      if (wrapped == null && wanted.isInstance(part)) {
+        wrapped = part;
+      }
       return null;
     }
   }

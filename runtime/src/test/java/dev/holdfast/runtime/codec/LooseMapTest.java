@@ -56,6 +56,15 @@ class LooseMapTest {
     }
   }
 
+  private static final class TrimmingTree extends TreeMap<String, Long> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public Long get(Object key) {
+      return super.get(key.toString().strip());
+    }
+  }
+
   private static final class Recent extends LinkedHashMap<String, Long> {
     private static final long serialVersionUID = 1;
 
@@ -133,6 +142,7 @@ class LooseMapTest {
         Map.of("Ann", 1L),
         Map.of("A", 1L, "a", 1L),
         recent,
+        recent.reversed(),
         sorted(Comparator.naturalOrder(), "Ann"),
         Collections.unmodifiableMap(Map.of("Ann", 1L)),
         Collections.unmodifiableMap(sorted(Comparator.naturalOrder(), "Ann").descendingMap()));
@@ -159,7 +169,10 @@ class LooseMapTest {
             Collections.unmodifiableNavigableMap(stripping),
             sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "akin"),
             new IdentityHashMap<>(),
-            new Trimming())
+            new Trimming(),
+            new Trimming().reversed(),
+            new TrimmingTree().descendingMap(),
+            new TrimmingTree().subMap("A", "Z"))
         .flatMap(map ->
             Stream.of(
                 map,
