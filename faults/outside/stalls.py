@@ -4,7 +4,7 @@ import re
 from datetime import datetime
 from pathlib import Path
 
-LINE = re.compile(r"are in doubt after a stall or a jump of (\d+) ms, which ended at (\S+)")
+LINE = re.compile(r"the node stood still, .*, for (\d+) ms until (\S+)")
 
 
 def logged(log: Path, least_seconds: float) -> list[tuple[float, float]]:

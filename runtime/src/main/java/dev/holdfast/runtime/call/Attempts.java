@@ -499,12 +499,10 @@ final class Attempts {
     if (stall.number() != stallsSeen) {
       stallsSeen = stall.number();
       if (!underWay.isEmpty()) {
-        // The outside check reads this line, since no probe sees every stall.
-        LOG.info(
-            "Calls to {} are in doubt after a stall or a jump of {} ms, which ended at {}",
-            destination.name(),
-            stall.lastedMillis(),
-            Instant.ofEpochMilli(stall.untilMillis()));
+        // Each is logged, since no probe sees every stall. The outside check reads these lines.
+        quietOnDoubtsUntilNanos = ranAtNanos;
+        Instant until = Instant.ofEpochMilli(stall.untilMillis());
+        logDoubt(Doubt.STALLED.words() + ", for " + stall.lastedMillis() + " ms until " + until);
       }
       underWay.forEach(attempt -> attempt.doubt(Doubt.STALLED));
     }
