@@ -93,7 +93,7 @@
             </manifest>
             <manifestEntries>
               <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
-              <Launcher-Agent-Class>dev.holdfast.server.turn.JdkCheckpoints</Launcher-Agent-Class>
+              <Launcher-Agent-Class>dev.holdfast.sandbox.JdkCheckpoints</Launcher-Agent-Class>
               <Can-Redefine-Classes>true</Can-Redefine-Classes>
             </manifestEntries>
           </archive>

@@ -2,7 +2,7 @@
 
 Why Holdfast is as it is. Each file tells of one decision or one search for bugs: the problem, the options, what was
 measured, and what we got wrong. [The architecture](../docs/architecture.md) and [the protocol](../docs/protocol.md) say what is true now, and define the rules
-(G3, T2, D1) that these files cite. Older files use [older names](modules-and-names.md) for some types.
+(G3, T2, D1) that these files cite. Older files use older names for some types and packages: see [the first renaming](modules-and-names.md) and [the second](layers-and-names.md).
 
 A file tells what was known when it was written. Most of its figures are single runs, good for choosing between designs
 and no more, and were often taken just before their commit was rebased. The figures that count are in
@@ -44,6 +44,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Shards](shards.md): why objects share an epoch, and shards share a log.
 - [One loop](one-loop.md): one thread for the protocol, the gates and the links, with turns beside it.
 - [The build](build.md): one command on a machine with the wrong JDK.
+- [The runtime's layers and names](layers-and-names.md): what left `runtime`, its layers, and a table of old and new names.
 - [Modules and names](modules-and-names.md): what left `server`, and today's names for the types that older files here mention.
 - [Checks of the first engine](checks-of-the-first-engine.md): the long check, power cuts and seeds, at each commit that had them.
 - [Tests side by side](parallel-tests.md): one build, and jobs on cores of their own. [A cold cluster on two cores](a-cold-cluster-on-two-cores.md) failed one of them.

@@ -13,7 +13,7 @@ already in the mailbox. A new owner knows of an unfinished replay before it fire
 beside the first, whose timers could pass answers that a suspension in between had left behind.
 If timers are among the parked events, requests wait for the replay too, or a resumed show would answer that an overdue hold is still held.
 
-**Tests.** `ReplayTest.noRequestSeesTheObjectBeforeItsParkedTimersHaveFired`, `aTimerThatComesDueMeanwhileWaitsForTheParkedAnswers` and `aTimerThatIsInTheMailboxAtTheResumeWaitsToo`.
+**Tests.** `ParkedReplayTest.noRequestSeesTheObjectBeforeItsParkedTimersHaveFired`, `aTimerThatComesDueMeanwhileWaitsForTheParkedAnswers` and `aTimerThatIsInTheMailboxAtTheResumeWaitsToo`.
 
 **Cost.** An object's timers are late by as long as its replay takes, also after `parked --retry`. For 2,000 answers that was under a second. A long queue of slow messages makes it long.
 Requests wait as well, or are refused, while any timer of the object is overdue.

@@ -19,6 +19,6 @@ If the window is full, an object that has no timers at all is let through. Messa
 **Review.** The outside case of 150,000 holds passed. Reading the waiting room with a clock that jumps either way found nothing. The mend had blinded the simulator's check of late expiries, since a read now waits for the timer; see [001](001-approved-hold-expires.md).
 
 **A second review** found two ways to see an overdue timer, and mended both. `TimeOutStormTest` found that a request which was in the mailbox at a resume ran before the parked timers; such requests are now refused
-(`ReplayTest.norDoesOneThatIsInTheMailboxAtTheResume`). And a timer that found no thread to spare was moved on by two seconds, so requests passed it. It now stays due, and is tried again after 200 ms
+(`ParkedReplayTest.norDoesOneThatIsInTheMailboxAtTheResume`). And a timer that found no thread to spare was moved on by two seconds, so requests passed it. It now stays due, and is tried again after 200 ms
 (`OverdueTurnsTest.aTimerThatFindsNoThreadIsStillWaitedForByRequests`). The cost is that its object's requests wait meanwhile. A timer that waited for another jar was passed too, until [a later fix](a-waiting-timer-did-not-look-late.md).
 One whose own turn has not been saved yet is still passed, because nobody has been told of that turn.

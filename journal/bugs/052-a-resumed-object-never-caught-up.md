@@ -10,7 +10,7 @@
 
 **Fix.** `Replay` takes 256 at a time, and `DeliveryEvent` answers that sender "out of order" until its queue is empty. A queue of 13,000 and all that came meanwhile were handled within the first ten seconds.
 
-**Test.** `ReplayTest.aQueueDrainsThoughItsSenderKeepsSending`.
+**Test.** `ParkedReplayTest.aQueueDrainsThoughItsSenderKeepsSending`.
 
 **Cost.** The waiting messages stay in their sender's backlog, and resume up to four seconds after the queue has drained.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A postponed event ends its batch, and the `Replay` goes on from that event. The replay's first turn is posted in a later task of the loop, which also covers `parked --drop`.
 
-**Tests.** `ReplayTest.aRetryThatTheBulkheadTurnsAwayIsMadeLater` and `aMessageThatIsParkedDuringTheResumeIsTriedToo`.
+**Tests.** `ParkedReplayTest.aRetryThatTheBulkheadTurnsAwayIsMadeLater` and `aMessageThatIsParkedDuringTheResumeIsTriedToo`.
 
 **Cost.** The object's timers [wait](001-parked-events-keep-their-place.md) for as long as the bulkhead keeps the retry out.
 

@@ -10,4 +10,4 @@
 
 **Fix.** A call of over 2 MiB is converted straight into the place to which it would move. And a turn of the runtime's own that is too large [stops only its object](the-engines-failures-passed-for-the-authors.md), which covers a call that 0.1.0 has converted already.
 
-**Tests.** `FormerCallsTest`, and `EngineFailuresTest.aChoreThatOverflowsItsEntryStopsOnlyItsObject`.
+**Tests.** `FormerCallsTest`, and `EngineFailuresTest.aSystemEventThatOverflowsItsEntryStopsOnlyItsObject`.

@@ -8,7 +8,7 @@
 
 **Fix.** Once 16 timers have used up their tries, each further one gets a single try, in whole batches. At first they had to be in a row, [which was not enough](sound-timers-undid-the-shortcut.md).
 
-**Test.** `ReplayTest.onceManyTimersHaveUsedUpTheirTriesTheOthersGetOneEach` failed without the fix.
+**Test.** `ParkedReplayTest.onceManyTimersHaveUsedUpTheirTriesTheOthersGetOneEach` failed without the fix.
 
 **Cost.** A timer that would have worked at its second try can stay parked behind those, until the next retry.
 Answers and messages keep all their tries, since an answer that stays parked can cost an approved hold. So a retry of thousands that still throw takes a round of replication for each.

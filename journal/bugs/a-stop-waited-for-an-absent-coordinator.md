@@ -8,4 +8,4 @@
 
 **Fix.** It waits for that only while it is connected. That costs nothing, since such a session is left to expire anyway.
 
-**Test.** `ConnectionTest.closingDoesNotWaitForAnEnsembleThatIsOutOfReach` fails without the fix. The first of those seeds then passed.
+**Test.** `EnsembleConnectionTest.closingDoesNotWaitForAnEnsembleThatIsOutOfReach` fails without the fix. The first of those seeds then passed.

@@ -8,6 +8,6 @@
 
 **Cause.** The JDK's UTF-8 writes a question mark for it, which `Endpoint` then took for the author's own.
 
-**Test.** `EndpointTest`.
+**Test.** `CallEndpointTest`.
 
 **Cost.** A service that decodes strictly answers 400, and the call is tried again like any that fails.

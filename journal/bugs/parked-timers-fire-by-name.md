@@ -12,7 +12,7 @@ One that an interrupted replay has left is checked against its timer, and delete
 **What was rejected.** Sorting in memory has no bound, as a show may park hundreds of thousands. Putting the due time into the notice's key would need a second way to read old data, and `--drop` finds a notice by its name.
 
 **The tests** are `parkedTimersFireInTheOrderInWhichTheyWereDue` (2,500 timers, also through takeovers and further suspensions), `aParkedTimerThatAnEarlierOneCancelsNeverFires`
-and `aTimerThatThrowsAgainIsTriedOnceAndHoldsUpNoLaterOne`, in `ReplayTest`.
+and `aTimerThatThrowsAgainIsTriedOnceAndHoldsUpNoLaterOne`, in `ParkedReplayTest`.
 
 **The cost.** A replay writes and deletes one more row for each timer, and its requests wait for one more sync for each 1,024 timers. The rows are a new part of an object's keys (`Layout.Part.TIMER_ORDER`).
 They last only as long as a replay, and no earlier build reads them, so the stored format keeps its number.

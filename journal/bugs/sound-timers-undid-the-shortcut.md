@@ -8,6 +8,6 @@
 
 **Fix.** The count runs for the whole retry.
 
-**Test.** `ReplayTest.alsoIfSomeAmongThemWork` failed without the fix.
+**Test.** `ParkedReplayTest.alsoIfSomeAmongThemWork` failed without the fix.
 
 **Cost.** After 16 hopeless timers, any later one that would have worked at its second try stays parked until the next retry.

@@ -1,9 +1,9 @@
 package dev.holdfast.cli;
 
 import dev.holdfast.host.log.Logs;
+import dev.holdfast.sandbox.JdkCheckpoints;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.NameCache;
-import dev.holdfast.server.turn.JdkCheckpoints;
 import java.io.IOException;
 import java.io.ObjectInputFilter;
 import picocli.CommandLine;

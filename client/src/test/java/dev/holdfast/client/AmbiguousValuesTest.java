@@ -10,7 +10,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonFormat.Shape;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import java.math.BigDecimal;
 import java.time.ZonedDateTime;
 import java.util.List;

@@ -10,7 +10,7 @@ import org.apache.zookeeper.KeeperException;
  * What gives an old copy of a disk away (D9). A node's next run overwrites its registration and its
  * progress, so both are first set aside if that run is on another disk. All reads are fresh.
  */
-record DiskEvidence(Layout layout) {
+record DiskEvidence(ZooKeeperLayout layout) {
   private static final int FIRST_FORMAT = 7;
 
   Optional<Peer> lastRunOn(Znodes znodes, ReplicaId disk)

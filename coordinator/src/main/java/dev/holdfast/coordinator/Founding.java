@@ -46,17 +46,17 @@ public final class Founding {
       throws IOException, InterruptedException {
     makeChroot(servers, security);
     var writes = new ArrayList<Op>();
-    writes.add(Znodes.create(Layout.SETTINGS, wanted::write));
-    var layout = new Layout(wanted);
+    writes.add(Znodes.create(ZooKeeperLayout.SETTINGS, wanted::write));
+    var layout = new ZooKeeperLayout(wanted);
     layout.skeleton().forEach(path -> writes.add(Znodes.createEmpty(path)));
     writes.add(SchemaRecord.create(layout, schemas));
     writes.add(Releases.create(layout, Build.CURRENT.formats().newest()));
-    try (var connection = new Connection(servers, security)) {
+    try (var connection = new EnsembleConnection(servers, security)) {
       ClusterSettings found =
           connection.retry(znodes -> {
-            znodes.commit(List.of(Znodes.createEmpty(Layout.ROOT)));
+            znodes.commit(List.of(Znodes.createEmpty(ZooKeeperLayout.ROOT)));
             znodes.commit(writes);
-            return znodes.read(Layout.SETTINGS, ClusterSettings::read);
+            return znodes.read(ZooKeeperLayout.SETTINGS, ClusterSettings::read);
           });
       if (!found.hasShapeOf(wanted)) {
         throw new IOException(
@@ -69,18 +69,18 @@ public final class Founding {
 
   /** Whether the ensemble holds a cluster. It waits for the ensemble if need be. */
   public static boolean isDone(String servers, Security security) throws InterruptedException {
-    try (var connection = new Connection(servers, security)) {
-      return connection.retry(znodes -> znodes.exists(Layout.SETTINGS, null));
+    try (var connection = new EnsembleConnection(servers, security)) {
+      return connection.retry(znodes -> znodes.exists(ZooKeeperLayout.SETTINGS, null));
     }
   }
 
   /** The nodes that were declared lost, if there is a cluster. It waits for the ensemble. */
   public static List<NodeId> barredNodes(String servers, Security security)
       throws InterruptedException {
-    try (var connection = new Connection(servers, security)) {
+    try (var connection = new EnsembleConnection(servers, security)) {
       return connection.retry(znodes -> {
-        Optional<Layout> layout =
-            znodes.find(Layout.SETTINGS, ClusterSettings::read).map(Layout::new);
+        Optional<ZooKeeperLayout> layout =
+            znodes.find(ZooKeeperLayout.SETTINGS, ClusterSettings::read).map(ZooKeeperLayout::new);
         if (layout.isEmpty()) {
           return List.of();
         }
@@ -100,7 +100,8 @@ public final class Founding {
     if (chroot == null) {
       return;
     }
-    try (var connection = new Connection(servers.substring(0, servers.indexOf('/')), security)) {
+    try (var connection =
+        new EnsembleConnection(servers.substring(0, servers.indexOf('/')), security)) {
       connection.retry(znodes -> {
         String path = "";
         for (String name : chroot.substring(1).split("/")) {
@@ -116,7 +117,7 @@ public final class Founding {
   }
 
   /** Returns once every shard has a record. */
-  static void placeShards(Znodes znodes, Watch watch, Layout layout)
+  static void placeShards(Znodes znodes, PathWatch watch, ZooKeeperLayout layout)
       throws KeeperException, InterruptedException {
     ClusterSettings settings = layout.settings();
     if (znodes.exists(layout.shard(settings.shards() - 1), null)) {
@@ -129,7 +130,7 @@ public final class Founding {
   }
 
   /** The list is written down first, so that whoever finishes the placing makes the same one. */
-  private static List<Member> founders(Znodes znodes, Watch watch, Layout layout)
+  private static List<Member> founders(Znodes znodes, PathWatch watch, ZooKeeperLayout layout)
       throws KeeperException, InterruptedException {
     List<String> names = znodes.children(layout.nodes(), watch);
     while (names.size() < layout.settings().firstNodes()) {

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * for the whole cluster, and watches of its own for the shards that it has a part in.
  */
 final class Hints {
-  private final Layout layout;
+  private final ZooKeeperLayout layout;
   private final RollbackGuard guard;
-  private final Directory directory;
+  private final NodeDirectory directory;
   private final Executor loop;
   private final Consumer<ShardMetadata> onRecord;
   private final Consumer<Roster> onRoster;
@@ -32,10 +32,10 @@ final class Hints {
   private @Nullable Roster roster;
 
   Hints(
-      Layout layout,
+      ZooKeeperLayout layout,
       RollbackGuard guard,
       Subscriber subscriber,
-      Directory directory,
+      NodeDirectory directory,
       Executor loop,
       Consumer<ShardMetadata> onRecord,
       Consumer<Roster> onRoster) {
@@ -48,7 +48,8 @@ final class Hints {
     this.onRoster = onRoster;
   }
 
-  void followBulletins(Znodes znodes, Watch watch) throws KeeperException, InterruptedException {
+  void followBulletins(Znodes znodes, PathWatch watch)
+      throws KeeperException, InterruptedException {
     while (true) {
       subscriber.catchUp(znodes, watch, this::take);
       if (!unvouched.isEmpty()) {
@@ -65,7 +66,7 @@ final class Hints {
     }
   }
 
-  void followShardsOf(NodeId node, Znodes znodes, Watch watch)
+  void followShardsOf(NodeId node, Znodes znodes, PathWatch watch)
       throws KeeperException, InterruptedException {
     var shardRecords = new ShardRecords(layout);
     var watched = new HashSet<Integer>();
@@ -74,8 +75,8 @@ final class Hints {
       // A shard that the node has just left is read one last time, so that it learns of that.
       var due = new HashSet<Integer>();
       for (String path : changed) {
-        if (Layout.isChild(path, layout.shards())) {
-          due.add(Integer.valueOf(Layout.lastPart(path)));
+        if (ZooKeeperLayout.isChild(path, layout.shards())) {
+          due.add(Integer.valueOf(ZooKeeperLayout.lastPart(path)));
         }
       }
       watched.removeAll(due);
@@ -85,7 +86,7 @@ final class Hints {
       own.stream().filter(watched::add).forEach(due::add);
       var records = new ArrayList<ShardMetadata>();
       for (int shard : due) {
-        Watch next = own.contains(shard) ? watch : null;
+        PathWatch next = own.contains(shard) ? watch : null;
         records.add(znodes.read(layout.shard(shard), ShardMetadata::read, next));
       }
       guard.vouchForReads(znodes);

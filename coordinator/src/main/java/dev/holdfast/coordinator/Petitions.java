@@ -23,7 +23,7 @@ import org.apache.zookeeper.KeeperException;
 final class Petitions {
   private static final int BATCH_MAX = 200;
 
-  private final Connection connection;
+  private final EnsembleConnection connection;
   private final ShardRecords shardRecords;
   private final RollbackGuard guard;
   private final BlockingQueue<Petition> waiting = new LinkedBlockingQueue<>();
@@ -44,7 +44,7 @@ final class Petitions {
     }
   }
 
-  Petitions(Connection connection, ShardRecords shardRecords, RollbackGuard guard) {
+  Petitions(EnsembleConnection connection, ShardRecords shardRecords, RollbackGuard guard) {
     this.guard = guard;
     this.connection = connection;
     this.shardRecords = shardRecords;
@@ -73,7 +73,7 @@ final class Petitions {
 
   private void send(List<Change> changes, List<Read> reads, List<NoteRead> notes)
       throws InterruptedException {
-    Connection.Attempt<Answers> attempt = znodes -> ask(znodes, changes, reads, notes);
+    EnsembleConnection.Attempt<Answers> attempt = znodes -> ask(znodes, changes, reads, notes);
     // No client waits for a new cluster's first claims, and all of them come at once.
     boolean founding =
         reads.isEmpty()

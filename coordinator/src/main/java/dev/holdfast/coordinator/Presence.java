@@ -9,9 +9,9 @@ import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.Stat;
 
 /** Shows that a node has a session, and serves as the publisher whenever that post falls to it. */
-record Presence(Layout layout, Session session) implements Connection.Duty {
+record Presence(ZooKeeperLayout layout, Session session) implements EnsembleConnection.Duty {
   @Override
-  public void run(Znodes znodes, Watch watch) throws KeeperException, InterruptedException {
+  public void run(Znodes znodes, PathWatch watch) throws KeeperException, InterruptedException {
     while (true) {
       if (occupy(znodes, watch, layout.session(session.self().node()))
           && occupy(znodes, watch, layout.publisher())) {
@@ -24,7 +24,7 @@ record Presence(Layout layout, Session session) implements Connection.Duty {
   }
 
   /** Tries to make an ephemeral znode this session's, and watches it either way. */
-  private boolean occupy(Znodes znodes, Watch watch, String path)
+  private boolean occupy(Znodes znodes, PathWatch watch, String path)
       throws KeeperException, InterruptedException {
     Peer self = session.self();
     Op create =

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps each node's latest {@link Progress} (D9), with at most one write under way. */
 final class ProgressNotes {
-  private final Connection connection;
-  private final Layout layout;
+  private final EnsembleConnection connection;
+  private final ZooKeeperLayout layout;
   private final RollbackGuard guard;
   private final RewindGuard rewinds;
   private final Semaphore writing = new Semaphore(1);
@@ -29,7 +29,11 @@ final class ProgressNotes {
   private volatile @Nullable Progress written;
   private volatile LongConsumer keepReceipt = _ -> {};
 
-  ProgressNotes(Connection connection, Layout layout, RollbackGuard guard, RewindGuard rewinds) {
+  ProgressNotes(
+      EnsembleConnection connection,
+      ZooKeeperLayout layout,
+      RollbackGuard guard,
+      RewindGuard rewinds) {
     this.rewinds = rewinds;
     this.guard = guard;
     this.connection = connection;
@@ -38,7 +42,7 @@ final class ProgressNotes {
   }
 
   /** How often a node's progress has been written in this generation. It never falls (D7). */
-  static long count(Znodes znodes, Layout layout, NodeId node)
+  static long count(Znodes znodes, ZooKeeperLayout layout, NodeId node)
       throws KeeperException, InterruptedException {
     Stat stat = znodes.zooKeeper().exists(layout.progress(node), false);
     return stat == null ? 0 : stat.getVersion() + 1L;

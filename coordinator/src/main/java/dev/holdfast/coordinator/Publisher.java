@@ -32,7 +32,7 @@ final class Publisher {
   private static final Duration PAUSE_PER_ITEM_READ = Duration.ofNanos(750);
 
   private final Znodes znodes;
-  private final Layout layout;
+  private final ZooKeeperLayout layout;
   private final ShardRecords shardRecords;
   private final Registry registry;
 
@@ -46,7 +46,7 @@ final class Publisher {
   private long pagesSerial;
   private int itemsSincePages;
 
-  Publisher(Znodes znodes, Layout layout) {
+  Publisher(Znodes znodes, ZooKeeperLayout layout) {
     this.znodes = znodes;
     this.layout = layout;
     shardRecords = new ShardRecords(layout);
@@ -54,7 +54,7 @@ final class Publisher {
   }
 
   /** Publishes until something happens to the publisher's znode, which {@code watch} is on. */
-  void run(Watch watch) throws KeeperException, InterruptedException {
+  void run(PathWatch watch) throws KeeperException, InterruptedException {
     for (String folder : List.of(layout.shards(), layout.nodes(), layout.sessions())) {
       znodes.zooKeeper().addWatch(folder, watch, AddWatchMode.PERSISTENT_RECURSIVE);
     }
@@ -128,7 +128,8 @@ final class Publisher {
     znodes.put(layout.news(), issue::write);
     serial = issue.serial();
     itemsSincePages += items;
-    if (serial - pagesSerial >= Layout.ISSUES_KEPT / 2 || itemsSincePages > shards.size()) {
+    if (serial - pagesSerial >= ZooKeeperLayout.ISSUES_KEPT / 2
+        || itemsSincePages > shards.size()) {
       publishPages();
     }
     Duration pausePerNode = PAUSE_PER_READ.plus(PAUSE_PER_ITEM_READ.multipliedBy(items));
@@ -146,7 +147,7 @@ final class Publisher {
   /** Moves what has waited longest to {@code issued}, up to a page of it. */
   private static <K, V> List<V> take(Map<K, V> unissued, Map<K, V> issued) {
     var taken = new ArrayList<V>();
-    for (K key : unissued.keySet().stream().limit(Layout.SHARDS_PER_PAGE).toList()) {
+    for (K key : unissued.keySet().stream().limit(ZooKeeperLayout.SHARDS_PER_PAGE).toList()) {
       V value = Objects.requireNonNull(unissued.remove(key));
       issued.put(key, value);
       taken.add(value);
@@ -170,6 +171,8 @@ final class Publisher {
   }
 
   private static Stream<String> namesIn(Set<String> paths, String folder) {
-    return paths.stream().filter(p -> Layout.isChild(p, folder)).map(Layout::lastPart);
+    return paths.stream()
+        .filter(p -> ZooKeeperLayout.isChild(p, folder))
+        .map(ZooKeeperLayout::lastPart);
   }
 }

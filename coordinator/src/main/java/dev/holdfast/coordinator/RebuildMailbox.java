@@ -27,7 +27,7 @@ import org.apache.zookeeper.data.Stat;
  * </pre>
  */
 record RebuildMailbox(Znodes znodes) {
-  private static final String BASE = Layout.ROOT + "/rebuild";
+  private static final String BASE = ZooKeeperLayout.ROOT + "/rebuild";
   private static final String REQUEST = BASE + "/request";
   private static final String REPORTS = BASE + "/reports";
   private static final String PARTS = BASE + "/parts";
@@ -74,8 +74,8 @@ record RebuildMailbox(Znodes znodes) {
 
   /** Replaces any earlier request. Returns false, and asks nothing, if there is a cluster. */
   boolean ask(Request request) throws KeeperException, InterruptedException {
-    znodes.commit(List.of(Znodes.createEmpty(Layout.ROOT)));
-    if (znodes.exists(Layout.SETTINGS, null)) {
+    znodes.commit(List.of(Znodes.createEmpty(ZooKeeperLayout.ROOT)));
+    if (znodes.exists(ZooKeeperLayout.SETTINGS, null)) {
       return false;
     }
     znodes.commit(
@@ -88,15 +88,15 @@ record RebuildMailbox(Znodes znodes) {
     // deleting the settings in one step is ZooKeeper's only way to say "if there are none".
     return znodes.commit(
         List.of(
-            Znodes.createEmpty(Layout.SETTINGS),
-            Op.delete(Layout.SETTINGS, Znodes.ANY_VERSION),
+            Znodes.createEmpty(ZooKeeperLayout.SETTINGS),
+            Op.delete(ZooKeeperLayout.SETTINGS, Znodes.ANY_VERSION),
             Znodes.replace(REQUEST, Znodes.ANY_VERSION, request::write)));
   }
 
   /** Waits for a request other than {@code answered}. Empty once there is a cluster. */
-  Optional<Request> awaitRequest(long answered, Watch watch)
+  Optional<Request> awaitRequest(long answered, PathWatch watch)
       throws KeeperException, InterruptedException {
-    while (!znodes.exists(Layout.SETTINGS, watch)) {
+    while (!znodes.exists(ZooKeeperLayout.SETTINGS, watch)) {
       if (znodes.exists(REQUEST, watch)) {
         Request request = znodes.read(REQUEST, Request::read);
         if (request.id() != answered) {

@@ -33,7 +33,7 @@ import org.apache.zookeeper.Op;
 public final class Rebuilding {
   private static final Duration POLL = Duration.ofMillis(100);
 
-  private final Connection connection;
+  private final EnsembleConnection connection;
   private final Set<NodeId> declaredLost;
   private final Set<NodeId> found;
   private final Duration timeout;
@@ -55,7 +55,10 @@ public final class Rebuilding {
       Request request, ClusterSettings old, Rebuild plan, Map<NodeId, NodeReport> reports) {}
 
   private Rebuilding(
-      Connection connection, Set<NodeId> declaredLost, Set<NodeId> found, Duration timeout) {
+      EnsembleConnection connection,
+      Set<NodeId> declaredLost,
+      Set<NodeId> found,
+      Duration timeout) {
     this.found = found;
     this.connection = connection;
     this.declaredLost = declaredLost;
@@ -77,7 +80,7 @@ public final class Rebuilding {
       Duration timeout)
       throws IOException, InterruptedException {
     Founding.makeChroot(servers, security);
-    try (var connection = new Connection(servers, security)) {
+    try (var connection = new EnsembleConnection(servers, security)) {
       return new Rebuilding(connection, declaredLost, found, timeout).run(everyNode);
     } catch (MalformedException e) {
       throw new IOException("nothing was rebuilt: " + e.getMessage(), e);
@@ -169,7 +172,8 @@ public final class Rebuilding {
   private Outcome commit(Answers answers) throws IOException, InterruptedException {
     ClusterSettings settings = answers.old().in(answers.request().asked());
     List<ShardMetadata> records = answers.plan().records(settings.generation());
-    if (!connection.retry(znodes -> write(znodes, new Layout(settings), answers, records))) {
+    if (!connection.retry(
+        znodes -> write(znodes, new ZooKeeperLayout(settings), answers, records))) {
       throw overtaken();
     }
     List<NodeId> withoutData =
@@ -183,7 +187,7 @@ public final class Rebuilding {
 
   /** Returns whether the coordinator now holds this generation. It is safe to repeat. */
   private static boolean write(
-      Znodes znodes, Layout layout, Answers answers, List<ShardMetadata> records)
+      Znodes znodes, ZooKeeperLayout layout, Answers answers, List<ShardMetadata> records)
       throws KeeperException, InterruptedException {
     ClusterSettings settings = layout.settings();
     znodes.commit(layout.skeleton().stream().map(Znodes::createEmpty).toList());
@@ -212,8 +216,11 @@ public final class Rebuilding {
     if (unlessOvertaken.isEmpty()) {
       return false;
     }
-    znodes.commit(List.of(unlessOvertaken.get(), Znodes.create(Layout.SETTINGS, settings::write)));
-    if (!znodes.find(Layout.SETTINGS, ClusterSettings::read).equals(Optional.of(settings))) {
+    znodes.commit(
+        List.of(unlessOvertaken.get(), Znodes.create(ZooKeeperLayout.SETTINGS, settings::write)));
+    if (!znodes
+        .find(ZooKeeperLayout.SETTINGS, ClusterSettings::read)
+        .equals(Optional.of(settings))) {
       return false;
     }
     mailbox.clear();
@@ -221,7 +228,8 @@ public final class Rebuilding {
   }
 
   private IOException alreadyFounded() throws InterruptedException {
-    var held = connection.retry(znodes -> znodes.read(Layout.SETTINGS, ClusterSettings::read));
+    var held =
+        connection.retry(znodes -> znodes.read(ZooKeeperLayout.SETTINGS, ClusterSettings::read));
     return new IOException(
         "nothing was rebuilt: the coordinator already holds cluster %s, in generation %d. A rebuild needs an empty one"
             .formatted(held.id(), held.generation().number()));

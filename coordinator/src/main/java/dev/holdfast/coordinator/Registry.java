@@ -16,7 +16,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 
 /** The nodes' registrations. Every method is safe to repeat. */
-record Registry(Layout layout) {
+record Registry(ZooKeeperLayout layout) {
   /** What became of an application. */
   sealed interface Verdict {}
 

@@ -31,10 +31,10 @@ public final class Releases {
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   /** The session of a node that was killed is over well within this. */
-  private static final Duration SESSION_END = Connection.SESSION_TIMEOUT.multipliedBy(2);
+  private static final Duration SESSION_END = EnsembleConnection.SESSION_TIMEOUT.multipliedBy(2);
 
-  private final Connection connection;
-  private final Layout layout;
+  private final EnsembleConnection connection;
+  private final ZooKeeperLayout layout;
   private volatile int format = Build.CURRENT.formats().oldest();
 
   /**
@@ -44,7 +44,7 @@ public final class Releases {
     void raiseTo(int format) throws IOException;
   }
 
-  Releases(Connection connection, Layout layout) {
+  Releases(EnsembleConnection connection, ZooKeeperLayout layout) {
     this.connection = connection;
     this.layout = layout;
   }
@@ -126,7 +126,7 @@ public final class Releases {
     });
   }
 
-  static Op create(Layout layout, int format) {
+  static Op create(ZooKeeperLayout layout, int format) {
     return Znodes.create(layout.format(), out -> out.number(format));
   }
 
@@ -174,7 +174,8 @@ public final class Releases {
     return znodes.commit(writes);
   }
 
-  static int readFormat(Znodes znodes, Layout layout) throws KeeperException, InterruptedException {
+  static int readFormat(Znodes znodes, ZooKeeperLayout layout)
+      throws KeeperException, InterruptedException {
     return znodes.find(layout.format(), Decoder::count).orElse(Build.CURRENT.formats().oldest());
   }
 

@@ -16,11 +16,11 @@ import org.apache.zookeeper.Op;
  * time that such a request arrives, the disk that has the seat may be back, and be needed.
  */
 final class Reseatings {
-  private final Layout layout;
+  private final ZooKeeperLayout layout;
   private final Znodes znodes;
   private final Map<NodeId, Registrant> consulted = new HashMap<>();
 
-  Reseatings(Layout layout, Znodes znodes) {
+  Reseatings(ZooKeeperLayout layout, Znodes znodes) {
     this.layout = layout;
     this.znodes = znodes;
   }

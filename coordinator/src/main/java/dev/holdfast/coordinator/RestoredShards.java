@@ -1,6 +1,6 @@
 package dev.holdfast.coordinator;
 
-import dev.holdfast.runtime.shard.RestoreRegistry;
+import dev.holdfast.runtime.node.shard.RestoreRegistry;
 import dev.holdfast.runtime.state.Origin;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,19 +23,20 @@ import org.apache.zookeeper.Op;
 final class RestoredShards implements RestoreRegistry {
   private static final int SHARDS_PER_BATCH = 500;
 
-  private final Connection connection;
-  private final Layout layout;
+  private final EnsembleConnection connection;
+  private final ZooKeeperLayout layout;
   private final Executor loop;
   private final BitSet saved = new BitSet();
 
-  RestoredShards(Connection connection, Layout layout, Executor loop) {
+  RestoredShards(EnsembleConnection connection, ZooKeeperLayout layout, Executor loop) {
     this.connection = connection;
     this.layout = layout;
     this.loop = loop;
   }
 
   /** Waits until every shard has been restored, and returns each one's earlier epochs. */
-  static List<Long> awaitAll(Connection connection, Layout layout) throws InterruptedException {
+  static List<Long> awaitAll(EnsembleConnection connection, ZooKeeperLayout layout)
+      throws InterruptedException {
     List<String> paths =
         IntStream.range(0, layout.settings().shards()).mapToObj(layout::restored).toList();
     for (String path : paths) {
@@ -45,7 +46,7 @@ final class RestoredShards implements RestoreRegistry {
   }
 
   /** Gives a rebuilt coordinator what {@link #awaitAll} returned. It is safe to repeat. */
-  static void carryOver(Znodes znodes, Layout layout, List<Long> epochs)
+  static void carryOver(Znodes znodes, ZooKeeperLayout layout, List<Long> epochs)
       throws KeeperException, InterruptedException {
     ClusterSettings settings = layout.settings();
     var creations = new ArrayList<Op>();

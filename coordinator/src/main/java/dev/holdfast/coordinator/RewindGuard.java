@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * its machine. It has then forgotten writes that it acknowledged, and still trusts its disk.
  */
 final class RewindGuard {
-  private final Layout layout;
+  private final ZooKeeperLayout layout;
   private final CompletableFuture<@Nullable Void> rewound = new CompletableFuture<>();
 
   /** The log's ends in the notes that were sent since the last that was confirmed. */
@@ -25,7 +25,7 @@ final class RewindGuard {
   private long confirmedEnd;
   private volatile @Nullable Peer registered;
 
-  RewindGuard(Layout layout) {
+  RewindGuard(ZooKeeperLayout layout) {
     this.layout = layout;
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * to build a second history on it. Every method is safe to repeat.
  */
 final class RollbackGuard {
-  private final Layout layout;
+  private final ZooKeeperLayout layout;
   private final RewindGuard rewinds;
 
   /** The newest record of each shard that this node has or had a part in. */
@@ -36,7 +36,7 @@ final class RollbackGuard {
   private volatile @Nullable NodeId witness;
   private volatile Collection<Member> members = List.of();
 
-  RollbackGuard(Layout layout, RewindGuard rewinds) {
+  RollbackGuard(ZooKeeperLayout layout, RewindGuard rewinds) {
     this.rewinds = rewinds;
     this.layout = layout;
   }
@@ -119,7 +119,7 @@ final class RollbackGuard {
    * Returns once there is a rollback. The coordinator's data can go back only while the connection
    * is broken, which makes this throw, so the caller's retry compares the records each time.
    */
-  Rollback await(Znodes znodes, NodeId self, Watch watch)
+  Rollback await(Znodes znodes, NodeId self, PathWatch watch)
       throws KeeperException, InterruptedException {
     while (true) {
       znodes.exists(layout.rollback(), watch);

@@ -16,8 +16,8 @@ public final class SchemaRecord {
 
   private static final int ABSENT = -1;
 
-  private final Connection connection;
-  private final Layout layout;
+  private final EnsembleConnection connection;
+  private final ZooKeeperLayout layout;
 
   /** {@code version} is that of the znode. */
   public record Found(SchemaHistory history, int version) {}
@@ -27,7 +27,7 @@ public final class SchemaRecord {
     SchemaHistory learn(SchemaHistory held) throws InterruptedException;
   }
 
-  SchemaRecord(Connection connection, Layout layout) {
+  SchemaRecord(EnsembleConnection connection, ZooKeeperLayout layout) {
     this.connection = connection;
     this.layout = layout;
   }
@@ -81,12 +81,12 @@ public final class SchemaRecord {
   }
 
   /** Writes a new generation's history, before any node can join it. It is safe to repeat. */
-  static void carryOver(Znodes znodes, Layout layout, SchemaHistory history)
+  static void carryOver(Znodes znodes, ZooKeeperLayout layout, SchemaHistory history)
       throws KeeperException, InterruptedException {
     znodes.commit(List.of(create(layout, history)));
   }
 
-  static Op create(Layout layout, SchemaHistory history) {
+  static Op create(ZooKeeperLayout layout, SchemaHistory history) {
     return Znodes.create(layout.schemas(), out -> out.bytes(history.encode()));
   }
 

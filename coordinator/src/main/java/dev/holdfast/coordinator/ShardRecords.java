@@ -19,7 +19,7 @@ import org.apache.zookeeper.Watcher;
 import org.jspecify.annotations.Nullable;
 
 /** The shards' records, and their index by node. Every method is safe to repeat. */
-record ShardRecords(Layout layout) {
+record ShardRecords(ZooKeeperLayout layout) {
   private static final int SHARDS_PER_BATCH = 200;
 
   /** The coordinator has gone back in time, so a write could hand out an epoch twice (D6). */

@@ -11,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class Subscriber {
   private static final long NOTHING = -1;
 
-  private final Layout layout;
+  private final ZooKeeperLayout layout;
   private long serial = NOTHING;
 
-  Subscriber(Layout layout) {
+  Subscriber(ZooKeeperLayout layout) {
     this.layout = layout;
   }
 
@@ -24,7 +24,7 @@ final class Subscriber {
   }
 
   /** Gives {@code reader} all that it has not had yet, oldest first. It is safe to repeat. */
-  void catchUp(Znodes znodes, @Nullable Watch watch, Consumer<Bulletin> reader)
+  void catchUp(Znodes znodes, @Nullable PathWatch watch, Consumer<Bulletin> reader)
       throws KeeperException, InterruptedException {
     Bulletin news = znodes.read(layout.news(), Bulletin::read, watch);
     // The news is older than what has been read only if the coordinator has gone back in time.

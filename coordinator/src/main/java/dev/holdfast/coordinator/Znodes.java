@@ -76,7 +76,7 @@ record Znodes(ZooKeeper zooKeeper) {
   }
 
   /** Makes later reads fresh. ZooKeeper's own sync does not: it consults no quorum. */
-  void barrier(Layout layout) throws KeeperException, InterruptedException {
+  void barrier(ZooKeeperLayout layout) throws KeeperException, InterruptedException {
     zooKeeper.setData(layout.barrier(), new byte[0], ANY_VERSION);
   }
 

@@ -13,7 +13,7 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Rollback;
 import dev.holdfast.replication.wire.MalformedException;
-import dev.holdfast.runtime.shard.RestoreRegistry;
+import dev.holdfast.runtime.node.shard.RestoreRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -46,15 +46,15 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
 
   /** The session of a process that has died is over well within so many pauses. */
   private static final long NAME_TRIES_MAX =
-      Connection.SESSION_TIMEOUT.multipliedBy(3).dividedBy(NAME_PAUSE);
+      EnsembleConnection.SESSION_TIMEOUT.multipliedBy(3).dividedBy(NAME_PAUSE);
 
-  private final Connection connection;
+  private final EnsembleConnection connection;
   private final Executor loop;
-  private final Layout layout;
+  private final ZooKeeperLayout layout;
   private final ShardRecords shardRecords;
   private final Registry registry;
   private final Releases releases;
-  private final Directory directory = new Directory();
+  private final NodeDirectory directory = new NodeDirectory();
   private final Petitions petitions;
   private final Subscriber subscriber;
   private final ProgressNotes progressNotes;
@@ -74,10 +74,13 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     NodeReport report(Generation asked) throws IOException;
   }
 
-  private ZooKeeperCoordinator(Connection connection, Executor loop) throws InterruptedException {
+  private ZooKeeperCoordinator(EnsembleConnection connection, Executor loop)
+      throws InterruptedException {
     this.connection = connection;
     this.loop = loop;
-    layout = new Layout(connection.retry(z -> z.read(Layout.SETTINGS, ClusterSettings::read)));
+    layout =
+        new ZooKeeperLayout(
+            connection.retry(z -> z.read(ZooKeeperLayout.SETTINGS, ClusterSettings::read)));
     shardRecords = new ShardRecords(layout);
     registry = new Registry(layout);
     releases = new Releases(connection, layout);
@@ -96,9 +99,9 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
    */
   public static ZooKeeperCoordinator connect(String servers, Security security, Executor loop)
       throws InterruptedException {
-    var connection = new Connection(servers, security);
+    var connection = new EnsembleConnection(servers, security);
     try {
-      connection.await(Layout.SETTINGS);
+      connection.await(ZooKeeperLayout.SETTINGS);
       return new ZooKeeperCoordinator(connection, loop);
     } catch (InterruptedException | RuntimeException e) {
       connection.close();
@@ -114,7 +117,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
         "Waiting for the coordinator at {} to hold a cluster (see holdfast init for a new one, and"
             + " holdfast rebuild-coordinator if its data was lost)",
         servers);
-    var connection = new Connection(servers, security);
+    var connection = new EnsembleConnection(servers, security);
     try {
       answerRebuilds(connection, reporter);
       return new ZooKeeperCoordinator(connection, loop);
@@ -131,9 +134,9 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   }
 
   /** Returns once the ensemble holds a cluster. */
-  private static void answerRebuilds(Connection connection, Reporter reporter)
+  private static void answerRebuilds(EnsembleConnection connection, Reporter reporter)
       throws IOException, InterruptedException {
-    var watch = new Watch();
+    var watch = new PathWatch();
     for (long answered = 0; ; ) {
       long last = answered;
       var request = connection.retry(z -> new RebuildMailbox(z).awaitRequest(last, watch));
@@ -166,7 +169,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     this.jar = jar;
   }
 
-  public Directory directory() {
+  public NodeDirectory directory() {
     return directory;
   }
 
@@ -297,7 +300,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
   /** Calls {@code stop} when this node, or any other, finds the coordinator rolled back (D7). */
   public void onRollback(Consumer<Rollback> stop) {
     NodeId node = Objects.requireNonNull(joined, "join comes first").node();
-    var watch = new Watch();
+    var watch = new PathWatch();
     connection.spawn(() -> stop.accept(connection.retry(z -> guard.await(z, node, watch))));
   }
 
@@ -437,7 +440,7 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     }
   }
 
-  private void watchForLoss(Znodes znodes, Watch watch)
+  private void watchForLoss(Znodes znodes, PathWatch watch)
       throws KeeperException, InterruptedException {
     while (true) {
       holdsCluster = znodes.exists(layout.shards(), watch);

@@ -26,9 +26,9 @@ class DiskEvidenceTest extends CoordinatorFixture {
   @Test
   void butNothingNewIsStoredWhileANodeMayGoBackToTheLastRelease() throws Exception {
     TestNode first = form(1, 3).getFirst();
-    var layout = new Layout(first.coordinator.settings());
+    var layout = new ZooKeeperLayout(first.coordinator.settings());
     first.close();
-    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+    try (var connection = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
       connection.retry(znodes -> {
         znodes.put(layout.format(), out -> out.number(6));
         return layout;

@@ -51,8 +51,8 @@ class HintsTest extends CoordinatorFixture {
   void aNodeHearsOfItsOwnShardsWithoutThePublisher() throws Exception {
     initialise(8, 3);
     var publisher = meanwhile(() -> join(relay.connectString(), "publisher"));
-    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
-      connection.await(new Layout(initialise(8, 3)).publisher());
+    try (var connection = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
+      connection.await(new ZooKeeperLayout(initialise(8, 3)).publisher());
     }
     List<TestNode> others = joinAll(ensemble.connectString(), 2);
     publisher.get();
@@ -70,7 +70,7 @@ class HintsTest extends CoordinatorFixture {
   void aNodeWhoseSessionExpiredCatchesUpAndGoesOn() throws Exception {
     TestNode other = form(8, 3).getLast();
     TestNode node = join(relay.connectString(), "spare");
-    Directory seen = other.coordinator.directory();
+    NodeDirectory seen = other.coordinator.directory();
     eventually().until(() -> seen.hasSession(node.id()));
 
     relay.cut(true);
@@ -86,8 +86,8 @@ class HintsTest extends CoordinatorFixture {
   @Test
   void aMapOfSixteenThousandShardsCostsANodeFewReadsAndATakeoverFewBytes() throws Exception {
     ClusterSettings settings = initialise(16_000, 1_000);
-    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
-      var registry = new Registry(new Layout(settings));
+    try (var connection = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
+      var registry = new Registry(new ZooKeeperLayout(settings));
       for (int i = 1; i < 1_000; i++) {
         var absent = TestNode.applicant("n" + i, 0, Set.of());
         connection.retry(znodes -> registry.register(znodes, absent, 1, _ -> {}));
@@ -141,7 +141,7 @@ class HintsTest extends CoordinatorFixture {
 
     ShardMetadata first = owner.claim(owner.firstRecord()).get();
     ShardMetadata last = owner.registration.records().getLast();
-    for (int issue = 0; issue <= Layout.ISSUES_KEPT; issue++) {
+    for (int issue = 0; issue <= ZooKeeperLayout.ISSUES_KEPT; issue++) {
       ShardMetadata claimed = owner.claim(last).get();
       eventually().until(() -> claimed.equals(witness.map.get(claimed.shard())));
       last = claimed;
@@ -153,8 +153,8 @@ class HintsTest extends CoordinatorFixture {
   }
 
   private NodeId publisher(TestNode node) throws Exception {
-    String path = new Layout(node.coordinator.settings()).publisher();
-    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+    String path = new ZooKeeperLayout(node.coordinator.settings()).publisher();
+    try (var connection = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
       return connection.retry(znodes -> znodes.read(path, Peer::read)).node();
     }
   }

@@ -295,9 +295,9 @@ class JoiningTest extends CoordinatorFixture {
   /** The publisher watches all that lies there, and fails on a name that is no node's. */
   @Test
   void aNewNodePutsNothingButItsRegistrationAmongTheNodes() throws Exception {
-    String nodes = new Layout(form(1, 3).getFirst().coordinator.settings()).nodes();
+    String nodes = new ZooKeeperLayout(form(1, 3).getFirst().coordinator.settings()).nodes();
 
-    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+    try (var connection = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
       List<String> all = connection.retry(it -> ZKUtil.listSubTreeBFS(it.zooKeeper(), nodes));
 
       assertThat(all).containsExactlyInAnyOrder(nodes, nodes + "/n0", nodes + "/n1", nodes + "/n2");

@@ -130,13 +130,13 @@ class RebuildingTest extends CoordinatorFixture {
     Stream.of("n0", "n1").forEach(name -> awaitRebuild(name, old));
     var rebuild = meanwhile(() -> rebuild(PATIENT));
 
-    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+    try (var connection = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
       // The mailbox holds a request of nobody's for a moment, so the command's may be the second.
       eventually()
           .until(() ->
               connection.retry(znodes -> {
                 var mailbox = new RebuildMailbox(znodes);
-                var request = mailbox.awaitRequest(0, new Watch()).orElseThrow();
+                var request = mailbox.awaitRequest(0, new PathWatch()).orElseThrow();
                 mailbox.answer(request, new NodeId("n2"), Znodes.encode(_ -> {}));
                 return rebuild.isDone();
               }));
@@ -168,9 +168,9 @@ class RebuildingTest extends CoordinatorFixture {
     ZooKeeperCoordinator node = form(4, 3).getFirst().coordinator;
     assertThat(node.isConnected()).isTrue();
 
-    try (var vandal = new Connection(ensemble.connectString(), Security.OFF)) {
+    try (var vandal = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
       vandal.retry(znodes -> {
-        ZKUtil.deleteRecursive(znodes.zooKeeper(), new Layout(node.settings()).shards());
+        ZKUtil.deleteRecursive(znodes.zooKeeper(), new ZooKeeperLayout(node.settings()).shards());
         return node;
       });
     }

@@ -120,8 +120,8 @@ class RewindGuardTest extends CoordinatorFixture {
 
   /** Stands for the same process, between the snapshot and its restore. */
   private void writeNote(Progress progress) throws InterruptedException {
-    String path = new Layout(node.coordinator.settings()).progress(node.id());
-    try (var connection = new Connection(ensemble.connectString(), Security.OFF)) {
+    String path = new ZooKeeperLayout(node.coordinator.settings()).progress(node.id());
+    try (var connection = new EnsembleConnection(ensemble.connectString(), Security.OFF)) {
       connection.retry(
           z -> z.commit(List.of(Znodes.replace(path, Znodes.ANY_VERSION, progress::write))));
     }

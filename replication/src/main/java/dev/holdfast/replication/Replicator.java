@@ -138,7 +138,7 @@ public final class Replicator {
   }
 
   /** Adds an observer, which is called on the loop. */
-  public void observe(Consumer<Event> observer) {
+  public void observe(Consumer<ReplicaEvent> observer) {
     host.observe(observer);
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.Schemas;
@@ -74,6 +74,6 @@ class SchemaRecordTest extends CoordinatorFixture {
   }
 
   private static JarSchema jarWith(String type) {
-    return JarSchema.of(Blueprint.of(app -> app.type(type, self -> self), Map.of()));
+    return JarSchema.of(AppDefinition.of(app -> app.type(type, self -> self), Map.of()));
   }
 }

@@ -9,7 +9,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.check.Rest;
 import dev.holdfast.simulator.core.Dice;
@@ -51,7 +51,7 @@ final class LossSimulation {
     story = new Story(scheduler, options.trace(), options.frames());
     Layout layout = Layout.draw(dice.fork()).withShape(dice.between(4, 7), 3, dice.between(2, 6));
     story.tell("seed " + seed, layout::toString);
-    Blueprint application = Blueprint.of(mail, Map.of());
+    AppDefinition application = AppDefinition.of(mail, Map.of());
     cluster = new Cluster(layout, scheduler, dice.fork(), story, application, (_, _) -> {});
     mailboxes = IntStream.range(0, dice.between(2, 6)).mapToObj(i -> "m" + i).toList();
     var internet = new Internet(cluster, application.router(), dice.fork());

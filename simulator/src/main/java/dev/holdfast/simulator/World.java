@@ -1,7 +1,7 @@
 package dev.holdfast.simulator;
 
 import dev.holdfast.larkfield.Larkfield;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.check.Insight;
@@ -30,9 +30,9 @@ import java.util.function.Consumer;
 /** A cluster that runs Larkfield, the people around it, and the checks on both. */
 final class World {
   private static final Map<String, String> SETTINGS = Map.of("payments", "http://provider.invalid");
-  private static final Blueprint LARKFIELD = Blueprint.of(new Larkfield(), SETTINGS);
-  private static final Blueprint WITH_CLOAKROOM =
-      Blueprint.of(
+  private static final AppDefinition LARKFIELD = AppDefinition.of(new Larkfield(), SETTINGS);
+  private static final AppDefinition WITH_CLOAKROOM =
+      AppDefinition.of(
           app -> {
             new Larkfield().define(app);
             Cloakroom.define(app);
@@ -59,7 +59,7 @@ final class World {
   }
 
   World(Layout layout, Dice dice, Options options, boolean hasCloakroom) {
-    Blueprint application = hasCloakroom ? WITH_CLOAKROOM : LARKFIELD;
+    AppDefinition application = hasCloakroom ? WITH_CLOAKROOM : LARKFIELD;
     this.dice = dice;
     story = new Story(scheduler, options.trace(), options.frames());
     provider = new Provider(scheduler, dice.fork(), story, shows);

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The code that the simulator runs may reach the world only through its ports. */
 class BoundariesTest {
   private static final String REPLICATION = "dev.holdfast.replication..";
+  private static final String CODEC = "dev.holdfast.codec..";
+  private static final String JSON = "dev.holdfast.json..";
   private static final String RUNTIME = "dev.holdfast.runtime..";
   private static final JavaClasses CODE =
       new ClassFileImporter()
@@ -23,7 +25,7 @@ class BoundariesTest {
           .importPackages("dev.holdfast");
 
   @ParameterizedTest
-  @ValueSource(strings = {REPLICATION, RUNTIME})
+  @ValueSource(strings = {REPLICATION, CODEC, JSON, RUNTIME})
   void usesNoSocketsOrFiles(String module) {
     noClasses()
         .that()
@@ -37,7 +39,7 @@ class BoundariesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {REPLICATION, RUNTIME})
+  @ValueSource(strings = {REPLICATION, CODEC, JSON, RUNTIME})
   void readsNoClockAndDrawsNoUnseededNumber(String module) {
     Set<String> forbidden =
         Set.of(
@@ -78,7 +80,7 @@ class BoundariesTest {
     String threads = "java\\.lang\\.Thread|java\\.util\\.(Timer|concurrent\\.(Executors|.*Pool.*))";
     noClasses()
         .that()
-        .resideInAPackage(RUNTIME)
+        .resideInAnyPackage(CODEC, JSON, RUNTIME)
         .should()
         .callCodeUnitWhere(
             describe(

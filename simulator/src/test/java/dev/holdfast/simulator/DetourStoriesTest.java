@@ -4,7 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.forward.Detours;
+import dev.holdfast.runtime.routing.Detours;
 import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;

@@ -10,7 +10,7 @@ import dev.holdfast.forum.ForumAudit;
 import dev.holdfast.forum.Forums;
 import dev.holdfast.forum.Line;
 import dev.holdfast.forum.Words;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.RequestHead;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.CallTransport;
@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * through the usual storm. It is apart from {@link Simulation}, whose seeds it would disturb.
  */
 final class ForumSimulation {
-  private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
+  private static final AppDefinition FORUMS = AppDefinition.of(new Forums(), Map.of());
   private static final long TIMEOUT = seconds(120);
   private static final byte[] NO_BODY = {};
   private static final Credential TOKEN =

@@ -12,7 +12,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Response;
@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to sockets and waiting replies in cases that a storm seldom or never brings. */
 class ForumStoriesTest {
-  private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
+  private static final AppDefinition FORUMS = AppDefinition.of(new Forums(), Map.of());
   private static final byte[] NO_BODY = {};
 
   private final Scheduler scheduler = new Scheduler();

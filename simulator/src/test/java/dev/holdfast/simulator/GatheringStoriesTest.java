@@ -5,7 +5,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.routing.Forwarder;
 import dev.holdfast.simulator.users.Errand;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;

@@ -3,11 +3,11 @@ package dev.holdfast.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Headers;
-import dev.holdfast.runtime.Node;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.EntrySocket;
+import dev.holdfast.runtime.serving.socket.SocketClient;
 import dev.holdfast.simulator.world.NodeProcess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static dev.holdfast.simulator.core.Promise.SOCKETS;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.NodeProcess;
@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 
 /** The sockets of one {@link Hall}, and the judge of their order, losses, repeats and closes. */
 final class HallVisits {
-  static final Blueprint HALLS = Blueprint.of(Hall::define, Map.of());
+  static final AppDefinition HALLS = AppDefinition.of(Hall::define, Map.of());
   private static final byte[] NO_BODY = {};
 
   final List<Visit> all = new ArrayList<>();

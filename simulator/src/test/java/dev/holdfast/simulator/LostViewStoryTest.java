@@ -10,12 +10,12 @@ import dev.holdfast.larkfield.Larkfield;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.feed.Joiner;
-import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.feed.Watch;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Test;
 
 /** It has a cluster of its own, since the users in other stories would report the loss. */
 class LostViewStoryTest {
-  private final Blueprint larkfield = Blueprint.of(new Larkfield(), Map.of("payments", "off"));
+  private final AppDefinition larkfield =
+      AppDefinition.of(new Larkfield(), Map.of("payments", "off"));
   private final Scheduler scheduler = new Scheduler();
   private final Cluster cluster =
       new Cluster(

@@ -6,7 +6,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.larkfield.Larkfield;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Errand;
@@ -210,7 +210,7 @@ class PaceStoriesTest extends Stories {
   /** With no charge to be in doubt, a hold must expire on time under any later owner too. */
   private void givenReplicasWithPaymentsOff() {
     givenMachines(3, 3, 0);
-    world.cluster.install(Blueprint.of(new Larkfield(), Map.of("payments", "off")));
+    world.cluster.install(AppDefinition.of(new Larkfield(), Map.of("payments", "off")));
     machines().forEach(Machine::start);
     givenTheShow();
     assertThat(owner()).isSameAs(a);

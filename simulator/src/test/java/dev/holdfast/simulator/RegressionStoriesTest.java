@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
-import dev.holdfast.runtime.forward.Forwarder;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.routing.Forwarder;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;
 import dev.holdfast.simulator.users.Account;

@@ -4,8 +4,8 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.feed.Feeds;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.serving.feed.Feeds;
 import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.FakeNetwork.Frame;

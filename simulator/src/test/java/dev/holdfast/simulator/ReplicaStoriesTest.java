@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Trust;
-import dev.holdfast.runtime.forward.Forwarder;
+import dev.holdfast.runtime.routing.Forwarder;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Moment;
 import dev.holdfast.simulator.disk.DataFolder;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
@@ -44,7 +44,7 @@ class RevivedMessageStoriesTest {
   @BeforeEach
   void givenAReceiverThatHasHadOneNote() {
     var dice = new Dice(1);
-    Blueprint application = Blueprint.of(new Mail(), Map.of());
+    AppDefinition application = AppDefinition.of(new Mail(), Map.of());
     Layout layout = Layout.ordinary(1).withShape(6, 3, 6);
     var story = new Story(scheduler, null, false);
     cluster = new Cluster(layout, scheduler, dice.fork(), story, application, (_, _) -> {});

@@ -3,10 +3,10 @@ package dev.holdfast.simulator;
 import static dev.holdfast.simulator.core.Time.millis;
 
 import dev.holdfast.replication.log.Changes;
-import dev.holdfast.runtime.Node;
-import dev.holdfast.runtime.shard.Cut;
-import dev.holdfast.runtime.shard.RestoreRegistry;
-import dev.holdfast.runtime.shard.SealedShard;
+import dev.holdfast.runtime.node.Node;
+import dev.holdfast.runtime.node.shard.Cut;
+import dev.holdfast.runtime.node.shard.RestoreRegistry;
+import dev.holdfast.runtime.node.shard.SealedShard;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.simulator.world.Cluster;

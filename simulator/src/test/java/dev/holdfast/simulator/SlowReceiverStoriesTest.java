@@ -4,7 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
@@ -34,7 +34,7 @@ class SlowReceiverStoriesTest {
   void aBurstIsWorkedOffInTheTimeThatIsLeft(int turnMillis) {
     var dice = new Dice(1);
     var mail = new Mail();
-    Blueprint application = Blueprint.of(mail, Map.of());
+    AppDefinition application = AppDefinition.of(mail, Map.of());
     Layout layout = Layout.ordinary(1).withShape(3, 3, 6);
     var story = new Story(scheduler, null, false);
     cluster = new Cluster(layout, scheduler, dice.fork(), story, application, (_, _) -> {});

@@ -5,12 +5,12 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.forum.Forums;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.object.turn.ObjectHost;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /** Counts what sockets write, and what they leave behind. */
 class SocketCostTest {
-  private static final Blueprint FORUMS = Blueprint.of(new Forums(), Map.of());
+  private static final AppDefinition FORUMS = AppDefinition.of(new Forums(), Map.of());
   private static final ObjectAddress FORUM = new ObjectAddress(Forums.TYPE, "f");
 
   private final Scheduler scheduler = new Scheduler();

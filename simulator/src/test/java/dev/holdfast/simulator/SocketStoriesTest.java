@@ -5,11 +5,11 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.socket.SocketSessions;
+import dev.holdfast.runtime.serving.socket.SocketSessions;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.simulator.core.Dice;
@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sockets at full links, through deletions, and in outages (S2 to S4). */
 class SocketStoriesTest {
-  private static final Blueprint HALLS = Blueprint.of(Hall::define, Map.of());
+  private static final AppDefinition HALLS = AppDefinition.of(Hall::define, Map.of());
   private static final ObjectAddress HALL = new ObjectAddress("hall", "h");
   private static final byte[] NO_BODY = {};
 

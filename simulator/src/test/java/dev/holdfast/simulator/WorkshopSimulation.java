@@ -6,7 +6,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.simulator.check.Clocks;
@@ -44,7 +44,7 @@ final class WorkshopSimulation {
   private final Story story;
   private final Workshops workshops;
   private final WorkshopSupplier supplier;
-  private final Blueprint application;
+  private final AppDefinition application;
   private Cluster cluster;
 
   // A restore may undo what was answered between these times.
@@ -58,7 +58,7 @@ final class WorkshopSimulation {
     story.tell("seed " + seed, layout::toString);
     workshops = new Workshops(dice.fork());
     supplier = new WorkshopSupplier(scheduler, dice.fork(), this::slowestClockMillis);
-    application = Blueprint.of(workshops, Map.of());
+    application = AppDefinition.of(workshops, Map.of());
     cluster = newCluster(layout);
   }
 

@@ -6,7 +6,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Headers;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;

@@ -3,7 +3,7 @@ package dev.holdfast.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Headers;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.port.Response;
 import java.util.Arrays;
 import java.util.Objects;

@@ -3,8 +3,8 @@ package dev.holdfast.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Headers;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.app.Form;
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport;
 import java.time.Duration;
 import java.util.ArrayList;

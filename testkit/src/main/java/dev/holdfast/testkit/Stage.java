@@ -1,12 +1,12 @@
 package dev.holdfast.testkit;
 
-import dev.holdfast.runtime.Node;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.RequestHead;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.call.RetryAfter;
+import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.work.call.RetryAfter;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
@@ -44,7 +44,7 @@ final class Stage {
   private final Dice dice;
   private final Cluster cluster;
   private final Agenda agenda;
-  private Blueprint application;
+  private AppDefinition application;
   private Duration leapt = Duration.ZERO;
   private long keysMade;
   private Duration serviceDistance = Service.DISTANCE;
@@ -62,7 +62,7 @@ final class Stage {
     }
   }
 
-  Stage(Blueprint application, long seed) {
+  Stage(AppDefinition application, long seed) {
     this.application = application;
     dice = new Dice(seed);
     addServices(application);
@@ -82,7 +82,7 @@ final class Stage {
             .router()
             .route(method, path, body, headers.get("Idempotency-Key"), new Head(headers));
     return application
-        .doorkeeper()
+        .callerCheck()
         .map(keeper -> keeper.admit(routed, method, path, headers::get))
         .orElse(routed);
   }
@@ -150,7 +150,7 @@ final class Stage {
   }
 
   /** Restarts the nodes in turn, so that for a while both versions own objects. */
-  void upgradeTo(Blueprint next) {
+  void upgradeTo(AppDefinition next) {
     addServices(next);
     cluster.install(next);
     for (Machine machine : cluster.machines()) {
@@ -238,7 +238,7 @@ final class Stage {
     }
   }
 
-  private void addServices(Blueprint of) {
+  private void addServices(AppDefinition of) {
     of.destinations().forEach(to -> services.putIfAbsent(to.name(), new Service()));
   }
 

@@ -1,7 +1,7 @@
 package dev.holdfast.testkit;
 
 import dev.holdfast.api.Application;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
@@ -60,7 +60,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   @Override
   public void beforeEach(ExtensionContext context) {
-    Blueprint first = Blueprint.of(application, settings);
+    AppDefinition first = AppDefinition.of(application, settings);
     history = admit(SchemaHistory.EMPTY, first);
     stage = new Stage(first.withCheckedState(this::isStateChecked), seed);
   }
@@ -145,9 +145,9 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
    * under way. It fails the test if a real node would refuse that version.
    */
   public void upgradeTo(Application next) {
-    Blueprint blueprint = Blueprint.of(next, settings);
-    history = admit(history, blueprint);
-    stage().upgradeTo(blueprint.withCheckedState(this::isStateChecked));
+    AppDefinition appDefinition = AppDefinition.of(next, settings);
+    history = admit(history, appDefinition);
+    stage().upgradeTo(appDefinition.withCheckedState(this::isStateChecked));
   }
 
   /**
@@ -158,8 +158,8 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
    */
   public void assertCanFollow(Path earlierJar) {
     try (var jar = new EarlierJar(earlierJar, application.getClass().getClassLoader())) {
-      Blueprint earlier = Blueprint.of(jar.application(), settings);
-      Blueprint next = Blueprint.of(application, settings);
+      AppDefinition earlier = AppDefinition.of(jar.application(), settings);
+      AppDefinition next = AppDefinition.of(application, settings);
       admit(admit(SchemaHistory.EMPTY, earlier), next);
       assertWhollyChecked(earlier, "the earlier jar");
       assertWhollyChecked(next, "this application");
@@ -186,7 +186,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return stage().now();
   }
 
-  private static void assertWhollyChecked(Blueprint application, String which) {
+  private static void assertWhollyChecked(AppDefinition application, String which) {
     List<String> unfinished = JarSchema.of(application).unfinishedTypes();
     if (!unfinished.isEmpty()) {
       throw new AssertionError(
@@ -198,7 +198,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     }
   }
 
-  private static SchemaHistory admit(SchemaHistory history, Blueprint application) {
+  private static SchemaHistory admit(SchemaHistory history, AppDefinition application) {
     try {
       return history.admit(JarSchema.of(application));
     } catch (IllegalArgumentException refusal) {

@@ -3,13 +3,13 @@ package dev.holdfast.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Headers;
-import dev.holdfast.runtime.Node;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.runtime.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.EntrySocket;
+import dev.holdfast.runtime.serving.socket.SocketClient;
 import dev.holdfast.simulator.world.NodeProcess;
 import java.util.ArrayDeque;
 import java.util.Objects;

@@ -3,9 +3,9 @@ package dev.holdfast.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.feed.Joiner;
-import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.feed.Watch;
 import dev.holdfast.simulator.world.NodeProcess;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -11,7 +11,7 @@ import dev.holdfast.api.Counter;
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
@@ -155,6 +155,6 @@ class HttpTest {
     Application application =
         app ->
             app.type("t", _ -> "").get("/{id}", (_, _) -> Reply.noContent()).withHeaders(headers);
-    return Blueprint.of(application, Map.of()).router();
+    return AppDefinition.of(application, Map.of()).router();
   }
 }

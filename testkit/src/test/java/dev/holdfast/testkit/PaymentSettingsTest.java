@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
 import dev.holdfast.larkfield.Larkfield;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -77,7 +77,7 @@ class PaymentSettingsTest {
 
   private static Duration timeoutOf(String text) {
     var settings = Map.of("payments", PROVIDER, "payments.timeoutMillis", text);
-    return Blueprint.of(new Larkfield(), settings).destinations().getFirst().timeout();
+    return AppDefinition.of(new Larkfield(), settings).destinations().getFirst().timeout();
   }
 
   /** A test cluster keeps its settings through an upgrade, so each version brings its own. */

@@ -1,6 +1,6 @@
 package dev.holdfast.cli.operate;
 
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Losses;
 import dev.holdfast.server.admin.Orders;

@@ -1,6 +1,6 @@
 package dev.holdfast.cli.operate;
 
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.admin.Schemas;

@@ -1,8 +1,8 @@
 package dev.holdfast.cli.operate;
 
-import dev.holdfast.runtime.app.Json;
-import dev.holdfast.runtime.inspect.ShardValues;
-import dev.holdfast.runtime.inspect.StoredValue;
+import dev.holdfast.json.Json;
+import dev.holdfast.runtime.node.inspect.ShardValues;
+import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Manifest;

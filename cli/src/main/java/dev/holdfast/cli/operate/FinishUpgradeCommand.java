@@ -1,7 +1,7 @@
 package dev.holdfast.cli.operate;
 
 import dev.holdfast.host.release.Rollout;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -2,8 +2,8 @@ package dev.holdfast.cli.operate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.app.Json;
-import dev.holdfast.runtime.shard.Cut;
+import dev.holdfast.json.Json;
+import dev.holdfast.runtime.node.shard.Cut;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.server.admin.Roll;

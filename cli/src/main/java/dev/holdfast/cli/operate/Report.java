@@ -1,6 +1,6 @@
 package dev.holdfast.cli.operate;
 
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import picocli.CommandLine.Option;
 
 /** What a command prints: text for people, or one JSON value for scripts. */

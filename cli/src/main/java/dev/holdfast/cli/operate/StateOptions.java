@@ -2,8 +2,8 @@ package dev.holdfast.cli.operate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.app.OwnJson;
-import dev.holdfast.runtime.inspect.OpenWork;
+import dev.holdfast.json.OwnJson;
+import dev.holdfast.runtime.node.inspect.OpenWork;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.io.IOException;
 import java.net.URLEncoder;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.ClusterHealth;

@@ -1,7 +1,7 @@
 package dev.holdfast.cli.operate;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.ClusterHealth;
 import java.io.IOException;
 import java.net.InetAddress;

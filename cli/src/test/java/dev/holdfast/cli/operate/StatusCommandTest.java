@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.host.release.Rollout;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Concentration;
 import dev.holdfast.server.admin.Parked;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Reply;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.server.process.SocketBudget;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -31,7 +31,7 @@ class WaitingPlacesIT {
     var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     try {
       int port =
-          cluster.start(Blueprint.of(WaitingPlacesIT::define, Map.of())).getFirst().getPort();
+          cluster.start(AppDefinition.of(WaitingPlacesIT::define, Map.of())).getFirst().getPort();
       var request =
           HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/rooms/r"))
               .POST(HttpRequest.BodyPublishers.noBody())

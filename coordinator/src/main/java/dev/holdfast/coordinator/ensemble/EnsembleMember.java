@@ -1,7 +1,7 @@
 package dev.holdfast.coordinator.ensemble;
 
 import dev.holdfast.coordinator.ZooKeeperTls;
-import dev.holdfast.coordinator.ensemble.Activity.State;
+import dev.holdfast.coordinator.ensemble.MemberActivity.State;
 import dev.holdfast.host.security.Security;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +34,7 @@ public final class EnsembleMember {
   private static final Duration POLL_WHEN_BEHIND = Duration.ofSeconds(5);
 
   private final MemberConfig config;
-  private final Activity activity = new Activity();
+  private final MemberActivity activity = new MemberActivity();
   private volatile @Nullable MarkingPeer voting;
 
   public EnsembleMember(MemberConfig config) {

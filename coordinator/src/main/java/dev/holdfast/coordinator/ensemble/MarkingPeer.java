@@ -30,7 +30,7 @@ final class MarkingPeer extends QuorumPeer {
   private final PositionMark mark;
   private final MarkingLog log;
   private final Acquaintances known;
-  private Activity activity = new Activity();
+  private MemberActivity activity = new MemberActivity();
 
   /** Sets what ZooKeeper keeps for a whole process. It must run before a server is made. */
   static void configureProcess() {
@@ -144,7 +144,7 @@ final class MarkingPeer extends QuorumPeer {
   }
 
   /** Keeps {@code listener} current from now on. */
-  synchronized void reportTo(Activity listener) {
+  synchronized void reportTo(MemberActivity listener) {
     activity = listener;
     report();
   }
@@ -152,9 +152,9 @@ final class MarkingPeer extends QuorumPeer {
   private void report() {
     activity.enter(
         switch (getPeerState()) {
-          case LOOKING -> Activity.State.IDLE;
-          case LEADING -> isServing() ? Activity.State.LEADING : Activity.State.BUSY;
-          case FOLLOWING, OBSERVING -> Activity.State.BUSY;
+          case LOOKING -> MemberActivity.State.IDLE;
+          case LEADING -> isServing() ? MemberActivity.State.LEADING : MemberActivity.State.BUSY;
+          case FOLLOWING, OBSERVING -> MemberActivity.State.BUSY;
         });
   }
 

@@ -145,7 +145,7 @@ record MemberData(Path folder) {
   private long replay() throws IOException {
     var log = new FileTxnSnapLog(folder.toFile(), folder.toFile());
     try {
-      return Replay.of(log);
+      return EnsembleReplay.of(log);
     } finally {
       log.close();
     }

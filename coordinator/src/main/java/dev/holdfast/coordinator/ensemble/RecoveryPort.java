@@ -2,8 +2,8 @@ package dev.holdfast.coordinator.ensemble;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.coordinator.ensemble.Activity.State;
 import dev.holdfast.coordinator.ensemble.Ensemble.Port;
+import dev.holdfast.coordinator.ensemble.MemberActivity.State;
 import dev.holdfast.host.security.Security;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -34,10 +34,10 @@ final class RecoveryPort implements AutoCloseable {
   private final SocketFactory sockets;
 
   private final MemberData own;
-  private final Activity activity;
+  private final MemberActivity activity;
   private final MemberServer server;
 
-  RecoveryPort(MemberConfig config, MemberData own, Activity activity) throws IOException {
+  RecoveryPort(MemberConfig config, MemberData own, MemberActivity activity) throws IOException {
     ensemble = config.ensemble();
     security = config.security();
     sockets = security.sockets();
@@ -104,7 +104,7 @@ final class RecoveryPort implements AutoCloseable {
   }
 
   private byte @Nullable [] copyIfIdle() throws IOException {
-    Activity.Spell before = activity.now();
+    MemberActivity.Spell before = activity.now();
     if (before.state() != State.IDLE) {
       return null;
     }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.LayoutBase;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 

@@ -1,7 +1,7 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
@@ -62,7 +62,7 @@ final class Candidate implements Role {
 
   @Override
   public void begin() {
-    replica.report(Event.Kind.CLAIMED);
+    replica.report(ReplicaEvent.Kind.CLAIMED);
     fence();
     syncOwnLog();
   }
@@ -208,7 +208,7 @@ final class Candidate implements Role {
 
   /** Gives up this epoch for good. */
   private void abandon() {
-    replica.report(Event.Kind.CLAIM_ABANDONED);
+    replica.report(ReplicaEvent.Kind.CLAIM_ABANDONED);
     replica.become(new Follower(replica));
   }
 

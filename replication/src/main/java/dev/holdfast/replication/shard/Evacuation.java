@@ -1,6 +1,6 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -70,7 +70,7 @@ final class Evacuation {
             && host.roster().available().stream().map(Member::node).anyMatch(this::isLarger)) {
           step = Step.PAUSING;
           pausedAt = host.now();
-          replica.report(Event.Kind.EVACUATING);
+          replica.report(ReplicaEvent.Kind.EVACUATING);
         }
       }
       case PAUSING -> {

@@ -1,6 +1,6 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -236,7 +236,7 @@ final class FailureDetector {
   private void beginDoubting() {
     if (!doubting) {
       doubting = true;
-      replica.report(Event.Kind.OWNER_DOUBTED);
+      replica.report(ReplicaEvent.Kind.OWNER_DOUBTED);
       host.campaigns.join(this);
     }
   }

@@ -1,7 +1,7 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.copy.ReplicaLog;
@@ -225,7 +225,7 @@ final class Follower implements Role {
         }
         // T4: an earlier owner wrote this, and it never became committed.
         copy.truncateAfter(position - 1);
-        replica.report(Event.Kind.TAIL_CUT);
+        replica.report(ReplicaEvent.Kind.TAIL_CUT);
       }
       copy.append(entry);
     }

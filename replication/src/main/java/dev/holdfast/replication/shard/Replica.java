@@ -1,7 +1,7 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -106,8 +106,8 @@ public final class Replica {
   public void reportStart() {
     switch (copy.trust()) {
       case TRUSTED -> {}
-      case UNPROVEN -> report(Event.Kind.STARTED_UNPROVEN);
-      case LOST -> report(Event.Kind.STARTED_LOST);
+      case UNPROVEN -> report(ReplicaEvent.Kind.STARTED_UNPROVEN);
+      case LOST -> report(ReplicaEvent.Kind.STARTED_LOST);
     }
   }
 
@@ -190,7 +190,7 @@ public final class Replica {
   /** Deletes the copy of a replica that has retired. */
   public void drop(Runnable done) {
     host.copies.drop(copy, done);
-    report(Event.Kind.COPY_DROPPED);
+    report(ReplicaEvent.Kind.COPY_DROPPED);
   }
 
   /** Ticks a replica that is awake, and says whether it stays so. */
@@ -303,7 +303,7 @@ public final class Replica {
   /** D3: trusts the copy, if it is synced as far as a current owner requires. */
   void trustIf(boolean caughtUp) {
     if (caughtUp) {
-      copy.markTrusted(() -> report(Event.Kind.TRUSTED));
+      copy.markTrusted(() -> report(ReplicaEvent.Kind.TRUSTED));
     }
   }
 
@@ -333,8 +333,8 @@ public final class Replica {
     }
   }
 
-  void report(Event.Kind kind) {
-    host.report(new Event(kind, shard(), epoch()));
+  void report(ReplicaEvent.Kind kind) {
+    host.report(new ReplicaEvent(kind, shard(), epoch()));
   }
 
   /** T2: only the promised epoch is heard, and whoever is behind it is told the news. */

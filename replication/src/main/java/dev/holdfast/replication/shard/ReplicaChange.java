@@ -1,7 +1,7 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.Event;
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.cluster.Fork;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
@@ -102,7 +102,7 @@ final class ReplicaChange {
       propose(joint);
     } else if (!record.next().isEmpty() && !awaitsAnotherOwner() && maySettle()) {
       // C3. The old voters are needed until the new record is seen.
-      replica.report(Event.Kind.REPLICAS_CHANGED);
+      replica.report(ReplicaEvent.Kind.REPLICAS_CHANGED);
       propose(record.settled());
     }
   }

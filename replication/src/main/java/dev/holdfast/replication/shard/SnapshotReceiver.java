@@ -1,6 +1,6 @@
 package dev.holdfast.replication.shard;
 
-import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
@@ -102,7 +102,7 @@ final class SnapshotReceiver {
       replica.copy.install(
           last,
           () -> {
-            replica.report(Event.Kind.SNAPSHOT_INSTALLED);
+            replica.report(ReplicaEvent.Kind.SNAPSHOT_INSTALLED);
             confirm(sender, receipt);
             onInstalled.run();
           });

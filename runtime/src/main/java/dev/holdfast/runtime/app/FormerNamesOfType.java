@@ -1,10 +1,9 @@
 package dev.holdfast.runtime.app;
 
-import dev.holdfast.runtime.state.FormerNames;
 import java.util.List;
 
 /** Answers for one type of an application, whose own names all begin with {@code type/}. */
-record FormerNamesOfType(Blueprint application, String type) implements FormerNames {
+record FormerNamesOfType(AppDefinition application, String type) implements FormerNames {
   @Override
   public boolean isRetired(String name) {
     return application.retired().contains(type + "/" + name);

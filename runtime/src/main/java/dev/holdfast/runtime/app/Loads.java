@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 /** The loads of an application that a node may load afresh. Any thread may use it. */
 public interface Loads {
   /** Returns the load that the calling thread must use now. */
-  Blueprint newest();
+  AppDefinition newest();
 
   /**
    * Runs work for which {@link #newest} is, if the node can make one, a load that only such work

@@ -2,6 +2,8 @@ package dev.holdfast.runtime.app;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.json.Json;
+import dev.holdfast.json.JsonShape;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.app;
 
 import dev.holdfast.api.Headers;
 import dev.holdfast.api.Request;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.port.RequestDetails;
 import java.util.List;
 import java.util.Optional;

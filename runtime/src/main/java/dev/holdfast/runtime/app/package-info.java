@@ -1,4 +1,4 @@
-/** An application as a node sees it: its types, its routes and its JSON. */
+/** An application as a node sees it: its types and its routes. */
 @NullMarked
 package dev.holdfast.runtime.app;
 

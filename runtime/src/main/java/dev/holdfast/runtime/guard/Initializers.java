@@ -18,7 +18,12 @@ import java.util.Objects;
  */
 public final class Initializers {
   private static final List<String> PACKAGES =
-      List.of("dev/holdfast/api/", "dev/holdfast/runtime/", "dev/holdfast/replication/wire/");
+      List.of(
+          "dev/holdfast/api/",
+          "dev/holdfast/codec/",
+          "dev/holdfast/json/",
+          "dev/holdfast/runtime/",
+          "dev/holdfast/replication/wire/");
 
   private Initializers() {}
 

@@ -44,7 +44,7 @@ public final class Index {
 
   private final Lane lane;
   private final int bit;
-  private final Books books;
+  private final QueueSet queueSet;
   private final Key prefix;
   private Taken taken = NONE_TAKEN;
   private @Nullable UnlistedRows unlisted;
@@ -77,7 +77,7 @@ public final class Index {
   Index(Lane lane, int bit, Key prefix) {
     this.lane = lane;
     this.bit = bit;
-    books = lane.books();
+    queueSet = lane.queueSet();
     this.prefix = prefix;
   }
 
@@ -109,14 +109,14 @@ public final class Index {
 
   /** Changes the value of a row that exists. */
   public void replace(Key key, byte[] value) {
-    books.storage().write(prefix.then(key), value);
+    queueSet.storage().write(prefix.then(key), value);
   }
 
   /** Removes a row that exists. */
   public void remove(Key key) {
     resize(size - 1, cursor);
     forget(key);
-    books.storage().write(prefix.then(key), null);
+    queueSet.storage().write(prefix.then(key), null);
     removals++;
   }
 
@@ -126,7 +126,7 @@ public final class Index {
       taken = new TakenKeys();
     }
     var keys = (TakenKeys) taken;
-    books.onUndo(() -> keys.remove(key));
+    queueSet.onUndo(() -> keys.remove(key));
     Invariant.check(keys.add(key), "a row was taken twice");
   }
 
@@ -164,7 +164,7 @@ public final class Index {
     removals = 0;
     move(size, next);
     if (!floor().equals(floorBefore)) {
-      books.changed();
+      queueSet.changed();
     }
   }
 
@@ -253,7 +253,7 @@ public final class Index {
   private void grow(Key key) {
     if (isUnused) {
       isUnused = false;
-      books.storage().knownEmpty(prefix);
+      queueSet.storage().knownEmpty(prefix);
     }
     resize(size + 1, hasUntaken() ? cursor.min(key) : key);
   }
@@ -262,7 +262,7 @@ public final class Index {
     if (unlisted != null) {
       unlisted.beforeRead();
     }
-    return books.storage();
+    return queueSet.storage();
   }
 
   void clear() {
@@ -270,7 +270,7 @@ public final class Index {
       forget(taken.first());
     }
     resize(0, START);
-    books.storage().deleteAll(prefix);
+    queueSet.storage().deleteAll(prefix);
   }
 
   void passTombstones() {
@@ -331,14 +331,14 @@ public final class Index {
 
   private void forget(Key key) {
     if (!taken.isEmpty() && taken instanceof TakenKeys keys && keys.contains(key)) {
-      books.onUndo(() -> keys.add(key));
+      queueSet.onUndo(() -> keys.add(key));
       keys.remove(key);
     }
   }
 
   private void resize(long newSize, Key newCursor) {
     move(newSize, newCursor);
-    books.changed();
+    queueSet.changed();
   }
 
   private void move(long newSize, Key newCursor) {

@@ -63,7 +63,7 @@ public final class Lane {
     LATEST_RETRY_MILLIS(true),
     /** No item was made later. */
     LAST_MADE_MILLIS(true),
-    /** 1 once the object has dealt with the retirement of the lane's outlet. */
+    /** 1 once the object has dealt with the retirement of the lane's send budget. */
     RETIRED(true),
     /** The lane does nothing before this time. */
     RESTS_UNTIL_MILLIS(false),
@@ -79,7 +79,7 @@ public final class Lane {
     }
   }
 
-  private final Books books;
+  private final QueueSet queueSet;
   private final Kind kind;
   private final String name;
   private final long id;
@@ -95,8 +95,8 @@ public final class Lane {
   private boolean inherited;
 
   /** The {@code id} stands for the name in keys, and no other lane of the kind has it. */
-  Lane(Books books, Kind kind, String name, long id) {
-    this.books = books;
+  Lane(QueueSet queueSet, Kind kind, String name, long id) {
+    this.queueSet = queueSet;
     this.kind = kind;
     this.name = name;
     this.id = id;
@@ -104,8 +104,8 @@ public final class Lane {
     encodedBytesMax = header.length + (1 + FIGURES.length) * NUMBER_BYTES_MAX;
   }
 
-  static Lane load(Books books, Decoder in, boolean inherited) {
-    var lane = new Lane(books, in.choice(Kind.values()), in.text(), in.number());
+  static Lane load(QueueSet queueSet, Decoder in, boolean inherited) {
+    var lane = new Lane(queueSet, in.choice(Kind.values()), in.text(), in.number());
     lane.inherited = inherited;
     long present = in.number();
     for (Table table : TABLES) {
@@ -156,7 +156,7 @@ public final class Lane {
   public void set(Figure figure, long value) {
     if (value != get(figure)) {
       touched |= FIGURES_BIT;
-      books.changed();
+      queueSet.changed();
       figures[figure.ordinal()] = value;
     }
   }
@@ -217,15 +217,17 @@ public final class Lane {
     return Math.max(new Schedule(this).nextDueMillis(), get(Figure.RESTS_UNTIL_MILLIS));
   }
 
-  /** Returns when a lane needs attention whose outlet is not open: now, or never again. */
-  public long dueMillisWithout(Outlet outlet) {
+  /** Returns when a lane needs attention whose send budget is not open: now, or never again. */
+  public long dueMillisWithout(SendBudget sendBudget) {
     boolean isSettled =
-        outlet.status() == Outlet.Status.RETIRED ? get(Figure.RETIRED) != 0 : backlog() == 0;
+        sendBudget.status() == SendBudget.Status.RETIRED
+            ? get(Figure.RETIRED) != 0
+            : backlog() == 0;
     return isEmpty() || isSettled ? NEVER : 0;
   }
 
-  Books books() {
-    return books;
+  QueueSet queueSet() {
+    return queueSet;
   }
 
   /** Notes that a table is about to change. */

@@ -1,10 +1,10 @@
 package dev.holdfast.runtime.queue;
 
 import dev.holdfast.api.Call;
-import dev.holdfast.runtime.turn.Companion;
-import dev.holdfast.runtime.turn.Event;
-import dev.holdfast.runtime.turn.Postbox;
-import dev.holdfast.runtime.turn.Turn;
+import dev.holdfast.runtime.object.turn.Event;
+import dev.holdfast.runtime.object.turn.InternalEventSource;
+import dev.holdfast.runtime.object.turn.MailboxSender;
+import dev.holdfast.runtime.object.turn.Turn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
  * The queues of one activation. It gives its lanes turns, and tells the shard when to wake it. Only
  * the activation's worker uses it, but where a method says otherwise.
  */
-public final class ObjectQueues implements Companion {
+public final class ObjectQueues implements InternalEventSource {
   private final ShardQueues shard;
   private final Turn turn;
-  private final Postbox postbox;
-  private final Books books;
+  private final MailboxSender mailboxSender;
+  private final QueueSet queueSet;
   private volatile Open[] open = {};
 
   private final List<Link> links = new CopyOnWriteArrayList<>();
@@ -39,18 +39,18 @@ public final class ObjectQueues implements Companion {
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
 
-  /** A lane, its runner, and what the shard's tally has been told of it. */
+  /** A lane, its consumer, and what the shard's tally has been told of it. */
   private static final class Open {
     final Lane lane;
-    final Runner runner;
+    final QueueConsumer consumer;
     final Link link;
     final Tally tally;
     volatile long backlog;
     long inDoubt;
 
-    Open(Lane lane, Runner runner, Link link, Tally tally) {
+    Open(Lane lane, QueueConsumer consumer, Link link, Tally tally) {
       this.lane = lane;
-      this.runner = runner;
+      this.consumer = consumer;
       this.link = link;
       this.tally = tally;
       backlog = lane.backlog();
@@ -68,20 +68,22 @@ public final class ObjectQueues implements Companion {
     }
   }
 
-  /** The activation's dealings with one outlet. */
+  /** The activation's dealings with one send budget. */
   static final class Link {
-    final Outlet outlet;
-    final Outlet.Share share;
+    final SendBudget sendBudget;
+    final SendBudget.Share share;
 
-    /** The shard will wake the object at this time, or as soon after it as the outlet has room. */
+    /**
+     * The shard will wake the object at this time, or as soon after it as the send budget has room.
+     */
     private long alarmMillis = Lane.NEVER;
 
-    /** The shard has just woken the object, so its turn for the outlet's room has come. */
+    /** The shard has just woken the object, so its turn for the send budget's room has come. */
     private boolean hasWaited;
 
-    private Link(Outlet outlet) {
-      this.outlet = outlet;
-      share = outlet.new Share();
+    private Link(SendBudget sendBudget) {
+      this.sendBudget = sendBudget;
+      share = sendBudget.new Share();
     }
 
     boolean hasRoom(long slackBytes) {
@@ -89,16 +91,16 @@ public final class ObjectQueues implements Companion {
     }
   }
 
-  ObjectQueues(ShardQueues shard, Turn turn, Postbox postbox, Books books) {
+  ObjectQueues(ShardQueues shard, Turn turn, MailboxSender mailboxSender, QueueSet queueSet) {
     this.shard = shard;
     this.turn = turn;
-    this.postbox = postbox;
-    this.books = books;
+    this.mailboxSender = mailboxSender;
+    this.queueSet = queueSet;
   }
 
   /** Returns the queues of the object whose turn it is. */
   public static ObjectQueues of(Turn turn) {
-    return (ObjectQueues) turn.companion();
+    return (ObjectQueues) turn.eventSource();
   }
 
   /** Returns the activation's turn. */
@@ -107,18 +109,18 @@ public final class ObjectQueues implements Companion {
   }
 
   /** For any thread: returns the way into the activation's mailbox. */
-  public Postbox postbox() {
-    return postbox;
+  public MailboxSender mailboxSender() {
+    return mailboxSender;
   }
 
   /** Returns the object's lanes. */
-  public Books books() {
-    return books;
+  public QueueSet queueSet() {
+    return queueSet;
   }
 
   /** For any thread: returns whether the activation has been evicted, given up or fenced. */
   public boolean isClosed() {
-    return postbox.isOver();
+    return mailboxSender.isOver();
   }
 
   /** Returns a number above that of every item so far. */
@@ -185,27 +187,28 @@ public final class ObjectQueues implements Companion {
     timeOutMillis = Math.min(timeOutMillis, inMillis);
   }
 
-  /** Returns the runner of one of the object's lanes. */
-  public Runner runnerOf(Lane lane) {
+  /** Returns the consumer of one of the object's lanes. */
+  public QueueConsumer consumerOf(Lane lane) {
     for (Open it : open) {
       if (it.lane == lane) {
-        return it.runner;
+        return it.consumer;
       }
     }
-    Runner.Factory factory = shard.factoryOf(lane.kind());
-    Outlet outlet = factory.outletOf(turn.address(), lane);
-    Runner runner = factory.open(this, lane, outlet);
+    QueueConsumer.Factory factory = shard.factoryOf(lane.kind());
+    SendBudget sendBudget = factory.sendBudgetOf(turn.address(), lane);
+    QueueConsumer consumer = factory.open(this, lane, sendBudget);
     Open[] more = Arrays.copyOf(open, open.length + 1);
-    more[open.length] = new Open(lane, runner, linkTo(outlet), shard.tallyOf(outlet.destination()));
+    more[open.length] =
+        new Open(lane, consumer, linkTo(sendBudget), shard.tallyOf(sendBudget.destination()));
     open = more;
-    return runner;
+    return consumer;
   }
 
   /** Returns the object's lanes whose items timers may guard. */
   public List<Guarded> guarded() {
     var found = new ArrayList<Guarded>(open.length);
     for (Open it : open) {
-      Guarded guarded = it.runner.guarded();
+      Guarded guarded = it.consumer.guarded();
       if (guarded != null) {
         found.add(guarded);
       }
@@ -213,12 +216,12 @@ public final class ObjectQueues implements Companion {
     return found;
   }
 
-  /** Returns the object's runners that are of a type. */
-  public <R> List<R> runners(Class<R> type) {
+  /** Returns the object's consumers that are of a type. */
+  public <R> List<R> consumers(Class<R> type) {
     var found = new ArrayList<R>(open.length);
     for (Open it : open) {
-      if (type.isInstance(it.runner)) {
-        found.add(type.cast(it.runner));
+      if (type.isInstance(it.consumer)) {
+        found.add(type.cast(it.consumer));
       }
     }
     return found;
@@ -228,9 +231,9 @@ public final class ObjectQueues implements Companion {
   public @Nullable Event next(long dueByMillis) {
     Open[] all = open;
     for (int left = all.length; left > 0; left--) {
-      Runner runner = all[current].runner;
-      Event event = runner.next(dueByMillis);
-      if (event == null || ++eventsInARow >= runner.eventsInARow()) {
+      QueueConsumer consumer = all[current].consumer;
+      Event event = consumer.next(dueByMillis);
+      if (event == null || ++eventsInARow >= consumer.eventsInARow()) {
         current = current + 1 < all.length ? current + 1 : 0;
         eventsInARow = 0;
       }
@@ -246,7 +249,7 @@ public final class ObjectQueues implements Companion {
   public @Nullable Event nextTimer(long dueByMillis) {
     for (Open it : open) {
       if (it.lane.kind() == Lane.Kind.TIMERS) {
-        return it.runner.next(dueByMillis);
+        return it.consumer.next(dueByMillis);
       }
     }
     return null;
@@ -256,7 +259,7 @@ public final class ObjectQueues implements Companion {
   public long holdsBackFromMillis() {
     long millis = Lane.NEVER;
     for (Open it : open) {
-      millis = Math.min(millis, it.runner.holdsBackFromMillis());
+      millis = Math.min(millis, it.consumer.holdsBackFromMillis());
     }
     return millis;
   }
@@ -264,7 +267,7 @@ public final class ObjectQueues implements Companion {
   @Override
   public boolean holdsBackWrites() {
     for (Open it : open) {
-      if (it.runner.holdsBackWrites(turn.wallMillis())) {
+      if (it.consumer.holdsBackWrites(turn.wallMillis())) {
         return true;
       }
     }
@@ -274,16 +277,16 @@ public final class ObjectQueues implements Companion {
   @Override
   public void beforeCommit() {
     for (Open it : open) {
-      it.runner.beforeCommit();
+      it.consumer.beforeCommit();
     }
-    books.save(turn.state());
+    queueSet.save(turn.state());
   }
 
   @Override
   public void committed() {
     isCleaningUp = false;
     timeOutMillis = Lane.NEVER;
-    if (books.committed() && !isClosed()) {
+    if (queueSet.committed() && !isClosed()) {
       for (Open it : open) {
         it.updateTally();
       }
@@ -294,7 +297,7 @@ public final class ObjectQueues implements Companion {
   public void undone() {
     isCleaningUp = false;
     timeOutMillis = Lane.NEVER;
-    books.undone();
+    queueSet.undone();
   }
 
   @Override
@@ -307,14 +310,14 @@ public final class ObjectQueues implements Companion {
     return false;
   }
 
-  Link linkTo(Outlet outlet) {
+  Link linkTo(SendBudget sendBudget) {
     for (Link link : links) {
-      if (link.outlet == outlet) {
+      if (link.sendBudget == sendBudget) {
         return link;
       }
     }
     shard.onActive(turn.address(), this);
-    var link = new Link(outlet);
+    var link = new Link(sendBudget);
     links.add(link);
     if (isClosed()) {
       link.share.close();
@@ -326,22 +329,22 @@ public final class ObjectQueues implements Companion {
     return shard.newRandom();
   }
 
-  /** The shard has used up the alarm for this outlet. */
-  void onWoken(Outlet outlet) {
+  /** The shard has used up the alarm for this send budget. */
+  void onWoken(SendBudget sendBudget) {
     for (Link link : links) {
-      if (link.outlet == outlet) {
+      if (link.sendBudget == sendBudget) {
         link.alarmMillis = Lane.NEVER;
         link.hasWaited = true;
       }
     }
   }
 
-  /** For the loop, when no worker has the activation: returns when each outlet has work. */
-  Map<Outlet, Long> dueMillisByOutlet(long nowMillis) {
-    var times = new LinkedHashMap<Outlet, Long>();
-    links.forEach(link -> times.put(link.outlet, Lane.NEVER));
+  /** For the loop, when no worker has the activation: returns when each send budget has work. */
+  Map<SendBudget, Long> dueMillisByBudget(long nowMillis) {
+    var times = new LinkedHashMap<SendBudget, Long>();
+    links.forEach(link -> times.put(link.sendBudget, Lane.NEVER));
     for (Open it : open) {
-      times.merge(it.link.outlet, it.runner.dueMillis(nowMillis), Math::min);
+      times.merge(it.link.sendBudget, it.consumer.dueMillis(nowMillis), Math::min);
     }
     return times;
   }
@@ -349,14 +352,14 @@ public final class ObjectQueues implements Companion {
   /** For any thread: returns the object's backlog for a destination, as of its last turn. */
   long backlogFor(String destination) {
     return Stream.of(open)
-        .filter(it -> it.link.outlet.destination().equals(destination))
+        .filter(it -> it.link.sendBudget.destination().equals(destination))
         .mapToLong(it -> it.backlog)
         .sum();
   }
 
-  /** For any thread: returns the outlets for which the object may have work. */
-  Stream<Outlet> outlets() {
-    return links.stream().map(link -> link.outlet);
+  /** For any thread: returns the send budgets for which the object may have work. */
+  Stream<SendBudget> sendBudgets() {
+    return links.stream().map(link -> link.sendBudget);
   }
 
   /** For any thread: gives back all the room that the activation holds. */
@@ -373,14 +376,14 @@ public final class ObjectQueues implements Companion {
     long nowMillis = turn.wallMillis();
     for (Open it : open) {
       Link link = it.link;
-      long millis = Math.max(nowMillis, it.runner.dueMillis(nowMillis));
+      long millis = Math.max(nowMillis, it.consumer.dueMillis(nowMillis));
       link.hasWaited = false;
       if (millis < link.alarmMillis && (millis > nowMillis || link.share.heldBytes() == 0)) {
         link.alarmMillis = millis;
-        shard.setAlarm(turn.address(), link.outlet, millis, nowMillis);
+        shard.setAlarm(turn.address(), link.sendBudget, millis, nowMillis);
       } else if (millis == Lane.NEVER
           && link.alarmMillis != Lane.NEVER
-          && link.outlet == Outlet.TIMERS
+          && link.sendBudget == SendBudget.TIMERS
           && it.lane.dueMillis() == Lane.NEVER) {
         // Most time-outs are cancelled, and waking a quiet object costs far more than saying so.
         link.alarmMillis = millis;

@@ -2,8 +2,8 @@ package dev.holdfast.runtime.queue;
 
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.object.turn.Sink;
 import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.turn.Sink;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A lane's numbered items, from the turn that adds each until the turn that removes it. An item is
  * <em>ready</em>, or else <em>set aside</em> until an entry of the {@link Schedule} brings it back,
- * so one that keeps failing holds up no other. Either kind may be <em>handed over</em> to the
- * outlet, through the gate. The activation keeps those, so that an outcome reads nothing.
+ * so one that keeps failing holds up no other. Either kind may be <em>handed over</em> through the
+ * gate, within the send budget. The activation keeps those, so that an outcome reads nothing.
  *
  * <p>All of it is part of the turn, and is undone with it.
  */
@@ -83,7 +83,7 @@ public final class Outbox<T extends Outbox.Item> {
   }
 
   private final ObjectQueues queues;
-  private final Books books;
+  private final QueueSet queueSet;
   private final ObjectQueues.Link link;
   private final Sink<T> sink;
   private final Index ready;
@@ -109,11 +109,11 @@ public final class Outbox<T extends Outbox.Item> {
       };
 
   /** Opens the outbox of a lane. {@code sink} gets what is handed over, once the gate allows. */
-  public Outbox(ObjectQueues queues, Lane lane, Outlet outlet, Sink<T> sink) {
+  public Outbox(ObjectQueues queues, Lane lane, SendBudget sendBudget, Sink<T> sink) {
     this.queues = queues;
     this.sink = sink;
-    books = queues.books();
-    link = queues.linkTo(outlet);
+    queueSet = queues.queueSet();
+    link = queues.linkTo(sendBudget);
     ready = lane.table(Lane.Table.READY);
     ready.takenBy(readyInHand);
     aside = lane.table(Lane.Table.ASIDE);
@@ -145,7 +145,7 @@ public final class Outbox<T extends Outbox.Item> {
   /** As {@link #add}, for an item that need not wait for older ones. */
   public void addAhead(T item, byte[] value) {
     if (added.isEmpty()) {
-      books.onUndo(forgetAllAdded);
+      queueSet.onUndo(forgetAllAdded);
     }
     added.add(item);
     if (added.size() > 1
@@ -263,7 +263,7 @@ public final class Outbox<T extends Outbox.Item> {
     return hasReady() ? nowMillis : backoff.toWallMillis(schedule.nextDueMillis(), nowMillis);
   }
 
-  /** Returns whether the outlet has room for another item. */
+  /** Returns whether the send budget has room for another item. */
   public boolean hasRoom() {
     return link.hasRoom(0);
   }
@@ -273,12 +273,12 @@ public final class Outbox<T extends Outbox.Item> {
     return link.hasRoom(-link.share.backlogBytes());
   }
 
-  /** Returns whether the outlet has any room, within the object's share or not. */
+  /** Returns whether the send budget has any room, within the object's share or not. */
   public boolean hasRoomInReserve() {
-    return link.outlet.hasAnyRoom();
+    return link.sendBudget.hasAnyRoom();
   }
 
-  /** Returns whether the outlet has so much room that it is worth reading rows. */
+  /** Returns whether the send budget has so much room that it is worth reading rows. */
   public boolean hasRoomForPage() {
     return link.hasRoom(slackOf(link.share.heldBytes()));
   }
@@ -289,18 +289,18 @@ public final class Outbox<T extends Outbox.Item> {
    */
   public boolean hasRoomForBacklog(boolean page) {
     long backlogBytes = link.share.backlogBytes();
-    return link.outlet.hasRoomAfter(0)
+    return link.sendBudget.hasRoomAfter(0)
         && link.hasRoom(backlogBytes - link.share.heldBytes() + (page ? slackOf(backlogBytes) : 0));
   }
 
-  /** Sends an item through the gate to the outlet, whether that has room or not. */
+  /** Sends an item through the gate, whether the send budget has room or not. */
   public void handOver(T item) {
     Invariant.check(!item.isHandedOver(), "an item was handed over twice");
     if (unlistedValue != null && added.getFirst().number().equals(item.number())) {
       ((Item) item).isUnlisted = true;
       unlistedValue = null;
     }
-    books.onUndo(() -> release(item));
+    queueSet.onUndo(() -> release(item));
     hold(item);
     queues.turn().emit(sink, item, item.weightBytes());
   }
@@ -368,7 +368,7 @@ public final class Outbox<T extends Outbox.Item> {
   }
 
   private void takeBack(T item) {
-    books.onUndo(() -> hold(item));
+    queueSet.onUndo(() -> hold(item));
     release(item);
   }
 

@@ -1,15 +1,15 @@
 package dev.holdfast.runtime.queue;
 
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.runtime.object.turn.InternalEventSource;
+import dev.holdfast.runtime.object.turn.MailboxSender;
+import dev.holdfast.runtime.object.turn.ObjectHost;
+import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ShardStore;
-import dev.holdfast.runtime.turn.Companion;
-import dev.holdfast.runtime.turn.ObjectHost;
-import dev.holdfast.runtime.turn.Postbox;
-import dev.holdfast.runtime.turn.Turn;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -25,13 +25,13 @@ import java.util.stream.Stream;
  * What the queues of one shard's objects share, for one ownership: their numbers, their tallies,
  * and being woken. It knows nothing of any single call, message or timer.
  */
-public final class ShardQueues implements Companion.Keeper {
+public final class ShardQueues implements InternalEventSource.Keeper {
   private final long ownership;
   private final long seed;
   private final Clock clock;
   private final Waker waker;
-  private final Function<Lane.Kind, Runner.Factory> factories;
-  private final Census census = new Census();
+  private final Function<Lane.Kind, QueueConsumer.Factory> factories;
+  private final QueueCensus census = new QueueCensus();
   private final AtomicLong made = new AtomicLong();
   private final AtomicLong randoms = new AtomicLong();
   private final Map<String, Tally> tallies = new ConcurrentHashMap<>();
@@ -46,7 +46,7 @@ public final class ShardQueues implements Companion.Keeper {
    * For the loop: opens the queues of the ownership with this ordinal. Its first tick reads them.
    */
   public ShardQueues(
-      ObjectHost host, long ownership, Function<Lane.Kind, Runner.Factory> factories) {
+      ObjectHost host, long ownership, Function<Lane.Kind, QueueConsumer.Factory> factories) {
     this.ownership = ownership;
     this.factories = factories;
     seed = host.ports().random().nextLong();
@@ -55,13 +55,13 @@ public final class ShardQueues implements Companion.Keeper {
   }
 
   @Override
-  public Companion create(Turn turn, Postbox postbox) {
-    Books books = Books.read(turn.state(), ownership);
-    var queues = new ObjectQueues(this, turn, postbox, books);
-    if (isInherited(books.lanes()) && census.claimForActivation(wakeRowOf(turn.address()))) {
-      count(turn.address(), books.lanes());
+  public InternalEventSource create(Turn turn, MailboxSender mailboxSender) {
+    QueueSet queueSet = QueueSet.read(turn.state(), ownership);
+    var queues = new ObjectQueues(this, turn, mailboxSender, queueSet);
+    if (isInherited(queueSet.lanes()) && census.claimForActivation(wakeRowOf(turn.address()))) {
+      count(turn.address(), queueSet.lanes());
     }
-    books.lanes().forEach(queues::runnerOf);
+    queueSet.lanes().forEach(queues::consumerOf);
     return queues;
   }
 
@@ -70,7 +70,7 @@ public final class ShardQueues implements Companion.Keeper {
     ObjectQueues queues = active.remove(object);
     if (queues != null) {
       queues.close();
-      waker.onEvicted(object, queues.dueMillisByOutlet(clock.wallMillis()));
+      waker.onEvicted(object, queues.dueMillisByBudget(clock.wallMillis()));
     }
   }
 
@@ -80,7 +80,7 @@ public final class ShardQueues implements Companion.Keeper {
     if (queues != null) {
       queues.close();
       givenUpAt.put(object, made.get());
-      queues.outlets().forEach(outlet -> waker.setAlarm(object, outlet, 0, 0));
+      queues.sendBudgets().forEach(sendBudget -> waker.setAlarm(object, sendBudget, 0, 0));
     }
   }
 
@@ -117,9 +117,11 @@ public final class ShardQueues implements Companion.Keeper {
     return queues == null ? 0 : queues.backlogFor(destination);
   }
 
-  /** For the loop: returns objects that have work for an outlet, though maybe not all of them. */
-  public Stream<ObjectAddress> waitingFor(Outlet outlet) {
-    return waker.waitingFor(outlet);
+  /**
+   * For the loop: returns objects that have work for a send budget, though maybe not all of them.
+   */
+  public Stream<ObjectAddress> waitingFor(SendBudget sendBudget) {
+    return waker.waitingFor(sendBudget);
   }
 
   /** At rest: checks the tallies and the alarms against the wake rows. */
@@ -131,10 +133,10 @@ public final class ShardQueues implements Companion.Keeper {
         ownership,
         (object, lanes) -> {
           for (Lane lane : lanes) {
-            Outlet outlet = factoryOf(lane.kind()).outletOf(object, lane);
-            waker.checkAlarm(object, lane, outlet);
+            SendBudget sendBudget = factoryOf(lane.kind()).sendBudgetOf(object, lane);
+            waker.checkAlarm(object, lane, sendBudget);
             recounted
-                .computeIfAbsent(outlet.destination(), _ -> new Tally())
+                .computeIfAbsent(sendBudget.destination(), _ -> new Tally())
                 .add(lane.backlog(), lane.inDoubt());
           }
         });
@@ -162,7 +164,7 @@ public final class ShardQueues implements Companion.Keeper {
     census.onPassEnded();
   }
 
-  Runner.Factory factoryOf(Lane.Kind kind) {
+  QueueConsumer.Factory factoryOf(Lane.Kind kind) {
     return factories.apply(kind);
   }
 
@@ -192,18 +194,18 @@ public final class ShardQueues implements Companion.Keeper {
     active.compute(object, (_, known) -> queues.isClosed() ? known : queues);
   }
 
-  void setAlarm(ObjectAddress object, Outlet outlet, long millis, long reckonedAtMillis) {
-    waker.setAlarm(object, outlet, millis, reckonedAtMillis);
+  void setAlarm(ObjectAddress object, SendBudget sendBudget, long millis, long reckonedAtMillis) {
+    waker.setAlarm(object, sendBudget, millis, reckonedAtMillis);
   }
 
   void clearTimersAlarm(ObjectQueues object) {
-    waker.clearAlarm(object.turn().address(), Outlet.TIMERS, object::isClosed);
+    waker.clearAlarm(object.turn().address(), SendBudget.TIMERS, object::isClosed);
   }
 
   private void count(ObjectAddress object, List<Lane> lanes) {
     for (Lane lane : lanes) {
-      Outlet outlet = factoryOf(lane.kind()).outletOf(object, lane);
-      tallyOf(outlet.destination()).add(lane.backlog(), lane.inDoubt());
+      SendBudget sendBudget = factoryOf(lane.kind()).sendBudgetOf(object, lane);
+      tallyOf(sendBudget.destination()).add(lane.backlog(), lane.inDoubt());
     }
   }
 

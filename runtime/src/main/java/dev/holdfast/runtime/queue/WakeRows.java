@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the books of objects straight from the store, without loading them. It may block. */
+/** Reads the queues of objects straight from the store, without loading them. It may block. */
 public final class WakeRows {
   private static final int PAGE_ROWS = 1024;
 
@@ -27,7 +27,7 @@ public final class WakeRows {
       for (var row : page.list()) {
         ObjectAddress object = Layout.objectOf(row.getKey());
         visitor.accept(
-            object, new Books(new Stored(store, object), ownership, row.getValue()).lanes());
+            object, new QueueSet(new Stored(store, object), ownership, row.getValue()).lanes());
         from = row.getKey().successor();
       }
     } while (page.isFull());
@@ -35,12 +35,14 @@ public final class WakeRows {
 
   /** Returns the lanes of one object, of which only the tables may be read. */
   public static List<Lane> lanesOf(ShardStore store, ObjectAddress object) {
-    return Books.read(new Stored(store, object), 0).lanes();
+    return QueueSet.read(new Stored(store, object), 0).lanes();
   }
 
   /** Returns a time before which the object with this wake row fires no timer. */
   public static long timersDueMillis(byte[] row) {
-    return new Books(null, new Decoder(row).number(), row).lane(Lane.Kind.TIMERS, "").dueMillis();
+    return new QueueSet(null, new Decoder(row).number(), row)
+        .lane(Lane.Kind.TIMERS, "")
+        .dueMillis();
   }
 
   private record Stored(ShardStore store, ObjectAddress object) implements Storage {
@@ -61,7 +63,7 @@ public final class WakeRows {
 
     @Override
     public void write(Key key, byte @Nullable [] value) {
-      throw new UnsupportedOperationException("only an object's turns may change its books");
+      throw new UnsupportedOperationException("only an object's turns may change its queues");
     }
 
     @Override

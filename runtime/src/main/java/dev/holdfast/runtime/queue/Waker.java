@@ -2,10 +2,10 @@ package dev.holdfast.runtime.queue;
 
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.admission.AlarmRoom;
+import dev.holdfast.runtime.object.turn.ObjectHost;
+import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.ShardStore;
-import dev.holdfast.runtime.turn.ObjectHost;
-import dev.holdfast.runtime.turn.Turn;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -14,11 +14,11 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Wakes a shard's objects, in memory or not, by one rule: when a lane's time has come and its
- * outlet has room. For the loop only, but where a method says otherwise.
+ * Wakes a shard's objects, in memory or not, by one rule: when a lane's time has come and its send
+ * budget has room. For the loop only, but where a method says otherwise.
  */
 final class Waker {
-  /** Bounds the objects that wait to be loaded, for each outlet. */
+  /** Bounds the objects that wait to be loaded, for each send budget. */
   private static final int WAKING_MAX = 256;
 
   /** A pass over the wake rows begins this long before its alarms are needed. */
@@ -27,38 +27,40 @@ final class Waker {
   /** It is cheaper to wait out a smaller step of the clock than to wake every object. */
   private static final long SET_BACK_MILLIS_MIN = 1_000;
 
-  /** An agenda takes at most about a sixth of an outlet's room. */
-  private static final int OUTLET_BYTES_PER_ALARM = 1024;
+  /** A wake queue takes at most about a sixth of a send budget's room. */
+  private static final int BUDGET_BYTES_PER_ALARM = 1024;
 
   private final ObjectHost host;
   private final ShardQueues shard;
   private final AlarmRoom room;
-  private final Map<Outlet, Line> lines = new LinkedHashMap<>();
-  private int agendasCounted;
+  private final Map<SendBudget, Line> lines = new LinkedHashMap<>();
+  private int wakeQueuesCounted;
   private boolean hasScanned;
   private boolean isScanning;
   private long lookedAtMillis;
 
-  /** One outlet's agenda, and the objects that have been woken for it and have yet to run. */
+  /**
+   * One send budget's wake queue, and the objects that have been woken for it and have yet to run.
+   */
   private final class Line {
-    final Outlet outlet;
-    final Agenda agenda = new Agenda(Waker.this::sleepersMax);
+    final SendBudget sendBudget;
+    final WakeQueue wakeQueue = new WakeQueue(Waker.this::sleepersMax);
     final Set<ObjectAddress> waking = new LinkedHashSet<>();
 
-    Line(Outlet outlet) {
-      this.outlet = outlet;
+    Line(SendBudget sendBudget) {
+      this.sendBudget = sendBudget;
     }
 
     void wakeDue() {
       long nowMillis = host.ports().clock().wallMillis();
-      while (waking.size() < WAKING_MAX && outlet.hasRoomAfter(waking.size())) {
-        ObjectAddress object = agenda.firstDue(nowMillis);
+      while (waking.size() < WAKING_MAX && sendBudget.hasRoomAfter(waking.size())) {
+        ObjectAddress object = wakeQueue.firstDue(nowMillis);
         if (object == null) {
           return;
         }
-        agenda.remove(object);
+        wakeQueue.remove(object);
         // One that is in memory may be busy for long, and must then keep no other asleep.
-        if (outlet != Outlet.TIMERS || !shard.isActive(object)) {
+        if (sendBudget != SendBudget.TIMERS || !shard.isActive(object)) {
           waking.add(object);
         }
         host.deliver(object, new WakeUp(this));
@@ -67,7 +69,7 @@ final class Waker {
 
     /** On the object's worker. */
     private void onAwake(Turn turn) {
-      ObjectQueues.of(turn).onWoken(outlet);
+      ObjectQueues.of(turn).onWoken(sendBudget);
       host.soon(() -> {
         if (waking.remove(turn.address())) {
           wakeDue();
@@ -77,7 +79,7 @@ final class Waker {
     }
   }
 
-  private record WakeUp(Line line) implements Chore {
+  private record WakeUp(Line line) implements SystemEvent {
     @Override
     public void run(Turn turn) {
       line.onAwake(turn);
@@ -86,7 +88,7 @@ final class Waker {
     /** An object that has requests to run looks at its timers before each. */
     @Override
     public boolean canWait() {
-      return line.outlet == Outlet.TIMERS;
+      return line.sendBudget == SendBudget.TIMERS;
     }
   }
 
@@ -98,15 +100,15 @@ final class Waker {
 
   void advance() {
     noticeSetBack();
-    int agendas = 0;
+    int wakeQueues = 0;
     for (Line line : lines.values()) {
       line.waking.removeIf(host::isStuck);
       line.wakeDue();
-      agendas += line.agenda.fit() ? 1 : 0;
+      wakeQueues += line.wakeQueue.fit() ? 1 : 0;
     }
     scanIfNeeded();
-    // A scan fills agendas of its own.
-    count(isScanning ? agendas + 1 : agendas);
+    // A scan fills wake queues of its own.
+    count(isScanning ? wakeQueues + 1 : wakeQueues);
   }
 
   /** G4: leaves the shard's room to the others. */
@@ -114,17 +116,17 @@ final class Waker {
     count(0);
   }
 
-  private void count(int agendas) {
-    if (agendas != agendasCounted) {
-      room.addAgendas(agendas - agendasCounted);
-      agendasCounted = agendas;
+  private void count(int wakeQueues) {
+    if (wakeQueues != wakeQueuesCounted) {
+      room.addWakeQueues(wakeQueues - wakeQueuesCounted);
+      wakeQueuesCounted = wakeQueues;
     }
   }
 
   /** For any thread. */
   private int sleepersMax() {
-    long forOutlet = host.limits().windowBytes() / OUTLET_BYTES_PER_ALARM;
-    return Math.clamp(Math.min(forOutlet, room.alarmsForEach()), 2, 1 << 20);
+    long forSendBudget = host.limits().windowBytes() / BUDGET_BYTES_PER_ALARM;
+    return Math.clamp(Math.min(forSendBudget, room.alarmsForEach()), 2, 1 << 20);
   }
 
   boolean isBusy() {
@@ -132,42 +134,44 @@ final class Waker {
   }
 
   /** For any thread: has an object woken at a time, unless it will be earlier. */
-  void setAlarm(ObjectAddress object, Outlet outlet, long millis, long reckonedAtMillis) {
+  void setAlarm(ObjectAddress object, SendBudget sendBudget, long millis, long reckonedAtMillis) {
     host.soon(() -> {
       long nowMillis = host.ports().clock().wallMillis();
       boolean missedSetBack = nowMillis < reckonedAtMillis;
-      lineOf(outlet).agenda.add(object, missedSetBack ? nowMillis : millis, shard.isActive(object));
+      lineOf(sendBudget)
+          .wakeQueue
+          .add(object, missedSetBack ? nowMillis : millis, shard.isActive(object));
     });
   }
 
   /** For any thread. Once the activation that asks is closed, the alarm may be its successor's. */
-  void clearAlarm(ObjectAddress object, Outlet outlet, BooleanSupplier isClosed) {
+  void clearAlarm(ObjectAddress object, SendBudget sendBudget, BooleanSupplier isClosed) {
     host.soon(() -> {
       if (!isClosed.getAsBoolean()) {
-        lineOf(outlet).agenda.remove(object);
+        lineOf(sendBudget).wakeQueue.remove(object);
       }
     });
   }
 
   /** E9: an object whose work is due keeps its place in the line. */
-  void onEvicted(ObjectAddress object, Map<Outlet, Long> dueMillisByOutlet) {
+  void onEvicted(ObjectAddress object, Map<SendBudget, Long> dueMillisByBudget) {
     long nowMillis = host.ports().clock().wallMillis();
-    dueMillisByOutlet.forEach((outlet, millis) -> {
-      Agenda agenda = lineOf(outlet).agenda;
+    dueMillisByBudget.forEach((sendBudget, millis) -> {
+      WakeQueue wakeQueue = lineOf(sendBudget).wakeQueue;
       if (millis > nowMillis) {
-        agenda.remove(object);
+        wakeQueue.remove(object);
       }
-      agenda.add(object, Math.max(millis, nowMillis), false);
+      wakeQueue.add(object, Math.max(millis, nowMillis), false);
     });
   }
 
   /** At rest: the object has an alarm for its first timer's time, and one for any other work. */
-  void checkAlarm(ObjectAddress object, Lane lane, Outlet outlet) {
-    if (outlet.status() != Outlet.Status.OPEN || lane.dueMillis() == Lane.NEVER) {
+  void checkAlarm(ObjectAddress object, Lane lane, SendBudget sendBudget) {
+    if (sendBudget.status() != SendBudget.Status.OPEN || lane.dueMillis() == Lane.NEVER) {
       return;
     }
-    Line line = lines.get(outlet);
-    long alarmMillis = line == null ? Lane.NEVER : line.agenda.heededByMillis(object);
+    Line line = lines.get(sendBudget);
+    long alarmMillis = line == null ? Lane.NEVER : line.wakeQueue.heededByMillis(object);
     Invariant.check(alarmMillis != Lane.NEVER, object + " has no alarm for its " + lane.kind());
     if (lane.kind() == Lane.Kind.TIMERS) {
       long dueMillis = Math.max(lane.dueMillis(), new Schedule(lane).readFirstMillis());
@@ -175,9 +179,9 @@ final class Waker {
     }
   }
 
-  Stream<ObjectAddress> waitingFor(Outlet outlet) {
-    Line line = lines.get(outlet);
-    return line == null ? Stream.empty() : line.agenda.objects();
+  Stream<ObjectAddress> waitingFor(SendBudget sendBudget) {
+    Line line = lines.get(sendBudget);
+    return line == null ? Stream.empty() : line.wakeQueue.objects();
   }
 
   /**
@@ -191,13 +195,13 @@ final class Waker {
     } else if (!isScanning && lookedAtMillis - nowMillis > SET_BACK_MILLIS_MIN) {
       lookedAtMillis = nowMillis;
       lines.values().stream()
-          .filter(line -> line.outlet != Outlet.TIMERS)
-          .forEach(line -> line.agenda.bringForward(nowMillis));
+          .filter(line -> line.sendBudget != SendBudget.TIMERS)
+          .forEach(line -> line.wakeQueue.bringForward(nowMillis));
     }
   }
 
-  private Line lineOf(Outlet outlet) {
-    return lines.computeIfAbsent(outlet, Line::new);
+  private Line lineOf(SendBudget sendBudget) {
+    return lines.computeIfAbsent(sendBudget, Line::new);
   }
 
   private void scanIfNeeded() {
@@ -206,12 +210,13 @@ final class Waker {
     }
     hasScanned = true;
     isScanning = true;
-    lines.values().forEach(line -> line.agenda.onScanBegun());
+    lines.values().forEach(line -> line.wakeQueue.onScanBegun());
     host.read(
         this::findEarliest,
         found -> {
           isScanning = false;
-          found.forEach((outlet, agenda) -> lineOf(outlet).agenda.merge(agenda, shard::isActive));
+          found.forEach((sendBudget, wakeQueue) ->
+              lineOf(sendBudget).wakeQueue.merge(wakeQueue, shard::isActive));
           advance();
         });
   }
@@ -220,7 +225,7 @@ final class Waker {
     long neededMillis = host.ports().clock().wallMillis() + LOOK_AHEAD_MILLIS;
     for (Line line : lines.values()) {
       // A scan would only find those again that are still on their way.
-      if (line.waking.size() <= sleepersMax() / 2 && line.agenda.needsScanBy(neededMillis)) {
+      if (line.waking.size() <= sleepersMax() / 2 && line.wakeQueue.needsScanBy(neededMillis)) {
         return true;
       }
     }
@@ -228,19 +233,19 @@ final class Waker {
   }
 
   /** On a worker. */
-  private Map<Outlet, Agenda> findEarliest(ShardStore store) {
-    var found = new LinkedHashMap<Outlet, Agenda>();
+  private Map<SendBudget, WakeQueue> findEarliest(ShardStore store) {
+    var found = new LinkedHashMap<SendBudget, WakeQueue>();
     long nowMillis = host.ports().clock().wallMillis();
     shard.scan(
         store,
         (object, lane) -> {
-          Outlet outlet = shard.factoryOf(lane.kind()).outletOf(object, lane);
+          SendBudget sendBudget = shard.factoryOf(lane.kind()).sendBudgetOf(object, lane);
           long millis =
-              outlet.status() == Outlet.Status.OPEN
+              sendBudget.status() == SendBudget.Status.OPEN
                   ? Math.min(lane.dueMillis(), Backoff.reviewMillis(lane, nowMillis))
-                  : lane.dueMillisWithout(outlet);
+                  : lane.dueMillisWithout(sendBudget);
           found
-              .computeIfAbsent(outlet, _ -> new Agenda(this::sleepersMax))
+              .computeIfAbsent(sendBudget, _ -> new WakeQueue(this::sleepersMax))
               .add(object, millis, false);
         });
     return found;

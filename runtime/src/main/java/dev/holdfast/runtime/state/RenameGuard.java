@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.state;
 
-import dev.holdfast.runtime.codec.SchemaConflictException;
+import dev.holdfast.codec.SchemaConflictException;
+import dev.holdfast.runtime.app.FormerNames;
 import dev.holdfast.runtime.state.Catalog.Lag;
 import dev.holdfast.runtime.state.Catalog.Move;
 import dev.holdfast.runtime.state.StateName.Kind;

@@ -2,9 +2,9 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.api.Cell;
 import dev.holdfast.api.Counter;
+import dev.holdfast.codec.Codec;
+import dev.holdfast.codec.Schema;
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.runtime.codec.Codec;
-import dev.holdfast.runtime.codec.Schema;
 
 /** A counter, which is a cell of a long, and is {@code start} while that is empty. */
 public record StoredCounter(Cell<Long> cell, long start) implements Counter {

@@ -41,7 +41,7 @@ final class Tables {
   private final ObjectStore store;
   private final KeyHash hash;
   private final Executor workers;
-  private final KeyRanges known = new KeyRanges();
+  private final KeyRangeSet known = new KeyRangeSet();
   private final List<TableFilter> filters = new ArrayList<>();
 
   private final TableList tables = new TableList();

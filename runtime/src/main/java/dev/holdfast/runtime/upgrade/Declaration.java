@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.upgrade;
 
+import dev.holdfast.codec.RemovedComponents;
+import dev.holdfast.codec.Schema;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.codec.RemovedComponents;
-import dev.holdfast.runtime.codec.Schema;
 import dev.holdfast.runtime.state.StateNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,10 +14,10 @@ import java.util.List;
  * @param name that of a type or a destination, or else {@code type/name}
  * @param schemas one for each of its kind's parts
  */
-record Declaration(Kind kind, String name, List<Schema> schemas) {
+public record Declaration(Kind kind, String name, List<Schema> schemas) {
   /** Stored by position. */
   @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
-  enum Kind {
+  public enum Kind {
     TYPE("type"),
     DESTINATION("destination"),
     CELL("cell", "value"),
@@ -48,20 +48,20 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     }
   }
 
-  static Declaration read(Decoder in) {
+  public static Declaration read(Decoder in) {
     return new Declaration(in.choice(Kind.values()), in.text(), in.list(Schema::read));
   }
 
-  void write(Encoder out) {
+  public void write(Encoder out) {
     out.choice(kind).text(name).list(schemas, Schema::write);
   }
 
   /** Returns the name of the type of object that declares it, or else its own. */
-  String type() {
+  public String type() {
     return name.contains("/") ? name.substring(0, name.indexOf('/')) : name;
   }
 
-  boolean isVersionOf(Declaration other) {
+  public boolean isVersionOf(Declaration other) {
     return kind == other.kind && name.equals(other.name);
   }
 
@@ -120,7 +120,7 @@ record Declaration(Kind kind, String name, List<Schema> schemas) {
     return kind == Kind.FEED ? name + StateNames.FEED_MARK : name;
   }
 
-  String describe() {
+  public String describe() {
     return "the " + kind.noun + " " + name;
   }
 }

@@ -20,16 +20,16 @@ import dev.holdfast.api.Socket;
 import dev.holdfast.api.SocketMessage;
 import dev.holdfast.api.Sockets;
 import dev.holdfast.api.Timers;
-import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.app.Json;
-import dev.holdfast.runtime.call.HttpCallKind;
-import dev.holdfast.runtime.codec.AnswerSchema;
-import dev.holdfast.runtime.codec.Codec;
-import dev.holdfast.runtime.codec.Schema;
+import dev.holdfast.codec.AnswerSchema;
+import dev.holdfast.codec.Codec;
+import dev.holdfast.codec.Schema;
+import dev.holdfast.json.Json;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.state.StoredCounter;
 import dev.holdfast.runtime.state.StoredMap;
 import dev.holdfast.runtime.upgrade.Declaration.Kind;
 import dev.holdfast.runtime.upgrade.Uses.Use;
+import dev.holdfast.runtime.work.call.HttpCallKind;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ import java.util.stream.Stream;
 /** Shows a constructor an object that has no state, and records what the constructor declares. */
 final class RecordingContext implements Context {
   private final String type;
-  private final Blueprint application;
+  private final AppDefinition application;
   private final Uses uses;
   final List<Declaration> declared = new ArrayList<>();
 
@@ -57,7 +57,7 @@ final class RecordingContext implements Context {
   /** Why the values of some declarations cannot be stored. */
   final List<String> unstorable = new ArrayList<>();
 
-  RecordingContext(String type, Blueprint application, Uses uses) {
+  RecordingContext(String type, AppDefinition application, Uses uses) {
     this.type = type;
     this.application = application;
     this.uses = uses;

@@ -22,6 +22,7 @@ class CollidingIdsTest {
 
   @Test
   void aTopicHasAnOrderLikeTheAddressThatItHolds() throws ClassNotFoundException {
-    assertThat(Comparable.class).isAssignableFrom(Class.forName("dev.holdfast.runtime.feed.Topic"));
+    assertThat(Comparable.class)
+        .isAssignableFrom(Class.forName("dev.holdfast.runtime.serving.feed.Topic"));
   }
 }

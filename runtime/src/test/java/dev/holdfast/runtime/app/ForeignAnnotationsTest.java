@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Feed;
 import dev.holdfast.api.Reply;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -62,7 +63,7 @@ class ForeignAnnotationsTest {
             app.type("till", self -> self)
                 .get("/tills/{id}", (_, _) -> Reply.ok(new Receipt("visa", "private")));
 
-    assertThatCode(() -> JarSchema.of(Blueprint.of(jar, Map.of())))
+    assertThatCode(() -> JarSchema.of(AppDefinition.of(jar, Map.of())))
         .as("the known bug")
         .doesNotThrowAnyException();
     Assumptions.abort("known bug: journal/bugs/relocated-annotations-are-ignored.md");
@@ -80,11 +81,11 @@ class ForeignAnnotationsTest {
     Feed<Receipt, Receipt> feed = Feed.binary("receipts", Receipt.class, Receipt.class, _ -> null);
     Application jar = app -> app.type("till", self -> self.publisher(feed, Optional::empty));
 
-    assertThat(JarSchema.of(Blueprint.of(jar, Map.of())).unfinishedTypes()).isEmpty();
+    assertThat(JarSchema.of(AppDefinition.of(jar, Map.of())).unfinishedTypes()).isEmpty();
   }
 
   private static void assertRefused(Application jar) {
-    assertThatThrownBy(() -> JarSchema.of(Blueprint.of(jar, Map.of())))
+    assertThatThrownBy(() -> JarSchema.of(AppDefinition.of(jar, Map.of())))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("Receipt", "JsonIgnore", "relocate neither");
   }

@@ -154,7 +154,7 @@ class RouterTest {
   }
 
   private static Router routerOf(Application application) {
-    return Blueprint.of(application, Map.of()).router();
+    return AppDefinition.of(application, Map.of()).router();
   }
 
   private String call(String method, String target, String body) {

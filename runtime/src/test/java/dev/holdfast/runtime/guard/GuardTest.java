@@ -2,7 +2,7 @@ package dev.holdfast.runtime.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
@@ -61,7 +61,7 @@ class GuardTest {
   @MethodSource("hostileErrors")
   void anAuthenticatorsErrorIsAnsweredWith500(Error error) {
     var keeper =
-        new Doorkeeper(_ -> {
+        new CallerCheck(_ -> {
           throw error;
         });
 

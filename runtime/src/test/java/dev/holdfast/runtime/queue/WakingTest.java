@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Far more objects have work than a shard's agendas or its outlet can hold. */
+/** Far more objects have work than a shard's wake queues or its send budget can hold. */
 @ParameterizedClass
 @ValueSource(longs = {1, 256 << 20})
 class WakingTest {
@@ -96,7 +96,7 @@ class WakingTest {
   }
 
   @Test
-  void aTurnThatThrowsLeavesNothingInTheBooksForTheNextToTripOver() {
+  void aTurnThatThrowsLeavesNothingInTheQueuesForTheNextToTripOver() {
     rig.turn(
         "x",
         it -> {

@@ -7,6 +7,7 @@ import dev.holdfast.api.Definition;
 import dev.holdfast.api.Destination;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
+import dev.holdfast.json.Json;
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
@@ -17,12 +18,10 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.StoreReader;
-import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Loads;
-import dev.holdfast.runtime.feed.Feeds;
-import dev.holdfast.runtime.forward.Detours;
-import dev.holdfast.runtime.forward.Outcome;
+import dev.holdfast.runtime.node.shard.ShardEngine;
+import dev.holdfast.runtime.node.shard.Shards;
 import dev.holdfast.runtime.port.AnswerFile;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Clock;
@@ -36,9 +35,10 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.port.TurnTask;
-import dev.holdfast.runtime.request.Ingress;
-import dev.holdfast.runtime.shard.ShardEngine;
-import dev.holdfast.runtime.shard.Shards;
+import dev.holdfast.runtime.routing.Detours;
+import dev.holdfast.runtime.routing.Outcome;
+import dev.holdfast.runtime.serving.feed.Feeds;
+import dev.holdfast.runtime.serving.request.Ingress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -139,8 +139,8 @@ public final class Rig implements Clock {
   public Site b;
   public Site outsider;
 
-  private final Blueprint application;
-  private Blueprint newestLoad;
+  private final AppDefinition application;
+  private AppDefinition newestLoad;
   private final Limits limits;
   private final Random random = new Random(1);
   private final List<Function<Thing, Object>> scripts = new ArrayList<>();
@@ -191,7 +191,7 @@ public final class Rig implements Clock {
   private Rig(Limits limits, Destination destination, int shardCount) {
     this.shardCount = shardCount;
     this.limits = limits;
-    newestLoad = Blueprint.of(app -> define(app, true).destination(destination), Map.of());
+    newestLoad = AppDefinition.of(app -> define(app, true).destination(destination), Map.of());
     application =
         newestLoad
             .withReloads(new HandLoads(), _ -> Optional.empty())
@@ -348,8 +348,8 @@ public final class Rig implements Clock {
   /** Restarts {@code b} with a jar that has a further destination, and gives it the shard. */
   public void restartWith(Destination further) {
     sites.remove(b);
-    Blueprint jar =
-        Blueprint.of(
+    AppDefinition jar =
+        AppDefinition.of(
             app -> {
               define(app, true).destination(SERVICE);
               app.destination(further);
@@ -362,8 +362,8 @@ public final class Rig implements Clock {
   /** Restarts {@code b} with a jar that makes no calls, and gives it the shard. */
   public void restartWithoutDestination(Consumer<Definition> more) {
     sites.remove(b);
-    Blueprint jar =
-        Blueprint.of(app -> more.accept(define(app, false)), Map.of())
+    AppDefinition jar =
+        AppDefinition.of(app -> more.accept(define(app, false)), Map.of())
             .withCheckedState(_ -> isStateChecked);
     b = new Site("b", b.self.run() + 1, jar);
     takeOver(b);
@@ -492,7 +492,7 @@ public final class Rig implements Clock {
       this(name, run, application);
     }
 
-    private Site(String name, long run, Blueprint application) {
+    private Site(String name, long run, AppDefinition application) {
       self = new Peer(new NodeId(name), 1, run);
       var ports =
           new RuntimePorts(
@@ -567,10 +567,10 @@ public final class Rig implements Clock {
   }
 
   private final class HandLoads implements Loads {
-    private @Nullable Blueprint sideLoad;
+    private @Nullable AppDefinition sideLoad;
 
     @Override
-    public Blueprint newest() {
+    public AppDefinition newest() {
       return sideLoad == null ? newestLoad : sideLoad;
     }
 

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.Ownership;
+import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.queue.Chore;
+import dev.holdfast.runtime.queue.SystemEvent;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
-import dev.holdfast.runtime.turn.Turn;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +66,7 @@ class EngineFailuresTest {
                     return queue(x, step);
                   }
                   var turn = (Turn) valueOf(x.timers, "turn");
-                  return without(turn.companion(), "books", () -> queue(x, step));
+                  return without(turn.eventSource(), "queueSet", () -> queue(x, step));
                 })
             .withKey("k", true);
 
@@ -97,10 +97,10 @@ class EngineFailuresTest {
   }
 
   @Test
-  void aChoreThatThrowsStopsOnlyItsObject() {
-    Chore chore = _ -> List.of().iterator().next();
+  void aSystemEventThatThrowsStopsOnlyItsObject() {
+    SystemEvent systemEvent = _ -> List.of().iterator().next();
 
-    rig.engine().objects().deliver(new ObjectAddress("thing", "x"), chore);
+    rig.engine().objects().deliver(new ObjectAddress("thing", "x"), systemEvent);
     rig.passMillis(2000);
 
     assertThat(rig.b.shards.stopped()).singleElement().asString().contains("thing/x");
@@ -122,11 +122,11 @@ class EngineFailuresTest {
   }
 
   @Test
-  void aChoreThatOverflowsItsEntryStopsOnlyItsObject() {
+  void aSystemEventThatOverflowsItsEntryStopsOnlyItsObject() {
     var value = new byte[Ownership.ENTRY_BYTES_MAX];
-    Chore chore = turn -> turn.state().write(Layout.CELLS.name("large"), value);
+    SystemEvent systemEvent = turn -> turn.state().write(Layout.CELLS.name("large"), value);
 
-    rig.engine().objects().deliver(new ObjectAddress("thing", "x"), chore);
+    rig.engine().objects().deliver(new ObjectAddress("thing", "x"), systemEvent);
     rig.passMillis(2000);
 
     assertThat(rig.b.shards.stopped()).singleElement().asString().contains("thing/x");

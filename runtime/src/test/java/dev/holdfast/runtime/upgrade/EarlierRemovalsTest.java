@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Retired;
+import dev.holdfast.codec.Codec;
+import dev.holdfast.codec.Schema;
+import dev.holdfast.codec.SchemaConflictException;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.codec.Codec;
-import dev.holdfast.runtime.codec.Schema;
-import dev.holdfast.runtime.codec.SchemaConflictException;
+import dev.holdfast.runtime.app.AppDefinition;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Assumptions;
@@ -146,6 +146,6 @@ class EarlierRemovalsTest {
 
   private static JarSchema jar(Class<?> best) {
     return JarSchema.of(
-        Blueprint.of(app -> app.type("auction", self -> self.cell("best", best)), Map.of()));
+        AppDefinition.of(app -> app.type("auction", self -> self.cell("best", best)), Map.of()));
   }
 }

@@ -13,7 +13,7 @@ import dev.holdfast.api.Question;
 import dev.holdfast.api.Retired;
 import dev.holdfast.api.StoredAs;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.rig.Rig;
 import java.net.URI;
 import java.time.ZonedDateTime;
@@ -450,7 +450,7 @@ class SchemaHistoryTest {
   }
 
   private JarSchema ranBeforeUsesWereNoted(Application application) {
-    JarSchema old = JarSchema.of(Blueprint.of(application, Map.of()));
+    JarSchema old = JarSchema.of(AppDefinition.of(application, Map.of()));
     history =
         SchemaHistory.decode(
             new Encoder()
@@ -476,7 +476,7 @@ class SchemaHistoryTest {
 
   private void start(Application jar) {
     history =
-        SchemaHistory.decode(history.admit(JarSchema.of(Blueprint.of(jar, Map.of()))).encode());
+        SchemaHistory.decode(history.admit(JarSchema.of(AppDefinition.of(jar, Map.of()))).encode());
   }
 
   private void assertRefused(Application jar, String... reasons) {

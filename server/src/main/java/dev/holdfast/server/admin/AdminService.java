@@ -10,8 +10,8 @@ import dev.holdfast.server.backup.Exports;
 import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.backup.NotNowException;
-import dev.holdfast.server.http.Answer;
 import dev.holdfast.server.http.Exchange;
+import dev.holdfast.server.http.HttpAnswer;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
@@ -105,8 +105,8 @@ public final class AdminService implements Service {
       Supplier<@Nullable Handlers> handlers) {
     this.loop = loop;
     this.handlers = handlers;
-    always("/health/ready", () -> Answer.of(health(readiness.get(), false)));
-    always("/metrics", () -> new Answer(200, Metrics.CONTENT_TYPE, metrics.scrape()));
+    always("/health/ready", () -> HttpAnswer.of(health(readiness.get(), false)));
+    always("/metrics", () -> new HttpAnswer(200, Metrics.CONTENT_TYPE, metrics.scrape()));
     Console.files().forEach((path, file) -> always(Pattern.quote(path), () -> file));
 
     route(
@@ -186,7 +186,7 @@ public final class AdminService implements Service {
       methods.add(route.method());
     }
     exchange.respond(
-        methods.isEmpty() ? Answer.of(Problems.NO_ROUTE) : Answer.wrongMethod(methods));
+        methods.isEmpty() ? HttpAnswer.of(Problems.NO_ROUTE) : HttpAnswer.wrongMethod(methods));
   }
 
   /**
@@ -219,7 +219,7 @@ public final class AdminService implements Service {
     };
   }
 
-  private void always(String path, Supplier<Answer> answer) {
+  private void always(String path, Supplier<HttpAnswer> answer) {
     routes.add(new Route("GET", Pattern.compile(path), (it, _) -> it.respond(answer.get())));
   }
 
@@ -255,17 +255,17 @@ public final class AdminService implements Service {
         .thenCompose(asked -> task.begin(started, asked))
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .thenApplyAsync(AdminService::answerOf, loop)
-        .exceptionally(failure -> Answer.of(problemOf(exchange, failure)))
+        .exceptionally(failure -> HttpAnswer.of(problemOf(exchange, failure)))
         .whenComplete((_, _) -> room.release())
         .thenAcceptAsync(exchange::respond, loop);
   }
 
-  private static Answer answerOf(@Nullable Object result) {
+  private static HttpAnswer answerOf(@Nullable Object result) {
     return switch (result) {
-      case null -> Answer.of(Orders.DONE);
-      case Response response -> Answer.of(response);
-      case Exports.Part part -> new Answer(200, "application/octet-stream", part.encode());
-      default -> Answer.of(Inspector.ok(result));
+      case null -> HttpAnswer.of(Orders.DONE);
+      case Response response -> HttpAnswer.of(response);
+      case Exports.Part part -> new HttpAnswer(200, "application/octet-stream", part.encode());
+      default -> HttpAnswer.of(Inspector.ok(result));
     };
   }
 

@@ -7,7 +7,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
-import dev.holdfast.runtime.shard.Stage;
+import dev.holdfast.runtime.node.shard.Stage;
 import dev.holdfast.server.loop.Loop;
 import java.util.ArrayList;
 import java.util.List;

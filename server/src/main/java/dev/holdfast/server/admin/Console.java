@@ -1,6 +1,6 @@
 package dev.holdfast.server.admin;
 
-import dev.holdfast.server.http.Answer;
+import dev.holdfast.server.http.HttpAnswer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,17 +21,17 @@ final class Console {
   private Console() {}
 
   /** By path. */
-  static Map<String, Answer> files() {
+  static Map<String, HttpAnswer> files() {
     return Map.of(
         "/", file("index.html", "text/html"),
         "/console.css", file("console.css", "text/css"),
         "/console.js", file("console.js", "text/javascript"));
   }
 
-  private static Answer file(String name, String type) {
+  private static HttpAnswer file(String name, String type) {
     try (InputStream in =
         Objects.requireNonNull(Console.class.getResourceAsStream("/console/" + name))) {
-      return new Answer(200, type + "; charset=utf-8", in.readAllBytes(), POLICY);
+      return new HttpAnswer(200, type + "; charset=utf-8", in.readAllBytes(), POLICY);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

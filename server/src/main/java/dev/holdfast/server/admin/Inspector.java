@@ -3,14 +3,14 @@ package dev.holdfast.server.admin;
 import dev.holdfast.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.host.release.Build;
 import dev.holdfast.host.release.Rollout;
+import dev.holdfast.json.Json;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
-import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.inspect.StateQuery;
+import dev.holdfast.runtime.node.inspect.StateQuery;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Response;
 import java.time.Duration;
@@ -39,7 +39,7 @@ public final class Inspector {
   private static final Response NO_OWNER =
       Problems.of(503, "unavailable", "The object's shard has no known owner yet.");
 
-  private final Blueprint blueprint;
+  private final AppDefinition appDefinition;
   private final Census census;
   private final Lookout lookout;
   private final ZooKeeperCoordinator coordinator;
@@ -49,13 +49,13 @@ public final class Inspector {
   public record Placement(String owner, List<String> replicas, long epoch, int shard) {}
 
   public Inspector(
-      Blueprint blueprint,
+      AppDefinition appDefinition,
       ShardMap map,
       Census census,
       Lookout lookout,
       ZooKeeperCoordinator coordinator) {
     this.lookout = lookout;
-    this.blueprint = blueprint;
+    this.appDefinition = appDefinition;
     this.census = census;
     this.coordinator = coordinator;
     this.map = map;
@@ -250,8 +250,8 @@ public final class Inspector {
   private CompletableFuture<Response> withObject(
       String type, String id, Function<ObjectAddress, CompletableFuture<Response>> action) {
     // A retired type may still have parked events, which only an operator can drop.
-    if (!blueprint.hasType(type)
-        && !(ObjectAddress.isName(type) && blueprint.retired().contains(type))) {
+    if (!appDefinition.hasType(type)
+        && !(ObjectAddress.isName(type) && appDefinition.retired().contains(type))) {
       return CompletableFuture.completedFuture(
           Problems.of(404, "not_found", "The application has no such type of object."));
     }

@@ -2,10 +2,10 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.runtime.inspect.StateQuery;
-import dev.holdfast.runtime.shard.Shards;
+import dev.holdfast.runtime.node.inspect.StateQuery;
+import dev.holdfast.runtime.node.shard.Shards;
+import dev.holdfast.runtime.object.turn.ObjectHost;
 import dev.holdfast.runtime.state.ShardStore;
-import dev.holdfast.runtime.turn.ObjectHost;
 import dev.holdfast.server.backup.Polling;
 import dev.holdfast.server.loop.Loop;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.admin;
 
-import dev.holdfast.runtime.Node;
+import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimeStats;

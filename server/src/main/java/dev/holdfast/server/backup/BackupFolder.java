@@ -3,8 +3,8 @@ package dev.holdfast.server.backup;
 import static java.util.stream.Collectors.toSet;
 
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.json.Json;
 import dev.holdfast.replication.Ownership;
-import dev.holdfast.runtime.app.Json;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

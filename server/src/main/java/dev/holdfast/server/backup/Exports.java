@@ -1,11 +1,11 @@
 package dev.holdfast.server.backup;
 
+import dev.holdfast.host.thread.Precedence;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.shard.Cut;
-import dev.holdfast.runtime.shard.Shards;
+import dev.holdfast.runtime.node.shard.Cut;
+import dev.holdfast.runtime.node.shard.Shards;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.store.PinnedStore;
 import dev.holdfast.server.store.PinnedStore.Chunk;
 import java.time.Duration;

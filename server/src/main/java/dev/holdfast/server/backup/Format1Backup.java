@@ -2,8 +2,8 @@ package dev.holdfast.server.backup;
 
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.legacy.Format1Rows;
 import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.upgrade.Format1Rows;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.holdfast.server.call;
 
 import dev.holdfast.api.Headers;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.app.Charsets;
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -40,7 +40,7 @@ final class Call {
   private Headers secrets = Headers.NONE;
   private @Nullable Runnable abort;
   private long timedFromNanos = System.nanoTime();
-  private @Nullable Connection connection;
+  private @Nullable CallConnection connection;
   private @Nullable InetAddress address;
   private @Nullable InetAddress avoided;
   private int status;
@@ -99,13 +99,13 @@ final class Call {
     this.abort = abort;
   }
 
-  void goesBy(Connection carrier) {
+  void goesBy(CallConnection carrier) {
     connection = carrier;
     address = Dialer.addressOf(carrier);
   }
 
   /** Only once it has been sent. */
-  Connection connection() {
+  CallConnection connection() {
     return Objects.requireNonNull(connection);
   }
 

@@ -47,7 +47,7 @@ final class Dialer {
   /** A channel that has closed may no longer know its own. */
   private static final AttributeKey<InetAddress> ADDRESS = AttributeKey.valueOf("dialed address");
 
-  private final Endpoint endpoint;
+  private final CallEndpoint endpoint;
   private final long timeoutNanos;
   private final EventLoop thread;
   private final Stalls stalls;
@@ -84,7 +84,7 @@ final class Dialer {
   }
 
   Dialer(
-      Endpoint endpoint,
+      CallEndpoint endpoint,
       Duration timeout,
       EventLoop thread,
       Stalls stalls,
@@ -98,17 +98,17 @@ final class Dialer {
     this.tls = tls;
   }
 
-  static InetAddress addressOf(Connection connection) {
+  static InetAddress addressOf(CallConnection connection) {
     return connection.channel().attr(ADDRESS).get();
   }
 
   /** Until it has seen one, whether to expect that a connection carries many calls at once. */
   boolean mayMultiplex() {
-    return endpoint.scheme() != Endpoint.Scheme.HTTP;
+    return endpoint.scheme() != CallEndpoint.Scheme.HTTP;
   }
 
   /** The connection will tell {@code onRoom} whenever one of its calls has made room. */
-  Future<Connection> dial(Consumer<Connection> onRoom) {
+  Future<CallConnection> dial(Consumer<CallConnection> onRoom) {
     long withinNanos = Math.max(timeoutNanos, Math.min(2 * lastDialNanos, SLOW_DIAL_NANOS_MAX));
     long beganAtNanos = System.nanoTime();
     return dial(found -> found.orFirst(preferred), withinNanos, onRoom)
@@ -116,7 +116,7 @@ final class Dialer {
   }
 
   /** Dials another of the name's addresses, which changes nothing for later dials. */
-  Future<Connection> dialBeside(InetAddress address, long withinNanos) {
+  Future<CallConnection> dialBeside(InetAddress address, long withinNanos) {
     int turn = dialsBeside++;
     return dial(found -> found.beside(address, turn), withinNanos, _ -> {});
   }
@@ -132,9 +132,9 @@ final class Dialer {
     preferred = address;
   }
 
-  private Future<Connection> dial(
-      Function<Lookup, InetAddress> choice, long withinNanos, Consumer<Connection> onRoom) {
-    Promise<Connection> opened = thread.newPromise();
+  private Future<CallConnection> dial(
+      Function<Lookup, InetAddress> choice, long withinNanos, Consumer<CallConnection> onRoom) {
+    Promise<CallConnection> opened = thread.newPromise();
     Runnable giveUp =
         () -> opened.tryFailure(new IOException("timed out connecting to " + endpoint.authority()));
     var timer = thread.schedule(giveUp, withinNanos, NANOSECONDS);
@@ -163,7 +163,7 @@ final class Dialer {
 
   private void lookUp(Promise<Lookup> result) {
     try {
-      SslContext context = endpoint.scheme() == Endpoint.Scheme.HTTPS ? tls.context() : null;
+      SslContext context = endpoint.scheme() == CallEndpoint.Scheme.HTTPS ? tls.context() : null;
       List<InetAddress> addresses =
           Stream.of(resolver.resolve(endpoint.host())).distinct().toList();
       result.setSuccess(new Lookup(addresses, context));
@@ -173,7 +173,10 @@ final class Dialer {
   }
 
   private void connect(
-      Lookup found, InetAddress address, Consumer<Connection> onRoom, Promise<Connection> opened) {
+      Lookup found,
+      InetAddress address,
+      Consumer<CallConnection> onRoom,
+      Promise<CallConnection> opened) {
     ChannelFuture connecting =
         new Bootstrap()
             .group(thread)
@@ -210,8 +213,8 @@ final class Dialer {
   private void greet(
       Channel channel,
       @Nullable SslContext context,
-      Consumer<Connection> onRoom,
-      Promise<Connection> opened) {
+      Consumer<CallConnection> onRoom,
+      Promise<CallConnection> opened) {
     channel
         .closeFuture()
         .addListener(_ -> {
@@ -220,7 +223,7 @@ final class Dialer {
           }
         });
     if (context == null) {
-      speak(endpoint.scheme() == Endpoint.Scheme.H2C, channel, onRoom, opened);
+      speak(endpoint.scheme() == CallEndpoint.Scheme.H2C, channel, onRoom, opened);
       return;
     }
     SslHandler handshake = context.newHandler(channel.alloc(), endpoint.host(), endpoint.port());
@@ -236,7 +239,10 @@ final class Dialer {
   }
 
   private void speak(
-      boolean http2, Channel channel, Consumer<Connection> onRoom, Promise<Connection> opened) {
+      boolean http2,
+      Channel channel,
+      Consumer<CallConnection> onRoom,
+      Promise<CallConnection> opened) {
     // A call that is overdue on a shared connection may have to wait for the others to end.
     CallSockets.limitDelivery(channel, http2 ? 2 * timeoutNanos : timeoutNanos);
     if (http2) {
@@ -247,10 +253,10 @@ final class Dialer {
   }
 
   private final class Negotiation extends ApplicationProtocolNegotiationHandler {
-    private final Consumer<Connection> onRoom;
-    private final Promise<Connection> opened;
+    private final Consumer<CallConnection> onRoom;
+    private final Promise<CallConnection> opened;
 
-    Negotiation(Consumer<Connection> onRoom, Promise<Connection> opened) {
+    Negotiation(Consumer<CallConnection> onRoom, Promise<CallConnection> opened) {
       super(ApplicationProtocolNames.HTTP_1_1);
       this.onRoom = onRoom;
       this.opened = opened;

@@ -28,13 +28,14 @@ import org.jspecify.annotations.Nullable;
  * HTTP/1.1 with keep-alive, one call at a time. Only order ties a response to its call, so at any
  * doubt the connection closes: one buyer's approval must never be taken for another's.
  */
-final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> implements Connection {
+final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
+    implements CallConnection {
   /** One that ends later was found idle, or its call slow, which says nothing of a limit. */
   private static final long REJECTION_NANOS_MAX = Duration.ofSeconds(1).toNanos();
 
   private final Channel channel;
-  private final Endpoint endpoint;
-  private final Consumer<Connection> onRoom;
+  private final CallEndpoint endpoint;
+  private final Consumer<CallConnection> onRoom;
   private final long openedAtNanos;
   private @Nullable Call call;
   private boolean reusable = true;
@@ -43,7 +44,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
   private boolean closeNotified;
   private boolean cutOff;
 
-  Http1Connection(Channel channel, Endpoint endpoint, Consumer<Connection> onRoom) {
+  Http1Connection(Channel channel, CallEndpoint endpoint, Consumer<CallConnection> onRoom) {
     this.channel = channel;
     this.endpoint = endpoint;
     this.onRoom = onRoom;
@@ -88,7 +89,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> impl
             + "\r\nAccept-Encoding: identity"
             + (attempt.head() == null ? "\r\nContent-Type: application/json" : "")
             + "\r\nIdempotency-Key: "
-            + Endpoint.headerValue(attempt.idempotencyKey())
+            + CallEndpoint.headerValue(attempt.idempotencyKey())
             + traceHeaders(attempt.trace())
             + linesOf(next.moreHeaders())
             + (CallHeaders.needsLength(attempt)

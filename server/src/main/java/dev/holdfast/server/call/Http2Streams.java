@@ -41,13 +41,13 @@ final class Http2Streams {
       new WriteBufferWaterMark(4 << 20, 8 << 20);
 
   private final Channel channel;
-  private final Endpoint endpoint;
+  private final CallEndpoint endpoint;
   private final DefaultHttp2Connection streams = new DefaultHttp2Connection(false);
   private final Http2ConnectionHandler codec;
   private final ChannelHandlerContext codecContext;
 
   /** Adds the codec to the channel. {@code frames} hears all that the server sends. */
-  Http2Streams(Channel channel, Endpoint endpoint, Http2EventAdapter frames) {
+  Http2Streams(Channel channel, CallEndpoint endpoint, Http2EventAdapter frames) {
     this.channel = channel;
     this.endpoint = endpoint;
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
@@ -133,7 +133,7 @@ final class Http2Streams {
 
   private Http2Headers headers(Call call) {
     Attempt attempt = call.attempt();
-    boolean secure = endpoint.scheme() == Endpoint.Scheme.HTTPS;
+    boolean secure = endpoint.scheme() == CallEndpoint.Scheme.HTTPS;
     Http2Headers headers =
         new DefaultHttp2Headers(false)
             .method(HttpMethod.valueOf(attempt.method()).asciiName())
@@ -141,7 +141,7 @@ final class Http2Streams {
             .authority(endpoint.authority())
             .path(endpoint.target(attempt.path()))
             .add(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY)
-            .add(IDEMPOTENCY_KEY, Endpoint.headerValue(attempt.idempotencyKey()));
+            .add(IDEMPOTENCY_KEY, CallEndpoint.headerValue(attempt.idempotencyKey()));
     if (attempt.head() == null) {
       headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
     }

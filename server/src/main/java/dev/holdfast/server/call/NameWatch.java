@@ -24,12 +24,12 @@ final class NameWatch {
 
   private final EventLoop thread;
   private final Dialer dialer;
-  private final Set<Connection> open;
+  private final Set<CallConnection> open;
   private Map<InetAddress, Long> absentSinceNanos = Map.of();
   private boolean isWatching;
 
   /** {@code open} is the pool's own set. */
-  NameWatch(EventLoop thread, Dialer dialer, Set<Connection> open) {
+  NameWatch(EventLoop thread, Dialer dialer, Set<CallConnection> open) {
     this.thread = thread;
     this.dialer = dialer;
     this.open = open;
@@ -46,7 +46,7 @@ final class NameWatch {
   private void onAnswer(List<InetAddress> addresses) {
     long nowNanos = System.nanoTime();
     var absent = new HashMap<InetAddress, Long>();
-    for (Connection connection : List.copyOf(open)) {
+    for (CallConnection connection : List.copyOf(open)) {
       InetAddress address = Dialer.addressOf(connection);
       if (!addresses.isEmpty() && !addresses.contains(address)) {
         long sinceNanos = absentSinceNanos.getOrDefault(address, nowNanos);

@@ -77,9 +77,9 @@ final class Pool {
   private final SequencedSet<Call> sent = new LinkedHashSet<>();
 
   /** With when each last made room. The latest is used first, so that a surplus falls idle. */
-  private final SequencedMap<Connection, Long> withRoom = new LinkedHashMap<>();
+  private final SequencedMap<CallConnection, Long> withRoom = new LinkedHashMap<>();
 
-  private final Set<Connection> open = new LinkedHashSet<>();
+  private final Set<CallConnection> open = new LinkedHashSet<>();
   private List<Call> ended = new ArrayList<>();
   private volatile int callsSent;
   private volatile long places;
@@ -163,7 +163,7 @@ final class Pool {
   /** Returns how long ago its service may have written an answer that has yet to come. */
   long transitNanos() {
     return dialer.mayMultiplex()
-        ? open.stream().mapToLong(Connection::transitNanos).max().orElse(Transit.NANOS_MIN)
+        ? open.stream().mapToLong(CallConnection::transitNanos).max().orElse(Transit.NANOS_MIN)
         : Transit.NANOS_MIN;
   }
 
@@ -200,9 +200,10 @@ final class Pool {
   /** Sends a trial on a connection of its own. If there is none, it goes the usual way. */
   private void tryBeside(InetAddress failing, Call call) {
     long tenth = call.attempt().destination().timeout().toNanos() / 10;
-    Future<Connection> opening = dialer.dialBeside(failing, Math.max(TRIAL_DIAL_NANOS_MIN, tenth));
+    Future<CallConnection> opening =
+        dialer.dialBeside(failing, Math.max(TRIAL_DIAL_NANOS_MIN, tenth));
     opening.addListener(_ -> {
-      Connection connection = opening.getNow();
+      CallConnection connection = opening.getNow();
       if (connection == null) {
         queueAgain(call);
       } else {
@@ -212,7 +213,7 @@ final class Pool {
     });
   }
 
-  private void sendAlone(Call call, Connection connection) {
+  private void sendAlone(Call call, CallConnection connection) {
     send(call, connection);
     connection.retire();
     settleSoon();
@@ -224,7 +225,7 @@ final class Pool {
     settleSoon();
   }
 
-  private void onRoom(Connection connection) {
+  private void onRoom(CallConnection connection) {
     if (connection.hasRoom()) {
       withRoom.putLast(connection, System.nanoTime());
       settleSoon();
@@ -258,7 +259,7 @@ final class Pool {
   /** To close a connection that the service may be about to reject would make no room there. */
   private void giveBack() {
     if (capacity.owesConnections()) {
-      for (Connection idle : List.copyOf(withRoom.keySet())) {
+      for (CallConnection idle : List.copyOf(withRoom.keySet())) {
         if (!idle.wasRejected() && capacity.tryGiveBack()) {
           withRoom.remove(idle);
           idle.retire();
@@ -272,12 +273,12 @@ final class Pool {
     open.stream()
         .filter(connection -> Dialer.addressOf(connection).equals(from))
         .toList()
-        .forEach(Connection::retire);
+        .forEach(CallConnection::retire);
   }
 
   private void send() {
     while (!unsent.isEmpty() && !withRoom.isEmpty()) {
-      Connection connection = withRoom.lastEntry().getKey();
+      CallConnection connection = withRoom.lastEntry().getKey();
       while (!unsent.isEmpty() && connection.hasRoom()) {
         send(unsent.remove(), connection);
       }
@@ -288,7 +289,7 @@ final class Pool {
   }
 
   /** A6: each call is written by itself, so a pause finds at most one decided and not yet sent. */
-  private void send(Call call, Connection connection) {
+  private void send(Call call, CallConnection connection) {
     if (!call.mayLeave()) {
       return;
     }
@@ -311,7 +312,7 @@ final class Pool {
         && dialLimit.tryDial()) {
       dialing++;
       sockets.take();
-      Future<Connection> opening = dialer.dial(this::onRoom);
+      Future<CallConnection> opening = dialer.dial(this::onRoom);
       long dialedAtNanos = System.nanoTime();
       opening.addListener(_ -> onDialed(opening, dialedAtNanos));
     }
@@ -340,8 +341,8 @@ final class Pool {
     }
   }
 
-  private void onDialed(Future<Connection> opening, long dialedAtNanos) {
-    Connection connection = opening.getNow();
+  private void onDialed(Future<CallConnection> opening, long dialedAtNanos) {
+    CallConnection connection = opening.getNow();
     if (!opening.isSuccess()) {
       onDialFailed(opening.cause());
     } else if (thread.isShuttingDown()) {
@@ -355,7 +356,7 @@ final class Pool {
     }
   }
 
-  private void admit(Connection connection, long dialedAtNanos) {
+  private void admit(CallConnection connection, long dialedAtNanos) {
     dialing--;
     if (!connection.channel().isActive()) {
       sockets.giveBack();
@@ -399,7 +400,7 @@ final class Pool {
     }
   }
 
-  private void onClosed(Connection connection) {
+  private void onClosed(CallConnection connection) {
     open.remove(connection);
     capacity.onClosed();
     looks.addSockets(-1);

@@ -32,7 +32,7 @@ final class SoloCalls {
 
   private final Dialer dialer;
   private final SocketBudget sockets;
-  private final BiConsumer<Call, Connection> send;
+  private final BiConsumer<Call, CallConnection> send;
   private final Consumer<Call> share;
 
   /** By idempotency key, how many connections have broken under each call. */
@@ -49,7 +49,7 @@ final class SoloCalls {
   SoloCalls(
       Dialer dialer,
       SocketBudget sockets,
-      BiConsumer<Call, Connection> send,
+      BiConsumer<Call, CallConnection> send,
       Consumer<Call> share) {
     this.dialer = dialer;
     this.sockets = sockets;
@@ -112,9 +112,9 @@ final class SoloCalls {
   private void dial(Call call, boolean isLong) {
     connections++;
     sockets.take();
-    Future<Connection> opening = dialer.dial(_ -> {});
+    Future<CallConnection> opening = dialer.dial(_ -> {});
     opening.addListener(_ -> {
-      Connection connection = opening.getNow();
+      CallConnection connection = opening.getNow();
       if (connection != null) {
         connection.channel().closeFuture().addListener(_ -> giveBack());
         send.accept(call, connection);

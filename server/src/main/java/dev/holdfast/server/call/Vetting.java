@@ -52,7 +52,7 @@ final class Vetting {
    * @param isAlone whether no other is being opened
    */
   void vet(
-      Connection connection,
+      CallConnection connection,
       long dialNanos,
       boolean wasDenied,
       boolean isAlone,
@@ -76,7 +76,7 @@ final class Vetting {
     }
   }
 
-  private void scout(Connection connection, long dialNanos, Runnable end) {
+  private void scout(CallConnection connection, long dialNanos, Runnable end) {
     long openedAtNanos = nanos();
     hasScout = true;
     Runnable recall =
@@ -95,7 +95,7 @@ final class Vetting {
     });
   }
 
-  private void onClosedLater(Connection connection, long ageNanos) {
+  private void onClosedLater(CallConnection connection, long ageNanos) {
     if (connection.wasRejected()) {
       mayBeFull = true;
       if (ageNanos > waitNanos(recentDenialNanos())) {

@@ -12,10 +12,10 @@ import dev.holdfast.replication.recovery.Reapply;
 import dev.holdfast.replication.recovery.RunNote;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.server.store.Catalog;
 import dev.holdfast.server.store.DamagedStoreException;
 import dev.holdfast.server.store.Databases;
 import dev.holdfast.server.store.RocksStore;
+import dev.holdfast.server.store.StoreCatalog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -101,7 +101,11 @@ public final class DataFolder implements AutoCloseable {
   }
 
   private DataFolder(
-      Path folder, FolderLock lock, Catalog catalog, Executor loop, Consumer<Throwable> stopNode)
+      Path folder,
+      FolderLock lock,
+      StoreCatalog catalog,
+      Executor loop,
+      Consumer<Throwable> stopNode)
       throws IOException {
     this.folder = folder;
     this.lock = lock;
@@ -261,7 +265,7 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private static Catalog openStore(Path folder, String clusterId, NodeId node, long freeBytes)
+  private static StoreCatalog openStore(Path folder, String clusterId, NodeId node, long freeBytes)
       throws IOException {
     Optional<DiskIdentity> identity = readIdentity(folder);
     if (identity.isPresent()) {
@@ -276,13 +280,13 @@ public final class DataFolder implements AutoCloseable {
       setAside(folder, "its identity file is missing or unreadable");
     } else {
       try {
-        return Catalog.open(folder.resolve(STORE), identity.get().disk());
+        return StoreCatalog.open(folder.resolve(STORE), identity.get().disk());
       } catch (DamagedStoreException e) {
         setAside(folder, "its store is damaged (" + e.getMessage() + ")");
       }
     }
     var fresh = new DiskIdentity(clusterId, node, RANDOM.nextLong(1, Long.MAX_VALUE));
-    var catalog = Catalog.create(folder.resolve(STORE), fresh.disk());
+    var catalog = StoreCatalog.create(folder.resolve(STORE), fresh.disk());
     Folders.publish(folder, IDENTITY, ByteBuffer.wrap(fresh.encode()));
     return catalog;
   }

@@ -1,9 +1,9 @@
 package dev.holdfast.server.disk;
 
+import dev.holdfast.host.thread.Precedence;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.WriteAheadLog;
-import dev.holdfast.server.process.Precedence;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;

@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.server.http.Answer;
 import dev.holdfast.server.http.Exchange;
+import dev.holdfast.server.http.HttpAnswer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -42,8 +42,8 @@ public record Handshake(
       Problems.badRequest("This path takes a WebSocket, version 13.");
 
   /** RFC 6455, section 4.4: a client that asked for another version is told which one to use. */
-  public static final Answer REQUIRED =
-      new Answer(
+  public static final HttpAnswer REQUIRED =
+      new HttpAnswer(
           NO_UPGRADE.status(),
           NO_UPGRADE.contentType(),
           NO_UPGRADE.body(),
@@ -89,7 +89,8 @@ public record Handshake(
   /** It does not wait for room to write, or a client that never reads would keep its socket. */
   public void refuse(Channel channel, Response problem) {
     var answer =
-        new Answer(problem.status(), problem.contentType(), problem.body(), "", problem.headers());
+        new HttpAnswer(
+            problem.status(), problem.contentType(), problem.body(), "", problem.headers());
     channel.writeAndFlush(answer.signedBy(signer).encodeAsLast(channel.alloc()));
     channel.close();
   }

@@ -1,11 +1,11 @@
 package dev.holdfast.server.feed;
 
-import dev.holdfast.runtime.feed.Joiner;
-import dev.holdfast.runtime.feed.Pass;
-import dev.holdfast.runtime.feed.Watch;
+import dev.holdfast.host.thread.Precedence;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.feed.Pass;
+import dev.holdfast.runtime.serving.feed.Watch;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.process.Precedence;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.feed;
 
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.http.Verdicts;
 import java.time.Duration;
@@ -71,7 +71,7 @@ final class Reauthentication {
   }
 
   /** Checks one batch of the watches that are due. Returns false if there was none. */
-  boolean checkSome(Doorkeeper doorkeeper, long nowNanos) {
+  boolean checkSome(CallerCheck callerCheck, long nowNanos) {
     if (leases.isEmpty() || leases.first().dueNanos > nowNanos) {
       return false;
     }
@@ -83,7 +83,7 @@ final class Reauthentication {
         leases.stream()
             .takeWhile(it -> canBeChecked(it, nowNanos))
             .map(it -> Objects.requireNonNull(it.request));
-    List<Routed> verdicts = Verdicts.onFirstOf(due, request -> request.showTo(doorkeeper));
+    List<Routed> verdicts = Verdicts.onFirstOf(due, request -> request.showTo(callerCheck));
     for (Routed verdict : verdicts) {
       if (Objects.requireNonNull(leases.first().request).isUpheldBy(verdict)) {
         add(leases.removeFirst(), nowNanos);

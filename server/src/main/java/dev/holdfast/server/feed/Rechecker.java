@@ -1,9 +1,9 @@
 package dev.holdfast.server.feed;
 
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.host.thread.Precedence;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.server.feed.Reauthentication.Lease;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.process.Precedence;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.time.Duration;
@@ -20,11 +20,11 @@ final class Rechecker implements AutoCloseable {
   private static final long TICK_NANOS = 100_000_000;
 
   private final Loop loop = new Loop("recheck");
-  private final Doorkeeper doorkeeper;
+  private final CallerCheck callerCheck;
   private final Reauthentication watches;
 
-  Rechecker(Doorkeeper doorkeeper, Duration period, int watchersMax) {
-    this.doorkeeper = doorkeeper;
+  Rechecker(CallerCheck callerCheck, Duration period, int watchersMax) {
+    this.callerCheck = callerCheck;
     watches = new Reauthentication(period, watchersMax * REQUEST_BYTES);
     loop.execute(Precedence::workInBulk);
     loop.execute(this::check);
@@ -44,7 +44,7 @@ final class Rechecker implements AutoCloseable {
   }
 
   private void check() {
-    boolean mayHaveMore = watches.checkSome(doorkeeper, System.nanoTime());
+    boolean mayHaveMore = watches.checkSome(callerCheck, System.nanoTime());
     loop.after(mayHaveMore ? 0 : TICK_NANOS, this::check);
   }
 }

@@ -1,6 +1,6 @@
 package dev.holdfast.server.feed;
 
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.server.http.Exchange;
 import io.netty.handler.codec.http.HttpMethod;
@@ -31,8 +31,8 @@ public record WatchRequest(Routed.Upgrade feed, String target, String headers) {
         && Objects.equals(callerOf(again), callerOf(feed));
   }
 
-  Routed showTo(Doorkeeper doorkeeper) {
-    return doorkeeper.admit(feed, HttpMethod.GET.name(), target, this::header);
+  Routed showTo(CallerCheck callerCheck) {
+    return callerCheck.admit(feed, HttpMethod.GET.name(), target, this::header);
   }
 
   int weightBytes() {

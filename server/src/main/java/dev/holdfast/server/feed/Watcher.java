@@ -2,7 +2,7 @@ package dev.holdfast.server.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.feed.Watch;
+import dev.holdfast.runtime.serving.feed.Watch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

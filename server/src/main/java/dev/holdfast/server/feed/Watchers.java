@@ -1,10 +1,10 @@
 package dev.holdfast.server.feed;
 
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.feed.Joiner;
-import dev.holdfast.runtime.reply.WaitingPlaces;
+import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.reply.WaitingPlaces;
 import dev.holdfast.server.http.Exchange;
 import dev.holdfast.server.http.Source;
 import dev.holdfast.server.loop.Loop;
@@ -75,18 +75,19 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
   public Watchers(
       FeedLimits limits,
       SocketBudget clients,
-      Optional<Doorkeeper> doorkeeper,
+      Optional<CallerCheck> callerCheck,
       BiConsumer<Routed.ToFeed, Joiner> relay) {
-    this(limits, clients, doorkeeper, RECHECK, relay);
+    this(limits, clients, callerCheck, RECHECK, relay);
   }
 
   Watchers(
       FeedLimits limits,
       SocketBudget clients,
-      Optional<Doorkeeper> doorkeeper,
+      Optional<CallerCheck> callerCheck,
       Duration recheck,
       BiConsumer<Routed.ToFeed, Joiner> relay) {
-    rechecker = doorkeeper.map(it -> new Rechecker(it, recheck, limits.watchersMax())).orElse(null);
+    rechecker =
+        callerCheck.map(it -> new Rechecker(it, recheck, limits.watchersMax())).orElse(null);
     watchersMax = limits.watchersMax();
     this.clients = clients;
     this.relay = relay;

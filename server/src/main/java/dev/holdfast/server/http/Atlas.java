@@ -1,10 +1,10 @@
 package dev.holdfast.server.http;
 
+import dev.holdfast.json.Json;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
-import dev.holdfast.runtime.app.Json;
 import dev.holdfast.runtime.app.Router;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public final class Atlas {
   private final ShardMap map;
   private final Router router;
   private final Function<NodeId, @Nullable InetSocketAddress> addresses;
-  private @Nullable Answer latest;
+  private @Nullable HttpAnswer latest;
   private long madeAtNanos;
 
   /**
@@ -52,9 +52,9 @@ public final class Atlas {
     this.addresses = addresses;
   }
 
-  synchronized Answer page() {
+  synchronized HttpAnswer page() {
     if (latest == null || System.nanoTime() - madeAtNanos > FRESH_NANOS) {
-      latest = Answer.success(200, "application/json", Json.write(draw()));
+      latest = HttpAnswer.success(200, "application/json", Json.write(draw()));
       madeAtNanos = System.nanoTime();
     }
     return latest;

@@ -1,11 +1,11 @@
 package dev.holdfast.server.http;
 
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.sandbox.HelperThread;
 import dev.holdfast.server.loop.Loop;
-import dev.holdfast.server.turn.HelperThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class Authentication {
       new Routed.Refused(Problems.overloaded(Refusal.AUTHENTICATOR_BUSY));
 
   private final Loop loop;
-  private final Doorkeeper doorkeeper;
+  private final CallerCheck callerCheck;
   private final SideDoor sideDoor;
   private final BiConsumer<Exchange, Routed> next;
 
@@ -69,7 +69,7 @@ final class Authentication {
     public Routed ask() {
       return hasWaited(ASIDE_NANOS_MAX)
           ? BUSY
-          : doorkeeper.admit(routed, exchange.method(), exchange.target(), exchange::joinedHeader);
+          : callerCheck.admit(routed, exchange.method(), exchange.target(), exchange::joinedHeader);
     }
 
     @Override
@@ -83,9 +83,9 @@ final class Authentication {
   }
 
   Authentication(
-      Loop loop, Doorkeeper doorkeeper, SideDoor sideDoor, BiConsumer<Exchange, Routed> next) {
+      Loop loop, CallerCheck callerCheck, SideDoor sideDoor, BiConsumer<Exchange, Routed> next) {
     this.loop = loop;
-    this.doorkeeper = sideDoor.regulars.observing(doorkeeper);
+    this.callerCheck = sideDoor.regulars.observing(callerCheck);
     this.sideDoor = sideDoor;
     this.next = next;
   }

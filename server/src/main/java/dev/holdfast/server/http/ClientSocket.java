@@ -2,7 +2,7 @@ package dev.holdfast.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.holdfast.server.http.Answer.Persistence;
+import dev.holdfast.server.http.HttpAnswer.Persistence;
 import dev.holdfast.server.loop.Loop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -71,7 +71,7 @@ final class ClientSocket {
   /**
    * Nothing leaves before {@link #flush}. After the {@code last} answer, the client is to close.
    */
-  ChannelFuture write(Exchange exchange, Answer answer, boolean last) {
+  ChannelFuture write(Exchange exchange, HttpAnswer answer, boolean last) {
     Persistence persistence = Persistence.IMPLIED;
     if (last) {
       persistence = Persistence.CLOSE;

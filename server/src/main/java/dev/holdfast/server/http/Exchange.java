@@ -36,7 +36,7 @@ public final class Exchange implements RequestHead {
   private HttpRequest head;
   private byte[] body;
   private boolean hasClientClosed;
-  private @Nullable Answer answer;
+  private @Nullable HttpAnswer answer;
   private @Nullable String signer;
   private @Nullable Runnable onClientClosed;
   private @Nullable Consumer<Channel> successor;
@@ -97,11 +97,11 @@ public final class Exchange implements RequestHead {
   }
 
   public void respond(Response response) {
-    respond(Answer.of(response));
+    respond(HttpAnswer.of(response));
   }
 
   /** The first answer stands, since a server that stops gives one in its service's place. */
-  public void respond(Answer given) {
+  public void respond(HttpAnswer given) {
     if (connection != null && answer == null) {
       answer = connection.onAnswered(given.signedBy(signer));
     }
@@ -170,7 +170,7 @@ public final class Exchange implements RequestHead {
     return head.method().equals(HttpMethod.HEAD);
   }
 
-  @Nullable Answer answer() {
+  @Nullable HttpAnswer answer() {
     return answer;
   }
 

@@ -1,6 +1,6 @@
 package dev.holdfast.server.http;
 
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
@@ -30,8 +30,8 @@ public final class Gateway implements Service {
   private static final AsciiString STATUS = AsciiString.cached("holdfast-status");
   private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
   private static final AsciiString TRACESTATE = AsciiString.cached("tracestate");
-  private static final Answer SERVER_OPTIONS =
-      Answer.options(List.of("DELETE", "GET", "PATCH", "POST", "PUT"));
+  private static final HttpAnswer SERVER_OPTIONS =
+      HttpAnswer.options(List.of("DELETE", "GET", "PATCH", "POST", "PUT"));
 
   /**
    * A client that closes sooner has not given up. It sends without waiting, or has closed only its
@@ -65,7 +65,7 @@ public final class Gateway implements Service {
   public Gateway(
       Loop httpLoop,
       Loop nodeLoop,
-      Blueprint application,
+      AppDefinition application,
       Doorstep doorstep,
       SideDoor sideDoor,
       Atlas atlas,
@@ -79,7 +79,7 @@ public final class Gateway implements Service {
     router = application.router();
     authentication =
         application
-            .doorkeeper()
+            .callerCheck()
             .map(keeper -> new Authentication(httpLoop, keeper, sideDoor, this::dispatch))
             .orElse(null);
     this.doorstep = doorstep;
@@ -126,11 +126,11 @@ public final class Gateway implements Service {
       case Routed.ToObject(ObjectRequest request) -> submit(exchange, traced(exchange, request));
       case Routed.Upgrade upgrade -> watchers.accept(exchange, upgrade);
       case Routed.Asset(String type, byte[] content) ->
-          exchange.respond(Answer.success(200, type, content));
+          exchange.respond(HttpAnswer.success(200, type, content));
       case Routed.ToAtlas _ -> exchange.respond(atlas.page());
       case Routed.WrongMethod(var allowed) ->
           exchange.respond(
-              isOptions(exchange) ? Answer.options(allowed) : Answer.wrongMethod(allowed));
+              isOptions(exchange) ? HttpAnswer.options(allowed) : HttpAnswer.wrongMethod(allowed));
       case Routed.Refused(Response problem) -> exchange.respond(problem);
     }
   }
@@ -210,7 +210,7 @@ public final class Gateway implements Service {
         patience.cancel(false);
       }
       budget.giveBack(request, response);
-      Answer answer = Answer.fromOwner(response);
+      HttpAnswer answer = HttpAnswer.fromOwner(response);
       boolean isAScriptsChange =
           answer.isRedirect()
               && !exchange.method().equals("GET")

@@ -139,8 +139,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns what will be sent: {@code answer}, unless there is no memory to keep it in. */
-  Answer onAnswered(Answer answer) {
-    Answer kept = budget().allows(answer.sizeBytes()) ? answer : Answer.of(Problems.UNAVAILABLE);
+  HttpAnswer onAnswered(HttpAnswer answer) {
+    HttpAnswer kept =
+        budget().allows(answer.sizeBytes()) ? answer : HttpAnswer.of(Problems.UNAVAILABLE);
     hold(kept.sizeBytes());
     flushLater();
     return kept;
@@ -161,7 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     serveWaiting();
     while (!finished && line.isServing() && socket.isWritable()) {
       Exchange next = line.first();
-      Answer answer = next.answer();
+      HttpAnswer answer = next.answer();
       if (answer == null) {
         Consumer<Channel> successor = next.successor();
         if (successor != null) {
@@ -399,7 +400,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void write(Exchange exchange, Answer answer) {
+  private void write(Exchange exchange, HttpAnswer answer) {
     waitedNanos = 0;
     answers++;
     if (answer.status() == HttpResponseStatus.TOO_MANY_REQUESTS.code()) {

@@ -2,7 +2,7 @@ package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.request.KeyDates;
+import dev.holdfast.runtime.serving.request.KeyDates;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.OptionalLong;

@@ -2,7 +2,7 @@ package dev.holdfast.server.http;
 
 import dev.holdfast.api.Authenticator.Knock;
 import dev.holdfast.runtime.app.BadRequest;
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Target;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,9 +26,9 @@ final class Regulars {
   private final Set<String> parameters = new CopyOnWriteArraySet<>();
   private final AtomicIntegerArray hashes = new AtomicIntegerArray(PLACES);
 
-  /** Returns a doorkeeper that does the same, and shows this what it reads. */
-  Doorkeeper observing(Doorkeeper doorkeeper) {
-    return new Doorkeeper(knock -> doorkeeper.authenticator().callerOf(new Observed(knock)));
+  /** Returns a caller check that does the same, and shows this what it reads. */
+  CallerCheck observing(CallerCheck callerCheck) {
+    return new CallerCheck(knock -> callerCheck.authenticator().callerOf(new Observed(knock)));
   }
 
   void add(Exchange admitted) {

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.server.turn.HelperThread;
-import dev.holdfast.server.turn.HelperThread.Outcome;
+import dev.holdfast.sandbox.HelperThread;
+import dev.holdfast.sandbox.HelperThread.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

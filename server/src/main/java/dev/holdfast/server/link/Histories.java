@@ -23,7 +23,7 @@ final class Histories {
 
   private final Loop loop;
   private final Jars jars;
-  private final Set<Connection> waiting = new LinkedHashSet<>();
+  private final Set<PeerConnection> waiting = new LinkedHashSet<>();
   private boolean isSaving;
 
   Histories(Loop loop, Jars jars) {
@@ -48,7 +48,7 @@ final class Histories {
   }
 
   /** Resumes the connection after the present save, which may be of another peer's history. */
-  void save(Packet history, Connection from) {
+  void save(Packet history, PeerConnection from) {
     waiting.add(from);
     if (!isSaving) {
       isSaving = true;
@@ -66,17 +66,17 @@ final class Histories {
     }
   }
 
-  void forget(Connection connection) {
+  void forget(PeerConnection connection) {
     waiting.remove(connection);
   }
 
-  private void onTried(Packet history, Connection from) {
+  private void onTried(Packet history, PeerConnection from) {
     isSaving = false;
     if (!hasSaved(history)) {
       from.drop();
     }
-    List<Connection> resumed = List.copyOf(waiting);
+    List<PeerConnection> resumed = List.copyOf(waiting);
     waiting.clear();
-    resumed.forEach(Connection::resume);
+    resumed.forEach(PeerConnection::resume);
   }
 }

@@ -33,11 +33,11 @@ final class Link {
   private final boolean prefersOwnDial;
 
   /** Oldest first. */
-  private final List<Connection> open = new ArrayList<>();
+  private final List<PeerConnection> open = new ArrayList<>();
 
   private final List<byte[]> waiting = new ArrayList<>();
   private long waitingBytes;
-  private @Nullable Connection best;
+  private @Nullable PeerConnection best;
   private boolean dialling;
   private long redialNanos;
 
@@ -76,7 +76,7 @@ final class Link {
   }
 
   boolean isReceiving() {
-    return open.stream().anyMatch(Connection::isReceiving);
+    return open.stream().anyMatch(PeerConnection::isReceiving);
   }
 
   /** Returns false if the link is too full for the frame. */
@@ -102,7 +102,7 @@ final class Link {
     return true;
   }
 
-  void onOpened(Connection connection) {
+  void onOpened(PeerConnection connection) {
     if (connection.wasDialled()) {
       dialling = false;
     }
@@ -117,12 +117,12 @@ final class Link {
     }
   }
 
-  void onLeaving(Connection connection) {
+  void onLeaving(PeerConnection connection) {
     open.remove(connection);
     chooseBest();
   }
 
-  void onClosed(Connection connection) {
+  void onClosed(PeerConnection connection) {
     if (!connection.wasGreeted()) {
       onDialFailed();
       return;
@@ -151,14 +151,14 @@ final class Link {
   /** The latest run; then the one that the lower name dialled; then the newest. */
   private void chooseBest() {
     best = null;
-    for (Connection candidate : open) {
+    for (PeerConnection candidate : open) {
       if (best == null || rank(candidate) >= rank(best)) {
         best = candidate;
       }
     }
   }
 
-  private long rank(Connection connection) {
+  private long rank(PeerConnection connection) {
     return connection.peer().run() * 2 + (connection.wasDialled() == prefersOwnDial ? 1 : 0);
   }
 }

@@ -58,10 +58,10 @@ public final class Links implements Network {
   private final Security security;
   private final Map<NodeId, Link> live = new HashMap<>();
   private final Map<NodeId, Link> repair = new HashMap<>();
-  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Set<PeerConnection> connections = new LinkedHashSet<>();
 
   /** Accepted, and yet to say who they are. The oldest first. */
-  private final SequencedSet<Connection> strangers = new LinkedHashSet<>();
+  private final SequencedSet<PeerConnection> strangers = new LinkedHashSet<>();
 
   private final int strangersMax;
   private final Departures departures;
@@ -194,7 +194,7 @@ public final class Links implements Network {
     return remembers;
   }
 
-  void onGreeted(Connection connection) {
+  void onGreeted(PeerConnection connection) {
     strangers.remove(connection);
   }
 
@@ -268,7 +268,7 @@ public final class Links implements Network {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        var connection = new Connection(Links.this, histories, departures, channel, dialledFor);
+        var connection = new PeerConnection(Links.this, histories, departures, channel, dialledFor);
         connections.add(connection);
         if (dialledFor == null) {
           strangers.add(connection);
@@ -281,7 +281,7 @@ public final class Links implements Network {
     };
   }
 
-  private void forget(Connection connection) {
+  private void forget(PeerConnection connection) {
     connections.remove(connection);
     strangers.remove(connection);
     histories.forget(connection);
@@ -300,7 +300,7 @@ public final class Links implements Network {
 
   private void tick(LinkTimings timings) {
     warnedThisTick = false;
-    for (Connection connection : List.copyOf(connections)) {
+    for (PeerConnection connection : List.copyOf(connections)) {
       connection.tick(timings);
     }
   }

@@ -1,7 +1,7 @@
 package dev.holdfast.server.loop;
 
 import dev.holdfast.host.log.Halt;
-import dev.holdfast.server.process.Precedence;
+import dev.holdfast.host.thread.Precedence;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.loop;
 
-import dev.holdfast.server.process.Kernel;
+import dev.holdfast.host.thread.Kernel;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.metrics;
 
-import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.placement.Majorities;
@@ -25,9 +25,9 @@ import org.slf4j.helpers.NOPLogger;
  */
 public final class ShardMonitor {
   private final Logger log;
-  private final Map<Event.Kind, LongAdder> counts = new EnumMap<>(Event.Kind.class);
+  private final Map<ReplicaEvent.Kind, LongAdder> counts = new EnumMap<>(ReplicaEvent.Kind.class);
   private final LongAdder takeovers = new LongAdder();
-  private final Map<Event.Kind, Set<String>> unlogged = new LinkedHashMap<>();
+  private final Map<ReplicaEvent.Kind, Set<String>> unlogged = new LinkedHashMap<>();
   private volatile List<ShardStatus> replicas = List.of();
   private volatile Majorities majorities = new Majorities(Roster.of(List.of()));
 
@@ -42,7 +42,7 @@ public final class ShardMonitor {
 
   private ShardMonitor(Metrics metrics, Logger log) {
     this.log = log;
-    for (Event.Kind kind : Event.Kind.values()) {
+    for (ReplicaEvent.Kind kind : ReplicaEvent.Kind.values()) {
       var count = new LongAdder();
       counts.put(kind, count);
       metrics.counter(
@@ -72,12 +72,12 @@ public final class ShardMonitor {
   }
 
   /** Call it on the loop. */
-  public void onEvent(Event event) {
-    if (event.kind() == Event.Kind.OWNER_DOUBTED && event.epoch() == 0) {
+  public void onEvent(ReplicaEvent event) {
+    if (event.kind() == ReplicaEvent.Kind.OWNER_DOUBTED && event.epoch() == 0) {
       return; // A new shard has no owner to doubt.
     }
     Objects.requireNonNull(counts.get(event.kind())).increment();
-    if (event.kind() == Event.Kind.SERVING && event.epoch() > 1) {
+    if (event.kind() == ReplicaEvent.Kind.SERVING && event.epoch() > 1) {
       takeovers.increment();
     }
     unlogged
@@ -105,7 +105,7 @@ public final class ShardMonitor {
     return replicas.stream().filter(test).count();
   }
 
-  private static String tell(Event.Kind kind) {
+  private static String tell(ReplicaEvent.Kind kind) {
     return switch (kind) {
       case OWNER_DOUBTED -> "Asking whether the owner is gone";
       case CLAIMED -> "Claimed";

@@ -6,6 +6,7 @@ import dev.holdfast.coordinator.Applicant;
 import dev.holdfast.coordinator.Membership;
 import dev.holdfast.host.log.Halt;
 import dev.holdfast.host.security.Tls;
+import dev.holdfast.host.thread.Precedence;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Peer;
@@ -16,9 +17,11 @@ import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Progress;
 import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.replication.recovery.StartNote;
-import dev.holdfast.runtime.Node;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.sandbox.ApplicationLoader;
+import dev.holdfast.sandbox.HeapReserve;
 import dev.holdfast.server.call.AnswerFiles;
 import dev.holdfast.server.call.HttpCalls;
 import dev.holdfast.server.disk.DataFolder;
@@ -42,11 +45,8 @@ import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.HeapBudget;
-import dev.holdfast.server.process.HeapReserve;
-import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.socket.SocketServer;
-import dev.holdfast.server.turn.ApplicationLoader;
 import dev.holdfast.server.turn.FeedTimeLimit;
 import dev.holdfast.server.turn.Workers;
 import java.io.IOException;
@@ -94,7 +94,7 @@ final class Assembly {
   private static final Duration TURN_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeConfig config;
-  private final Blueprint blueprint;
+  private final AppDefinition appDefinition;
   private final Metrics metrics;
   private final Instruments instruments;
   private final SocketBudget sockets;
@@ -109,14 +109,14 @@ final class Assembly {
 
   Assembly(
       NodeConfig config,
-      Blueprint blueprint,
+      AppDefinition appDefinition,
       Metrics metrics,
       SocketBudget sockets,
       int peerStrangersMax) {
     this.peerStrangersMax = peerStrangersMax;
     this.sockets = sockets;
     this.config = config;
-    this.blueprint = blueprint;
+    this.appDefinition = appDefinition;
     this.metrics = metrics;
     instruments = new Instruments(metrics);
     workers =
@@ -185,7 +185,7 @@ final class Assembly {
                         found,
                         new Ports(network, wal, mark, folder.store(), folder.archive(), membership),
                         config.replication(),
-                        blueprint.withCheckedState(isStateChecked),
+                        appDefinition.withCheckedState(isStateChecked),
                         runtime,
                         config.limits())))
         .join();
@@ -208,7 +208,10 @@ final class Assembly {
     var doorstep = new Doorstep(cluster, new Origins(!tls.equals(Tls.OFF), config.web().origins()));
     var atlas =
         new Atlas(
-            cluster, node.replicator().map(), blueprint.router(), engine.membership()::httpAddress);
+            cluster,
+            node.replicator().map(),
+            appDefinition.router(),
+            engine.membership()::httpAddress);
     var heap = HeapBudget.ofThisProcess();
     SocketBudget clients = sockets.part(heap.connectionsMax());
     var limits = HttpLimits.forClients(clients, heap.bytes(HeapBudget.Share.HTTP));
@@ -218,7 +221,7 @@ final class Assembly {
             new Watchers(
                 FeedLimits.within(clients.max(), heap),
                 clients,
-                blueprint.doorkeeper(),
+                appDefinition.callerCheck(),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     var twoWay = keep(new SocketServer(loop, node::openSocket, watchers, heap));
     var sideDoor = new SideDoor();
@@ -228,7 +231,7 @@ final class Assembly {
               new Gateway(
                   thread,
                   loop,
-                  blueprint,
+                  appDefinition,
                   doorstep,
                   sideDoor,
                   atlas,
@@ -242,7 +245,7 @@ final class Assembly {
           return gateway;
         };
     // An HTTP thread waits for the authenticator, which the node's loop must never do.
-    Loop shared = blueprint.doorkeeper().isEmpty() ? loop : null;
+    Loop shared = appDefinition.callerCheck().isEmpty() ? loop : null;
     var http =
         keep(new HttpServer("http", config.http(), tls, HTTP_THREADS, shared, limits, gateways));
     instruments.watch(http);
@@ -315,11 +318,11 @@ final class Assembly {
         random,
         keep(
             new HttpCalls(sockets)
-                .preparedFor(blueprint.destinations())
+                .preparedFor(appDefinition.destinations())
                 .withFiles(new AnswerFiles(config.data().resolve("answers")))
-                .withUrls(blueprint::newestUrlOf)),
+                .withUrls(appDefinition::newestUrlOf)),
         metrics,
-        new FeedTimeLimit(blueprint::newest),
+        new FeedTimeLimit(appDefinition::newest),
         workers::areSpinning,
         ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes,
         () -> HeapReserve.INSTANCE.shortages() + ApplicationLoader.retirements(),

@@ -3,7 +3,7 @@ package dev.holdfast.server.node;
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.metrics.Metrics;
@@ -85,12 +85,12 @@ final class ScratchCluster {
   }
 
   /** Returns where the nodes serve clients. */
-  List<InetSocketAddress> start(Blueprint blueprint) {
+  List<InetSocketAddress> start(AppDefinition appDefinition) {
     var starts = new ArrayList<CompletableFuture<InetSocketAddress>>();
     for (int i = 1; i <= NODES; i++) {
       var name = new NodeId("scratch-" + i);
       var metrics = Metrics.withoutProcess();
-      var node = new Assembly(configOf(name), blueprint, metrics, sockets, PEER_STRANGERS_MAX);
+      var node = new Assembly(configOf(name), appDefinition, metrics, sockets, PEER_STRANGERS_MAX);
       nodes.add(node);
       starts.add(CompletableFuture.supplyAsync(() -> start(name, node, metrics), THREAD_EACH));
     }

@@ -3,10 +3,10 @@ package dev.holdfast.server.node;
 import dev.holdfast.api.Rehearsal;
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.host.log.Halt;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.host.thread.Precedence;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.server.process.HugePages;
 import dev.holdfast.server.process.NativeHeap;
-import dev.holdfast.server.process.Precedence;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.rehearsal.Crowd;
 import dev.holdfast.server.rehearsal.Password;
@@ -60,7 +60,7 @@ final class WarmUpRunner {
   }
 
   /** A failure only leaves the node cold. The caller must hold the data folder's lock. */
-  void rehearse(Blueprint application) throws InterruptedException {
+  void rehearse(AppDefinition application) throws InterruptedException {
     Thread stage = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(application));
     curtain.await();
     // A throw-away node that has failed may never finish starting, or stopping.
@@ -75,7 +75,7 @@ final class WarmUpRunner {
   }
 
   /** All the rehearsal's threads descend from this one, and inherit what it sets first. */
-  private void run(Blueprint application) {
+  private void run(AppDefinition application) {
     Halt.confine(this::fail);
     Thread.currentThread().setContextClassLoader(application.classLoader());
     // The real node is a replica already, and live writes wait for it.
@@ -99,7 +99,7 @@ final class WarmUpRunner {
     cutShort();
   }
 
-  private void playActs(Blueprint application, Rehearsal script) throws Exception {
+  private void playActs(AppDefinition application, Rehearsal script) throws Exception {
     long start = System.nanoTime();
     long length = config.rehearsal().toNanos();
     long early = length - Math.min(length / 5 * 3, LAST_ACT_MAX.toNanos());
@@ -110,7 +110,7 @@ final class WarmUpRunner {
     // The throw-away nodes take a third, and their clients' ends are in this process too.
     var sockets = new SocketBudget(SocketBudget.ofThisProcess().max() / 6);
     try (var understudy = new StubService(script, password, sockets)) {
-      Blueprint sealed = application.forRehearsal(understudy::replace, password);
+      AppDefinition sealed = application.forRehearsal(understudy::replace, password);
       for (long act = 1; act <= earlyActs + 1 && curtain.getCount() > 0; act++) {
         long end = start + (act <= earlyActs ? early / earlyActs * act : length);
         // On a slow machine, one act may use up the next one's time.
@@ -126,7 +126,7 @@ final class WarmUpRunner {
     log.info("Rehearsed {} requests", answered);
   }
 
-  private void playAct(Blueprint sealed, Rehearsal script, long endNanos, boolean withMishaps)
+  private void playAct(AppDefinition sealed, Rehearsal script, long endNanos, boolean withMishaps)
       throws Exception {
     var cluster = new ScratchCluster(config, folder, /* cramped= */ withMishaps);
     try {

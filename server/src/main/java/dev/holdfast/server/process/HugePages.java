@@ -1,5 +1,6 @@
 package dev.holdfast.server.process;
 
+import dev.holdfast.host.thread.Kernel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.holdfast.server.socket;
 
-import dev.holdfast.runtime.socket.EntrySocket;
+import dev.holdfast.runtime.serving.socket.EntrySocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;

@@ -2,8 +2,8 @@ package dev.holdfast.server.socket;
 
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.runtime.socket.SocketInlet;
+import dev.holdfast.runtime.serving.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.SocketInlet;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.Objects;
 import java.util.function.Function;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.Response;
-import dev.holdfast.runtime.socket.EntrySocket;
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.runtime.socket.SocketInlet;
+import dev.holdfast.runtime.serving.socket.EntrySocket;
+import dev.holdfast.runtime.serving.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.SocketInlet;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.feed.Handshake;
 import dev.holdfast.server.feed.Revocable;

@@ -1,8 +1,8 @@
 package dev.holdfast.server.socket;
 
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.runtime.socket.SocketInlet;
+import dev.holdfast.runtime.serving.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.SocketInlet;
 import dev.holdfast.server.feed.Handshake;
 import dev.holdfast.server.feed.WatchRequest;
 import dev.holdfast.server.feed.Watchers;

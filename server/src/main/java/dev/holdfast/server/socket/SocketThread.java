@@ -1,7 +1,7 @@
 package dev.holdfast.server.socket;
 
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.runtime.socket.SocketInlet;
+import dev.holdfast.runtime.serving.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.SocketInlet;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Linger;

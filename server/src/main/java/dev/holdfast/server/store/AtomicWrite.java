@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /** Collects rows that the database takes all at once, or not at all. */
-abstract sealed class AtomicWrite permits Batch, Table {
+abstract sealed class AtomicWrite permits NativeBatch, TableFile {
   /** A row of this size goes through direct buffers, and so needs no arrays of its own. */
   private static final int DIRECT_BYTES = 4 << 10;
 

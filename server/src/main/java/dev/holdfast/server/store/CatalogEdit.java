@@ -8,17 +8,17 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Changes to the {@link Catalog}, of which the last to each row counts. */
+/** Changes to the {@link StoreCatalog}, of which the last to each row counts. */
 final class CatalogEdit {
   private final SortedMap<byte[], byte @Nullable []> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   CatalogEdit putDisk(long disk) {
-    return put(key(Catalog.DISK), new Encoder().number(disk));
+    return put(key(StoreCatalog.DISK), new Encoder().number(disk));
   }
 
   CatalogEdit putCheckpoint(Checkpoint checkpoint, long logSalt) {
     var value = new Encoder().number(checkpoint.run()).number(checkpoint.offset()).number(logSalt);
-    return put(key(Catalog.CHECKPOINT), value);
+    return put(key(StoreCatalog.CHECKPOINT), value);
   }
 
   CatalogEdit putShard(int shard, Space space, LogPoint applied) {
@@ -42,7 +42,7 @@ final class CatalogEdit {
   }
 
   static Encoder shardKey(int shard) {
-    return key(Catalog.SHARD).number(shard);
+    return key(StoreCatalog.SHARD).number(shard);
   }
 
   private static Encoder key(int kind) {

@@ -198,7 +198,7 @@ final class Database implements AutoCloseable {
     return use(() -> rocks.getLongProperty("rocksdb.num-snapshots")) > 0;
   }
 
-  void write(Batch batch) {
+  void write(NativeBatch batch) {
     use(() -> {
       try (WriteBatch writes = batch.finish()) {
         rocks.write(unlogged, writes);
@@ -215,8 +215,8 @@ final class Database implements AutoCloseable {
   }
 
   /** Adds the rows that {@code fill} writes, after all earlier writes, and waits for the disk. */
-  void ingest(Consumer<Table> fill) {
-    Table table = newTable(NEW_TABLE);
+  void ingest(Consumer<TableFile> fill) {
+    TableFile table = newTable(NEW_TABLE);
     try {
       fill.accept(table);
       table.finish();
@@ -233,19 +233,19 @@ final class Database implements AutoCloseable {
   }
 
   /** Begins a table, which the caller must {@link #discard} in the end, ingested or not. */
-  Table newTable(String name) {
+  TableFile newTable(String name) {
     Path path = folder.resolve(name);
     return use(() -> {
       // A crash can leave this name linked to a table that is in use, which must not be truncated.
       Files.deleteIfExists(path);
       SstFileWriter file = tuning.newTableWriter();
       file.open(path.toString());
-      return new Table(path, file, this::fail);
+      return new TableFile(path, file, this::fail);
     });
   }
 
   /** Adds a finished table's rows, and returns once they are on disk. */
-  void ingest(Table table) {
+  void ingest(TableFile table) {
     use(() -> {
       try (var options = new IngestExternalFileOptions().setMoveFiles(true)) {
         rocks.ingestExternalFile(List.of(table.path().toString()), options);
@@ -265,7 +265,7 @@ final class Database implements AutoCloseable {
     });
   }
 
-  void discard(Table table) {
+  void discard(TableFile table) {
     use(() -> {
       table.delete();
       return table;
@@ -307,7 +307,7 @@ final class Database implements AutoCloseable {
    */
   void checkBackgroundWork() {
     if (use(() -> rocks.getLongProperty("rocksdb.background-errors")) > 0) {
-      write(new Batch());
+      write(new NativeBatch());
       use(() -> {
         throw new RocksDBException("a table could not be written; the disk may be full");
       });

@@ -77,7 +77,7 @@ public final class PinnedStore implements StoreReader, AutoCloseable {
     database.unpin(pin);
   }
 
-  private Catalog catalog(int shard) {
-    return Catalog.of(shard, database, pin);
+  private StoreCatalog catalog(int shard) {
+    return StoreCatalog.of(shard, database, pin);
   }
 }

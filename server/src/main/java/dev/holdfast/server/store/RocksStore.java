@@ -1,5 +1,6 @@
 package dev.holdfast.server.store;
 
+import dev.holdfast.host.thread.Precedence;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
@@ -7,7 +8,6 @@ import dev.holdfast.replication.port.Store.Apply;
 import dev.holdfast.replication.port.Store.Checkpoint;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.replication.port.StoreReader.Cursor;
-import dev.holdfast.server.process.Precedence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -58,7 +58,8 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   /** Checkpoints will point into the log that has {@code logSalt}. */
-  public RocksStore(Catalog catalog, long logSalt, Executor loop, Consumer<Throwable> stopNode) {
+  public RocksStore(
+      StoreCatalog catalog, long logSalt, Executor loop, Consumer<Throwable> stopNode) {
     this.logSalt = logSalt;
     this.loop = loop;
     database = catalog.database();

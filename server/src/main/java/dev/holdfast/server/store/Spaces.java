@@ -32,7 +32,7 @@ final class Spaces implements StoreReader {
   private final LongAdder applyNanos = new LongAdder();
   private Space newest;
 
-  Spaces(Catalog catalog, WriteBack writeBack) {
+  Spaces(StoreCatalog catalog, WriteBack writeBack) {
     this.writeBack = writeBack;
     database = catalog.database();
     live = new ConcurrentHashMap<>(catalog.spaces());

@@ -14,7 +14,7 @@ final class Staging {
 
   private final Database database;
   private final Space space;
-  private @Nullable Table table;
+  private @Nullable TableFile table;
   private long stagedBytes;
   private boolean hasIngested;
 
@@ -34,12 +34,12 @@ final class Staging {
     boolean isSmall = isLast || stagedBytes <= BATCHED_BYTES_MAX;
     // Only the memtable slows down for compactions that lag.
     if (table == null && (isSmall || !database.hasRoomForTable())) {
-      var batch = new Batch();
+      var batch = new NativeBatch();
       write(rows, batch);
       database.write(batch);
       return;
     }
-    Table filling =
+    TableFile filling =
         table == null ? database.newTable(space.number() + Database.NEW_TABLE_SUFFIX) : table;
     table = filling;
     write(rows, filling);

@@ -13,7 +13,7 @@ import org.rocksdb.RocksDBException;
 
 /**
  * The database, with the latest applies in front of it. The store's thread fills one {@link
- * Generation} while another thread drains the one before. Any thread may read.
+ * StoreGeneration} while another thread drains the one before. Any thread may read.
  */
 final class WriteBack {
   private static final int[] STEP_ROWS = {64, 1024};
@@ -28,15 +28,15 @@ final class WriteBack {
 
   private final Database database;
   private final Semaphore drained = new Semaphore(1);
-  private final BlockingQueue<Generation> drains = new ArrayBlockingQueue<>(1);
+  private final BlockingQueue<StoreGeneration> drains = new ArrayBlockingQueue<>(1);
   private final LongAdder keysWritten = new LongAdder();
 
   /** Replaced only by the thread that holds {@link #drained}. */
-  private volatile Layers layers = new Layers(new Generation(), Generation.NONE);
+  private volatile Layers layers = new Layers(new StoreGeneration(), StoreGeneration.NONE);
 
   private boolean isBusy;
 
-  private record Layers(Generation filling, Generation draining) {}
+  private record Layers(StoreGeneration filling, StoreGeneration draining) {}
 
   WriteBack(Database database) {
     this.database = database;
@@ -89,7 +89,7 @@ final class WriteBack {
   }
 
   /** For the store's thread. */
-  Generation filling() {
+  StoreGeneration filling() {
     return layers.filling;
   }
 
@@ -98,7 +98,7 @@ final class WriteBack {
    * idle}. While the last is still draining it does not, unless this one can take no more.
    */
   void turnOverIfDue(boolean idle) throws InterruptedException {
-    Generation filling = filling();
+    StoreGeneration filling = filling();
     if (filling.isOverfull()) {
       drained.acquire();
     } else if (!(filling.isDue() || mayHurry(filling) || (idle && !filling.isEmpty()))
@@ -108,19 +108,19 @@ final class WriteBack {
     if (filling.ageNanos() >= BUSY_AGE_NANOS_MIN) {
       isBusy = filling.bytes() * BUSY_NANOS_PER_BYTE > filling.ageNanos();
     }
-    layers = new Layers(new Generation(), filling);
+    layers = new Layers(new StoreGeneration(), filling);
     drains.add(filling);
   }
 
-  private boolean mayHurry(Generation filling) {
+  private boolean mayHurry(StoreGeneration filling) {
     return filling.isHurried() && (!isBusy || filling.ageNanos() >= BUSY_AGE_NANOS_MIN);
   }
 
   /** For the draining thread. */
   void drainNext() throws InterruptedException {
-    Generation generation = drains.take();
+    StoreGeneration generation = drains.take();
     generation.drainInto(database, keysWritten);
-    layers = new Layers(layers.filling, Generation.NONE);
+    layers = new Layers(layers.filling, StoreGeneration.NONE);
     drained.release();
     generation.drained();
   }

@@ -6,7 +6,7 @@
  * their data, and the node's write-ahead log has the rest. {@link
  * dev.holdfast.server.store.RocksStore} has the threads, {@link
  * dev.holdfast.server.store.WriteBack} the latest applies, {@link
- * dev.holdfast.server.store.Catalog} the layout of the keys, and {@link
+ * dev.holdfast.server.store.StoreCatalog} the layout of the keys, and {@link
  * dev.holdfast.server.store.Database} all use of RocksDB.
  */
 package dev.holdfast.server.store;

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TimeLimit;
+import dev.holdfast.sandbox.HelperThread;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -14,7 +14,7 @@ import dev.holdfast.replication.port.Network.Lane;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
-import dev.holdfast.runtime.shard.Stage;
+import dev.holdfast.runtime.node.shard.Stage;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
 import java.util.Collections;

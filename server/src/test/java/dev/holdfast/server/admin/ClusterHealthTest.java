@@ -17,7 +17,7 @@ import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
-import dev.holdfast.runtime.shard.Stage;
+import dev.holdfast.runtime.node.shard.Stage;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -21,7 +21,7 @@ class DialerTest {
     EventLoopGroup group = Transport.group("dialer", 1);
     try (var provider = new Provider(Wire.HTTP_2, Certificate.forHost(Provider.HOST, folder))) {
       EventLoop thread = group.next();
-      var endpoint = Endpoint.of(provider.destination().url());
+      var endpoint = CallEndpoint.of(provider.destination().url());
       var dialer =
           new Dialer(
               endpoint,

@@ -96,7 +96,7 @@ class OddAnswersTest {
   private Outcome receive(byte[] body, String lines) {
     var outcomes = new ArrayList<Outcome>();
     var channel = new EmbeddedChannel();
-    new Http1Connection(channel, Endpoint.of(BANK.url()), _ -> {})
+    new Http1Connection(channel, CallEndpoint.of(BANK.url()), _ -> {})
         .send(
             new Call(
                 new Attempt(BANK, "/", "key", new byte[0], null, _ -> true, head, () -> true),

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The connections against exact bytes, right and wrong. {@code -Dfuzz.seeds=N} tries more. */
 class ResponseDecodingTest {
   private static final Destination PAYMENTS = Destination.at("pay", URI.create("http://pay.test"));
-  private static final Endpoint ENDPOINT = Endpoint.of(PAYMENTS.url());
+  private static final CallEndpoint ENDPOINT = CallEndpoint.of(PAYMENTS.url());
   private static final int MUTANTS = 100 * Integer.getInteger("fuzz.seeds", 100);
 
   private static final String SIZED = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
@@ -61,7 +61,7 @@ class ResponseDecodingTest {
   private final List<String> outcomes = new ArrayList<>();
   private final List<String> kinds = new ArrayList<>();
   private EmbeddedChannel channel;
-  private Connection connection;
+  private CallConnection connection;
 
   @ParameterizedTest
   @ValueSource(strings = {SIZED, CHUNKED, INTERIM})
@@ -350,7 +350,7 @@ class ResponseDecodingTest {
   private void openHttp2(int calls) {
     outcomes.clear();
     channel = new EmbeddedChannel();
-    Promise<Connection> opened = channel.eventLoop().newPromise();
+    Promise<CallConnection> opened = channel.eventLoop().newPromise();
     connection =
         new Http2Connection(
             channel, ENDPOINT, new Stalls(channel.eventLoop(), () -> false), _ -> {}, opened);

@@ -45,7 +45,7 @@ class VettingTest {
 
   private int millisWaitedIfClosedAfter(int closeMillis) {
     EmbeddedChannel channel = EmbeddedChannel.builder().ticker(clock).build();
-    var endpoint = Endpoint.of(URI.create("http://pay.test/"));
+    var endpoint = CallEndpoint.of(URI.create("http://pay.test/"));
     var isVetted = new AtomicBoolean();
     vetting.vet(
         new Http1Connection(channel, endpoint, _ -> {}), 0, true, false, () -> isVetted.set(true));

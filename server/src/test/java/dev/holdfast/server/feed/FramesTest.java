@@ -2,7 +2,7 @@ package dev.holdfast.server.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.runtime.feed.Watch;
+import dev.holdfast.runtime.serving.feed.Watch;
 import io.netty.buffer.ByteBuf;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package dev.holdfast.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Authenticator;
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -141,7 +141,7 @@ class ReauthenticationTest {
   }
 
   private void checkAt(int second) {
-    var doorkeeper = new Doorkeeper(authenticator);
-    while (watches.checkSome(doorkeeper, Duration.ofSeconds(second).toNanos())) {}
+    var callerCheck = new CallerCheck(authenticator);
+    while (watches.checkSome(callerCheck, Duration.ofSeconds(second).toNanos())) {}
   }
 }

@@ -10,25 +10,25 @@ import dev.holdfast.api.Counter;
 import dev.holdfast.api.Feed;
 import dev.holdfast.api.Headers;
 import dev.holdfast.api.OrderedMap;
+import dev.holdfast.codec.Codec;
 import dev.holdfast.host.security.Tls;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.codec.Codec;
-import dev.holdfast.runtime.feed.Feeds;
-import dev.holdfast.runtime.feed.Lineage;
-import dev.holdfast.runtime.feed.ObjectFeed;
-import dev.holdfast.runtime.feed.RecentChanges.Run;
-import dev.holdfast.runtime.feed.ViewSource;
+import dev.holdfast.runtime.object.turn.Output;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.runtime.socket.SocketInlet;
+import dev.holdfast.runtime.serving.feed.Feeds;
+import dev.holdfast.runtime.serving.feed.Lineage;
+import dev.holdfast.runtime.serving.feed.ObjectFeed;
+import dev.holdfast.runtime.serving.feed.RecentChanges.Run;
+import dev.holdfast.runtime.serving.feed.ViewSource;
+import dev.holdfast.runtime.serving.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.SocketInlet;
 import dev.holdfast.runtime.state.SchemaNumber;
-import dev.holdfast.runtime.turn.Output;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
@@ -77,7 +77,7 @@ class WatchersTest {
   private int viewBytesMax = 256 << 20;
   private final SocketBudget allSockets = new SocketBudget(2000);
   private final SocketBudget sockets = allSockets.part(2000);
-  private Optional<Doorkeeper> doorkeeper = Optional.empty();
+  private Optional<CallerCheck> callerCheck = Optional.empty();
   private Watchers watchers;
   private HttpServer server;
 
@@ -98,7 +98,7 @@ class WatchersTest {
   @Test
   void aRevokedTokenLosesItsWatchAndAnotherKeepsIts() throws Exception {
     var valid = new CopyOnWriteArraySet<>(List.of("ann", "bob"));
-    doorkeeper = Optional.of(new Doorkeeper(it -> it.header("token").filter(valid::contains)));
+    callerCheck = Optional.of(new CallerCheck(it -> it.header("token").filter(valid::contains)));
     start();
     var ann = new Client(UPGRADE + "Token: ann\r\n");
     var bob = new Client(UPGRADE + "Token: bob\r\n");
@@ -116,7 +116,7 @@ class WatchersTest {
   @Test
   void aRevokedTokenLosesItsTwoWaySocketToo() throws Exception {
     var valid = new CopyOnWriteArraySet<>(List.of("bob"));
-    doorkeeper = Optional.of(new Doorkeeper(it -> it.header("token").filter(valid::contains)));
+    callerCheck = Optional.of(new CallerCheck(it -> it.header("token").filter(valid::contains)));
     start();
     var bob = new Client("/rooms/r", UPGRADE + "Token: bob\r\n");
     assertThat(bob.head).contains(" 101 ");
@@ -485,7 +485,7 @@ class WatchersTest {
         new Watchers(
             limits,
             sockets,
-            doorkeeper,
+            callerCheck,
             Duration.ofSeconds(4),
             (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), () -> SIGN, joiner)));
     opened.push(watchers);
@@ -511,7 +511,7 @@ class WatchersTest {
                 .socket("/rooms/{id}", (guests, _) -> guests.accept());
     return target.startsWith("/rooms/")
         ? (Routed.Upgrade)
-            Blueprint.of(rooms, Map.of()).router().route("GET", target, new byte[0], null)
+            AppDefinition.of(rooms, Map.of()).router().route("GET", target, new byte[0], null)
         : new Routed.ToFeed(OBJECT, SIGN.name());
   }
 

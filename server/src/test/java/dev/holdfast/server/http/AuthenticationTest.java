@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.host.security.Tls;
-import dev.holdfast.runtime.app.Doorkeeper;
+import dev.holdfast.runtime.app.CallerCheck;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.sandbox.CancellationPoints;
 import dev.holdfast.server.feed.WatchRequest;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
-import dev.holdfast.server.turn.CancellationPoints;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -59,7 +59,7 @@ class AuthenticationTest {
 
   @Test
   void aStrangerWhoHangsUpIsNotTakenForAReader() {
-    var onlyReaders = new Doorkeeper(knock -> Optional.of(knock.method()).filter("GET"::equals));
+    var onlyReaders = new CallerCheck(knock -> Optional.of(knock.method()).filter("GET"::equals));
     var passedOn = new ArrayList<Routed>();
     var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
     var write = new Exchange(null, head, RequestReader.NO_BODY, 0);
@@ -84,7 +84,7 @@ class AuthenticationTest {
     ThreadLocal<Boolean> halfChanged = ThreadLocal.withInitial(() -> false);
     var met = new AtomicBoolean();
     var keeper =
-        new Doorkeeper(_ -> {
+        new CallerCheck(_ -> {
           met.compareAndSet(false, halfChanged.get());
           halfChanged.set(true);
           CancellationPoints.beforeAllocating(Long.MAX_VALUE / 2);
@@ -115,7 +115,7 @@ class AuthenticationTest {
   void requestsThatWaitedBehindAStuckOneAreRefusedWithoutBeingAsked() throws Exception {
     var release = new CompletableFuture<Optional<String>>();
     var keeper =
-        new Doorkeeper(knock -> knock.path().equals("/slow") ? release.join() : Optional.of("me"));
+        new CallerCheck(knock -> knock.path().equals("/slow") ? release.join() : Optional.of("me"));
     Function<Loop, Service> service =
         loop -> {
           var authentication =
@@ -186,7 +186,7 @@ class AuthenticationTest {
     var hanging = new Semaphore(0);
     var release = new CompletableFuture<Optional<String>>();
     var keeper =
-        new Doorkeeper(knock -> {
+        new CallerCheck(knock -> {
           if (knock.query("token").orElseThrow().equals("good")) {
             return Optional.of("me");
           }

@@ -12,7 +12,7 @@ import dev.holdfast.api.Request;
 import dev.holdfast.host.security.Tls;
 import dev.holdfast.host.security.WebNames;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
@@ -312,19 +312,19 @@ class GatewayTest {
               .get("/things/{id}", (_, _) -> Reply.noContent())
               .post("/things/{id}", (_, _) -> Reply.noContent());
         };
-    var blueprint = Blueprint.of(things, Map.of());
-    var atlas = new Atlas("ours", new ShardMap(1), blueprint.router(), _ -> null);
+    var appDefinition = AppDefinition.of(things, Map.of());
+    var atlas = new Atlas("ours", new ShardMap(1), appDefinition.router(), _ -> null);
     var friends = WebNames.of(List.of("https://Friend.test:443/"), List.of()).origins();
     var doorstep = new Doorstep("ours", new Origins(encrypted, friends));
     BiFunction<ObjectRequest, Consumer<Response>, Runnable> owner =
-        (it, answer) -> run(blueprint, it, answer);
+        (it, answer) -> run(appDefinition, it, answer);
     try (var node = new Loop("node")) {
       return ask(
           loop ->
               new Gateway(
                   loop,
                   node,
-                  blueprint,
+                  appDefinition,
                   doorstep,
                   new SideDoor(),
                   atlas,
@@ -357,14 +357,15 @@ class GatewayTest {
   }
 
   /** An object answers with the status that is its id. One has a queue that never moves. */
-  private Runnable run(Blueprint blueprint, ObjectRequest request, Consumer<Response> answer) {
+  private Runnable run(
+      AppDefinition appDefinition, ObjectRequest request, Consumer<Response> answer) {
     reached.incrementAndGet();
     if (request.object().id().equals("queued")) {
       return () -> answer.accept(Problems.overloaded(Refusal.CANCELLED));
     }
     answer.accept(
         request.path().startsWith("/pages/")
-            ? blueprint.router().invoke("", request)
+            ? appDefinition.router().invoke("", request)
             : new Response(Integer.parseInt(request.object().id()), "{}".getBytes(UTF_8)));
     return () -> {};
   }

@@ -566,14 +566,14 @@ class HttpServerTest {
   private void serve(Loop loop, Exchange exchange) {
     served.incrementAndGet();
     String echo = exchange.target() + new String(exchange.body(), ISO_8859_1);
-    var answer = new Answer(200, "text/plain", echo.getBytes(ISO_8859_1));
+    var answer = new HttpAnswer(200, "text/plain", echo.getBytes(ISO_8859_1));
     switch (exchange.target()) {
       case "/throw" -> throw new IllegalStateException("as planned");
       case "/busy" -> exchange.respond(Problems.UNAVAILABLE);
-      case "/large" -> exchange.respond(new Answer(200, "text/plain", new byte[1 << 20]));
+      case "/large" -> exchange.respond(new HttpAnswer(200, "text/plain", new byte[1 << 20]));
       case String status when status.startsWith("/status/") ->
           exchange.respond(
-              new Answer(Integer.parseInt(status.substring(8)), "text/plain", answer.body()));
+              new HttpAnswer(Integer.parseInt(status.substring(8)), "text/plain", answer.body()));
       case "/upgrade" ->
           exchange.upgrade(c -> c.writeAndFlush(Unpooled.copiedBuffer("mine", ISO_8859_1)));
       case String later when later.startsWith("/later/") ->

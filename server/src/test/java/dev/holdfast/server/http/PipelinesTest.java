@@ -56,7 +56,7 @@ class PipelinesTest {
     loop.afterEachBurst(() -> inBurst.set(0));
     return exchange -> {
       mostInABurst.accumulateAndGet(inBurst.incrementAndGet(), Math::max);
-      exchange.respond(new Answer(204, "text/plain", RequestReader.NO_BODY));
+      exchange.respond(new HttpAnswer(204, "text/plain", RequestReader.NO_BODY));
     };
   }
 }

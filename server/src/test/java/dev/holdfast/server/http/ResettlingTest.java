@@ -143,6 +143,6 @@ class ResettlingTest {
                 exchange.target(),
                 loop.eventLoop().inEventLoop(),
                 Thread.currentThread().threadId());
-    exchange.respond(new Answer(200, "text/plain", echo.getBytes(US_ASCII)));
+    exchange.respond(new HttpAnswer(200, "text/plain", echo.getBytes(US_ASCII)));
   }
 }

@@ -119,7 +119,7 @@ class SharedLoopTest {
     if (!exchange.target().equals("/never")) {
       String where = shared.isCurrent() ? "shared" : "own";
       String text = "%s %d %s".formatted(exchange.target(), exchange.body().length, where);
-      exchange.respond(new Answer(200, "text/plain", text.getBytes(US_ASCII)));
+      exchange.respond(new HttpAnswer(200, "text/plain", text.getBytes(US_ASCII)));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.codec.Schema;
 import dev.holdfast.host.release.Build;
 import dev.holdfast.host.release.Versions;
 import dev.holdfast.replication.cluster.Fork;
@@ -48,14 +49,14 @@ class WireVersionTest {
 
   private static final List<String> OTHER_FRAMES =
       List.of(
-          "runtime.feed.Hop",
-          "runtime.feed.Probe",
-          "runtime.feed.Probe$Answer",
-          "runtime.forward.Channel$Header",
-          "runtime.forward.Envelope",
-          "runtime.forward.Gathered",
-          "runtime.forward.Note",
-          "runtime.forward.Parcel",
+          "runtime.serving.feed.Hop",
+          "runtime.serving.feed.Probe",
+          "runtime.serving.feed.Probe$Answer",
+          "runtime.routing.Channel$Header",
+          "runtime.routing.Envelope",
+          "runtime.routing.Gathered",
+          "runtime.routing.ForwardMessage",
+          "runtime.routing.DetourFrame",
           "server.admin.Census$Report",
           "server.link.Hello",
           "server.link.Packet");
@@ -116,6 +117,8 @@ class WireVersionTest {
           Stream.of(kind.getRecordComponents())
               .map(field -> shapeOf(field.getGenericType()))
               .collect(joining(",", "(", ")"));
+      // The name that it had when the fingerprints were first taken.
+      case Class<?> kind when kind == Schema.class -> "dev.holdfast.runtime.codec.Schema";
       default -> type.getTypeName();
     };
   }

@@ -3,7 +3,7 @@ package dev.holdfast.server.metrics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -39,8 +39,8 @@ class MetricsTest {
   @Test
   void refusalsAreCountedAndAShardsFirstOwnerIsNoTakeover() {
     var shards = new ShardMonitor(metrics);
-    shards.onEvent(new Event(Event.Kind.SERVING, 1, 1));
-    shards.onEvent(new Event(Event.Kind.SERVING, 2, 2));
+    shards.onEvent(new ReplicaEvent(ReplicaEvent.Kind.SERVING, 1, 1));
+    shards.onEvent(new ReplicaEvent(ReplicaEvent.Kind.SERVING, 2, 2));
     metrics.count(RuntimeMetrics.Count.OVERLOADED_REQUESTS);
 
     assertThat(lines())

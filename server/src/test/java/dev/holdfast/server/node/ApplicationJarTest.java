@@ -37,7 +37,7 @@ class ApplicationJarTest {
         var loaded = copy.load(Map.of())) {
       Files.write(jar, Files.readAllBytes(jarOf("Successor")));
 
-      ClassLoader loader = loaded.blueprint().classLoader();
+      ClassLoader loader = loaded.appDefinition().classLoader();
       assertThat(loader.loadClass("Old$Unused").getClassLoader()).isSameAs(loader);
       assertThat(ServiceLoader.load(Runnable.class, loader).stream().map(it -> it.type().getName()))
           .containsExactly("Old$Tax");
@@ -53,7 +53,7 @@ class ApplicationJarTest {
   void servicesAreFoundAfterTheTemporaryFolderIsEmptied() throws Exception {
     try (var copy = ApplicationJar.copyOf(jarOf("Shop"));
         var loaded = copy.load(Map.of())) {
-      var loader = (URLClassLoader) loaded.blueprint().classLoader();
+      var loader = (URLClassLoader) loaded.appDefinition().classLoader();
       Files.delete(Path.of(loader.getURLs()[0].toURI()));
 
       assertThat(

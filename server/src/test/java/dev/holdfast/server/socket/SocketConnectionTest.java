@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Headers;
-import dev.holdfast.runtime.socket.SocketClient;
-import dev.holdfast.runtime.socket.SocketInlet;
+import dev.holdfast.runtime.serving.socket.SocketClient;
+import dev.holdfast.runtime.serving.socket.SocketInlet;
 import dev.holdfast.server.feed.Frames;
 import dev.holdfast.server.feed.Handshake;
 import dev.holdfast.server.feed.Revocable;

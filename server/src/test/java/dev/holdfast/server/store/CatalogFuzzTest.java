@@ -27,7 +27,7 @@ class CatalogFuzzTest {
       Path store = folder.resolve("store" + i);
       writeMutant(store, random);
       try {
-        var catalog = Catalog.open(store, 7);
+        var catalog = StoreCatalog.open(store, 7);
         catalog.database().close();
         assertThat(catalog.spaces().values()).doesNotHaveDuplicates().doesNotContain(Space.CATALOG);
       } catch (DamagedStoreException expected) {
@@ -38,20 +38,20 @@ class CatalogFuzzTest {
   }
 
   private static void writeMutant(Path store, Random random) throws IOException {
-    try (var database = Catalog.create(store, 7).database()) {
+    try (var database = StoreCatalog.create(store, 7).database()) {
       var rows =
           new CatalogEdit()
               .putCheckpoint(new Checkpoint(3, 70_000), -5)
               .putShard(0, new Space(1), new LogPoint(2, 300))
               .putShard(200, new Space(3), LogPoint.ORIGIN);
-      database.write(rows.writeTo(new Batch()));
+      database.write(rows.writeTo(new NativeBatch()));
 
       var keys = new ArrayList<byte[]>();
       database.scan(Space.CATALOG.start(), Space.CATALOG.end(), null, (key, _) -> keys.add(key));
       byte[] qualified = keys.get(random.nextInt(keys.size()));
       byte[] key = Space.unqualify(qualified);
       byte[] value = database.get(qualified);
-      var mutant = new Batch();
+      var mutant = new NativeBatch();
       if (random.nextBoolean()) {
         mutant.write(Space.CATALOG, Mutations.of(key, random), value);
       } else {

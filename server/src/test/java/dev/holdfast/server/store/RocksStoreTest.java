@@ -47,13 +47,13 @@ class RocksStoreTest {
 
   @TempDir Path folder;
   private final List<Throwable> stops = new CopyOnWriteArrayList<>();
-  private Catalog catalog;
+  private StoreCatalog catalog;
   private RocksStore store;
 
   @BeforeEach
   void create(@TempDir Path scratch) throws IOException {
     Databases.loadLibrary(scratch);
-    catalog = Catalog.create(folder, 1);
+    catalog = StoreCatalog.create(folder, 1);
     store = new RocksStore(catalog, 77, Runnable::run, stops::add);
   }
 
@@ -590,7 +590,7 @@ class RocksStoreTest {
 
   private void restart() throws IOException {
     store.close();
-    catalog = Catalog.open(folder, 1);
+    catalog = StoreCatalog.open(folder, 1);
     store = new RocksStore(catalog, 78, Runnable::run, stops::add);
   }
 

@@ -115,7 +115,7 @@ class TidyingTest {
   }
 
   private static void write(Database database, int row, byte[] value) {
-    var batch = new Batch();
+    var batch = new NativeBatch();
     batch.write(SPACE, new byte[] {(byte) row}, value);
     database.write(batch);
   }

@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.host.log.Halt;
 import dev.holdfast.runtime.port.TurnTask;
+import dev.holdfast.sandbox.CancellationPoints;
+import dev.holdfast.sandbox.CheckedThread;
+import dev.holdfast.sandbox.TurnThread;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -8,7 +8,7 @@ import static dev.holdfast.simulator.core.Time.seconds;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.cluster.NodeId;
-import dev.holdfast.runtime.shard.EngineAudit;
+import dev.holdfast.runtime.node.shard.EngineAudit;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.NodeProcess;
 

@@ -8,9 +8,8 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
-import dev.holdfast.runtime.app.Blueprint;
-import dev.holdfast.runtime.feed.Feeds;
-import dev.holdfast.runtime.forward.Detours;
+import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.node.shard.Shards;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -18,8 +17,9 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.port.TimeLimit;
-import dev.holdfast.runtime.request.Ingress;
-import dev.holdfast.runtime.shard.Shards;
+import dev.holdfast.runtime.routing.Detours;
+import dev.holdfast.runtime.serving.feed.Feeds;
+import dev.holdfast.runtime.serving.request.Ingress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
@@ -49,7 +49,7 @@ final class Engine implements Clock, Network {
   private long nanos;
 
   /** Serves what is in a store, as its {@code epoch}th owner. */
-  Engine(Blueprint application, MemoryStore store, int epoch) {
+  Engine(AppDefinition application, MemoryStore store, int epoch) {
     this.store = store;
     var self = new Peer(new NodeId("engine"), 1, epoch);
     var map = new ShardMap(1);

@@ -3,7 +3,7 @@ package dev.holdfast.simulator.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.larkfield.Larkfield;
-import dev.holdfast.runtime.app.Blueprint;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
@@ -17,8 +17,8 @@ import java.util.function.ToDoubleFunction;
 
 /** Sells seats on a fresh engine at 20,000 holds a second of its time, and checks the outcome. */
 final class Round {
-  private static final Blueprint LARKFIELD =
-      Blueprint.of(new Larkfield(), Map.of("payments", "http://provider"));
+  private static final AppDefinition LARKFIELD =
+      AppDefinition.of(new Larkfield(), Map.of("payments", "http://provider"));
   private static final int REQUESTS_PER_STEP = 10;
   private static final int SEATS_PER_HOLD = 2;
   private static final int SEATS_OF_A_HOT_SHOW = 4_000_000;

@@ -4,7 +4,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.mail.Mail;

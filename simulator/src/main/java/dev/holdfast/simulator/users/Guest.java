@@ -4,14 +4,14 @@ import static dev.holdfast.simulator.core.Promise.DELETED_MEANS_GONE;
 import static dev.holdfast.simulator.core.Time.millis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.runtime.app.Json;
+import dev.holdfast.json.Json;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.feed.Joiner;
-import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.CallTransport.Outcome;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.feed.Watch;
 import dev.holdfast.simulator.cloakroom.Cloakroom.Contents;
 import dev.holdfast.simulator.cloakroom.Cloakroom.Deposit;
 import dev.holdfast.simulator.cloakroom.Cloakroom.Tally;

@@ -7,9 +7,9 @@ import static dev.holdfast.simulator.core.Time.millis;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.feed.Joiner;
-import dev.holdfast.runtime.feed.Watch;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.feed.Watch;
 import dev.holdfast.simulator.check.ShowHistory;
 import dev.holdfast.simulator.check.Sighting;
 import dev.holdfast.simulator.core.Dice;

@@ -2,7 +2,7 @@ package dev.holdfast.simulator.world;
 
 import static dev.holdfast.simulator.core.Promise.PROGRESS;
 
-import dev.holdfast.replication.Event;
+import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.log.LogPoint;
@@ -75,17 +75,17 @@ final class Reporter {
     serving.clear();
   }
 
-  private void onEvent(Event event) {
+  private void onEvent(ReplicaEvent event) {
     String which = "shard " + event.shard() + ", epoch " + event.epoch();
     Moment moment = momentOf(event.kind());
     if (moment != null) {
       cluster.story.reach(moment, replicator.self().node(), () -> which);
     }
-    if (event.kind() == Event.Kind.STARTED_LOST) {
+    if (event.kind() == ReplicaEvent.Kind.STARTED_LOST) {
       requireCause(event.shard());
-    } else if (event.kind() == Event.Kind.SERVING) {
+    } else if (event.kind() == ReplicaEvent.Kind.SERVING) {
       opened(event);
-    } else if (event.kind() == Event.Kind.FENCED) {
+    } else if (event.kind() == ReplicaEvent.Kind.FENCED) {
       objectsInMemory = 0;
       checkCommitted();
       LogPoint committed = serving.remove(event.shard());
@@ -103,7 +103,7 @@ final class Reporter {
         () -> machine + " calls its copy of shard " + shard + " lost, though its disk is sound");
   }
 
-  private void opened(Event event) {
+  private void opened(ReplicaEvent event) {
     for (ShardStatus status : replicator.status()) {
       if (status.record().shard() == event.shard()) {
         var committed = new LogPoint(event.epoch(), status.committed());
@@ -114,7 +114,7 @@ final class Reporter {
   }
 
   /** The store and the coordinator tell of the rest themselves. */
-  private static @Nullable Moment momentOf(Event.Kind kind) {
+  private static @Nullable Moment momentOf(ReplicaEvent.Kind kind) {
     return switch (kind) {
       case OWNER_DOUBTED -> Moment.OWNER_DOUBTED;
       case CLAIM_ABANDONED -> Moment.CLAIM_ABANDONED;

@@ -1,0 +1,142 @@
+package dev.holdfast.host.thread;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which threads get a core first, on Linux, where the JVM ignores {@link
+ * Thread#setPriority}. Elsewhere it does nothing.
+ *
+ * <p>Making the others nice is not enough. A thread that wakes is often put on a busy core though
+ * others are idle, and waits there until a nicer one's time slice ends. So those that carry
+ * requests ask for short slices, which lets them cut in, and bulk work keeps to a corner of a large
+ * host.
+ */
+public final class Precedence {
+  /** Stands for the id of a thread, where there is none to be had. */
+  public static final int UNKNOWN = -1;
+
+  private static final Logger log = LoggerFactory.getLogger(Precedence.class);
+  private static final Path THREAD_SELF = Path.of("/proc/thread-self");
+  private static final Path THREADS = Path.of("/proc/self/task");
+
+  private static final long SHORT_SLICE_NANOS = 200_000;
+
+  /** About a twentieth of a normal share. Any less, and safepoints would wait for the thread. */
+  private static final int RUNAWAY = 13;
+
+  /** About a third of a normal share. */
+  private static final int BULK = 5;
+
+  /** Enough for a node's feeds, which have the most threads. */
+  private static final int CORNER_CORES_MIN = 4;
+
+  /** Set on a thread that has yielded to requests, and on all that descend from it. */
+  private static final ThreadLocal<Boolean> YIELDS = new InheritableThreadLocal<>();
+
+  private Precedence() {}
+
+  public static int currentThreadId() {
+    try {
+      return idOf(Files.readSymbolicLink(THREAD_SELF));
+    } catch (IOException | UnsupportedOperationException notLinux) {
+      return UNKNOWN;
+    }
+  }
+
+  /** For the calling thread, for which clients wait, and which works in short bursts. */
+  public static void carryRequests() {
+    if (YIELDS.get() == null) { // A rehearsal's loops must not cut in on the real node's.
+      Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
+    }
+  }
+
+  /** For a thread that is stuck in a handler. */
+  public static void demote(int threadId) {
+    if (threadId != UNKNOWN) {
+      Kernel.setNice(threadId, RUNAWAY);
+    }
+  }
+
+  /** For the calling thread, and those that it starts, which keep no client waiting. */
+  public static void yieldToRequests() {
+    YIELDS.set(true);
+    Kernel.setNice(Kernel.THIS_THREAD, BULK);
+    Kernel.setSlice(Kernel.THIS_THREAD, Kernel.USUAL_SLICE);
+  }
+
+  /** For the calling thread, whose work is heavy but is due at a time, so it may not be nice. */
+  public static void keepToCorner() {
+    corner(Kernel.THIS_THREAD);
+  }
+
+  /** For the calling thread, whose work is heavy, never ends, and keeps no client waiting. */
+  public static void workInBulk() {
+    retire(Kernel.THIS_THREAD);
+  }
+
+  /** The same for RocksDB's own workers, which can be found only by their names. */
+  public static void retireRocksThreads() {
+    forThreadsNamed("rocksdb:.*", Precedence::retire);
+  }
+
+  /**
+   * Makes the JIT's threads nice, and so those that they start. When traffic changes, several of
+   * them run at once, just while the threads that wait for their code have least time to spare.
+   */
+  public static void demoteCompilers() {
+    // A small host that is full because its code is cold would only stay so for longer.
+    if (Runtime.getRuntime().availableProcessors() >= 2 * CORNER_CORES_MIN) {
+      forThreadsNamed("C[12] Compiler.*", threadId -> Kernel.setNice(threadId, BULK));
+    }
+  }
+
+  /** Returns the last three eighths of the cores, or all where there are too few to part. */
+  static BitSet cornerOf(BitSet allowed) {
+    int cores = allowed.cardinality();
+    int kept = cores < 2 * CORNER_CORES_MIN ? cores : Math.max(CORNER_CORES_MIN, cores * 3 / 8);
+    var corner = new BitSet();
+    allowed.stream().skip(cores - kept).forEach(corner::set);
+    return corner;
+  }
+
+  private static void retire(int threadId) {
+    Kernel.setNice(threadId, BULK);
+    corner(threadId);
+  }
+
+  private static void corner(int threadId) {
+    Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
+    int firstThreadId = (int) ProcessHandle.current().pid();
+    Kernel.setCores(threadId, cornerOf(Kernel.coresOf(firstThreadId)));
+  }
+
+  private static void forThreadsNamed(String pattern, IntConsumer action) {
+    try (var threads = Files.newDirectoryStream(THREADS)) {
+      for (Path thread : threads) {
+        if (nameOf(thread).strip().matches(pattern)) {
+          action.accept(idOf(thread));
+        }
+      }
+    } catch (IOException notLinux) {
+      log.debug("Cannot list this process's threads", notLinux);
+    }
+  }
+
+  private static int idOf(Path thread) {
+    return Integer.parseInt(thread.getFileName().toString());
+  }
+
+  private static String nameOf(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm"));
+    } catch (IOException ended) {
+      return "";
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** Keeps one object's blocking, spinning or heap-filling turns from harming the others. */
-@NullMarked
-package dev.holdfast.runtime.containment;
-
-import org.jspecify.annotations.NullMarked;

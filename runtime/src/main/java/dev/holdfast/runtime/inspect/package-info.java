@@ -1,2 +1,0 @@
-/** Shows operators what objects have stored. It runs none of the application's code. */
-package dev.holdfast.runtime.inspect;

@@ -1,5 +1,0 @@
-/** Lists the objects of a type, a shard at a time, from each shard's directory. */
-@NullMarked
-package dev.holdfast.runtime.listing;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Messages between objects: exactly once, and in order for each pair. */
-@NullMarked
-package dev.holdfast.runtime.message;
-
-import org.jspecify.annotations.NullMarked;

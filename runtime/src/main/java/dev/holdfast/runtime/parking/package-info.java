@@ -1,5 +1,0 @@
-/** Events that could not be handled, and are kept until an operator retries or drops them. */
-@NullMarked
-package dev.holdfast.runtime.parking;
-
-import org.jspecify.annotations.NullMarked;

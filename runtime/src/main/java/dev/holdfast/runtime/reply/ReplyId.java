@@ -1,6 +1,0 @@
-package dev.holdfast.runtime.reply;
-
-import dev.holdfast.runtime.port.ObjectAddress;
-
-/** Names a pending reply among those of all objects. */
-record ReplyId(ObjectAddress object, String id) {}

@@ -1,5 +1,0 @@
-/** The turn of an HTTP request, and the idempotency keys that make it safe to repeat. */
-@NullMarked
-package dev.holdfast.runtime.request;
-
-import org.jspecify.annotations.NullMarked;

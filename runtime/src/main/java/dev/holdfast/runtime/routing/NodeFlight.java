@@ -1,0 +1,90 @@
+package dev.holdfast.runtime.routing;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What has been sent to one node, and may not have come yet. A link knows only of its own queue,
+ * and nothing of a kernel's or a helper's. So a ping follows each stretch of frames, and its answer
+ * says that they have arrived or are lost. For the loop only.
+ */
+final class NodeFlight {
+  private static final int STRETCH_BYTES = 128 << 10;
+
+  /** Half of a link's room, so that streams get no request refused, and no frame dropped. */
+  private static final int STREAM_BYTES_MAX = 1 << 20;
+
+  /** A stretch is given the time that it takes at 4 Mbit/s. */
+  private static final long NANOS_PER_BYTE = 2_000;
+
+  /** A way that is this far behind is worth leaving, though it still moves. */
+  private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long LOST_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final ArrayDeque<Stretch> stretches = new ArrayDeque<>(1);
+  private long streamBytes;
+  private long pingedAtNanos;
+  private long movedAtNanos;
+
+  // Since the last stretch.
+  private int newBytes;
+  private int newStreamBytes;
+
+  private record Stretch(long pingedAtNanos, int bytes, int streamBytes) {}
+
+  /** Returns whether a ping must follow this frame. */
+  boolean onSent(int bytes, boolean isOfStream) {
+    newBytes += bytes;
+    if (isOfStream) {
+      newStreamBytes += bytes;
+      streamBytes += bytes;
+    }
+    return newBytes >= STRETCH_BYTES;
+  }
+
+  /** Returns a ping to send at once. No two have the same time, since that is all an answer has. */
+  DetourFrame.Ping ping(long nowNanos) {
+    pingedAtNanos = Math.max(nowNanos, pingedAtNanos + 1);
+    if (newBytes >= STRETCH_BYTES) {
+      stretches.add(new Stretch(pingedAtNanos, newBytes, newStreamBytes));
+      newBytes = 0;
+      newStreamBytes = 0;
+    }
+    return new DetourFrame.Ping(pingedAtNanos, false);
+  }
+
+  /** Takes an answer that has come by the way that frames go. */
+  void onAnswer(DetourFrame.Ping answer, long nowNanos) {
+    forgetThrough(answer.sentAtNanos());
+    movedAtNanos = nowNanos;
+  }
+
+  void forgetLost(long nowNanos) {
+    forgetThrough(nowNanos - LOST_NANOS);
+  }
+
+  /** Returns for how long the last ping has been awaited, which may have been lost. */
+  long awaitedNanos(long nowNanos) {
+    return stretches.isEmpty() ? 0 : nowNanos - pingedAtNanos;
+  }
+
+  boolean hasRoomForStreams() {
+    return streamBytes < STREAM_BYTES_MAX;
+  }
+
+  /** Returns whether frames are under way, and the next answer is not overdue by this much. */
+  boolean isMoving(long nowNanos, long timeoutNanos) {
+    Stretch next = stretches.peek();
+    return next != null
+        && nowNanos - next.pingedAtNanos < LATE_NANOS
+        && nowNanos - Math.max(movedAtNanos, next.pingedAtNanos)
+            < timeoutNanos + next.bytes * NANOS_PER_BYTE;
+  }
+
+  private void forgetThrough(long nanos) {
+    while (!stretches.isEmpty() && stretches.element().pingedAtNanos <= nanos) {
+      streamBytes -= stretches.remove().streamBytes;
+    }
+  }
+}

@@ -1,0 +1,350 @@
+package dev.holdfast.runtime.routing;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.routing.Outcome.Miss;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's unfinished invocations for one shard.
+ *
+ * <p>While it trusts an owner it sends invocations there, in order. On any sign that one will not
+ * be answered it goes into <em>doubt</em>: it holds them all and sends only inquiries, until some
+ * node says that it serves the shard. Then it sends every unanswered invocation there, once. If the
+ * same owner has only turned some back, it sends just those, or a backlog would be run twice.
+ */
+final class Route {
+  static final int LARGE_BYTES = 8 << 10;
+
+  /** An owner that has said nothing for this long may be paused, and its voters will know. */
+  private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * In doubt, the time between inquiries doubles up to this. With one a tick, a fleet's nodes would
+   * swamp the small hosts that are trying to move a hot shard.
+   */
+  private static final long INQUIRY_BACKOFF_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Inquiries are at least this part of the time apart that invocations have waited. */
+  private static final int INQUIRIES_PER_WAIT = 20;
+
+  /**
+   * An owner may be swamped if it has so many of one object's invocations, and the first is late.
+   */
+  private static final int LATE_ATTEMPTS_MAX = 16;
+
+  private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** No takeover leaves invocations without any outcome for this long. */
+  static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final int shard;
+  private final long deadlineNanos;
+  private final Throttle throttle;
+  private final RepeatedRefusals refusals;
+  private final Forwarder forwarder;
+  private final ArrayDeque<PendingInvocation> unsent = new ArrayDeque<>();
+
+  /**
+   * By attempt. Only the last attempt's answer counts: if "seat taken" were passed on from an
+   * earlier one, the last could still run, and charge the buyer.
+   */
+  private final SequencedMap<Long, PendingInvocation> sent = new LinkedHashMap<>();
+
+  private long bytes;
+  private long smallBytes;
+  private long epoch;
+  private long reviewedAtNanos;
+  private boolean drainsSoon;
+  private long doubtedAtNanos;
+  private long inquiredAtNanos;
+  private long heardAtNanos;
+  private long answeredAtNanos;
+  private boolean answered; // since the last tick
+  private boolean heard; // from the owner, since the last tick
+
+  /** Whether the invocations in {@link #sent} that were not turned back may never be answered. */
+  private boolean mayHaveLostSome;
+
+  /** Null while in doubt. */
+  private @Nullable NodeId owner;
+
+  Route(
+      int shard,
+      Forwarder forwarder,
+      @Nullable ShardMetadata hint,
+      long deadlineNanos,
+      long nowNanos) {
+    this.deadlineNanos = deadlineNanos;
+    throttle =
+        new Throttle(
+            deadlineNanos, forwarder.shedder(), forwarder::otherOwners, unsent::add, this::finish);
+    refusals = new RepeatedRefusals(forwarder.shedder(), this::finish);
+    reviewedAtNanos = nowNanos;
+    this.shard = shard;
+    this.forwarder = forwarder;
+    doubtedAtNanos = nowNanos;
+    inquiredAtNanos = nowNanos;
+    heardAtNanos = nowNanos;
+    answeredAtNanos = nowNanos;
+    if (hint != null) {
+      epoch = hint.epoch();
+      owner = hint.owner() == null ? null : hint.owner().node();
+    }
+  }
+
+  void add(PendingInvocation unfinished) {
+    account(unfinished.weightBytes, 1);
+    throttle.offer(unfinished);
+    drainSoon();
+    send(unfinished.startedAtNanos);
+  }
+
+  /** Spares the owner an invocation whose client has gone, if its turn has yet to begin. */
+  void cancel(PendingInvocation unfinished) {
+    unfinished.cancelled = true;
+    if (owner != null && sent.containsKey(unfinished.attempt)) {
+      forwarder.send(owner, new ForwardMessage.Cancel(shard, unfinished.attempt));
+    }
+  }
+
+  void onOutcome(long attempt, Outcome outcome) {
+    PendingInvocation unfinished = sent.get(attempt);
+    if (unfinished == null) {
+      return;
+    }
+    if (outcome == Miss.NOT_OWNER || outcome == Miss.UNKNOWN) {
+      unfinished.outstanding = outcome == Miss.UNKNOWN;
+      mayHaveLostSome |= outcome == Miss.UNKNOWN;
+      doubt();
+    } else {
+      sent.remove(attempt);
+      heard = true;
+      answered = true;
+      unfinished.outstanding = false;
+      end(unfinished, outcome);
+    }
+  }
+
+  /** Someone has claimed the shard, and may not be serving it yet. */
+  void onClaim(long claimedEpoch) {
+    if (claimedEpoch > epoch) {
+      epoch = claimedEpoch;
+      throttle.lift();
+      mayHaveLostSome = true;
+      doubtAfresh();
+    }
+  }
+
+  /** Invocations to {@code node}, or their answers, may have been lost. */
+  void onLoss(NodeId node) {
+    if ((owner == null || node.equals(owner)) && !sent.isEmpty()) {
+      mayHaveLostSome = true;
+      doubt();
+    }
+  }
+
+  /** A node has said in which epoch it serves the shard, or 0 if it does not. */
+  void onStatus(NodeId node, long servedEpoch) {
+    if (servedEpoch > epoch || (servedEpoch == epoch && servedEpoch != 0 && owner == null)) {
+      if (servedEpoch > epoch) {
+        throttle.lift();
+        mayHaveLostSome = true;
+      }
+      epoch = servedEpoch;
+      owner = node;
+      takeBackUnanswerable();
+      send(forwarder.nanos());
+    } else if (servedEpoch == epoch && node.equals(owner)) {
+      heard = true;
+    }
+  }
+
+  void tick(long nowNanos) {
+    if (heard) {
+      heard = false;
+      heardAtNanos = nowNanos;
+    }
+    PendingInvocation oldest = oldest();
+    // First, since a node that wakes finds answers from before its pause.
+    if (nowNanos - answeredAtNanos >= OUTAGE_NANOS) {
+      forwarder.onOutage(shard, nowNanos);
+    }
+    if (answered) {
+      answered = false;
+      answeredAtNanos = nowNanos;
+    }
+    // One that is cancelled has no owner to end it meanwhile, and must not keep its room.
+    while (oldest != null
+        && (nowNanos - oldest.startedAtNanos >= deadlineNanos
+            || (oldest.cancelled && owner == null))) {
+      giveUp(oldest);
+      oldest = oldest();
+    }
+    if (oldest != null) {
+      long waitedNanos = nowNanos - oldest.startedAtNanos;
+      if (shouldInquire(nowNanos, waitedNanos)) {
+        inquiredAtNanos = nowNanos;
+        forwarder.inquire(shard);
+        if (waitedNanos >= SILENCE_NANOS) {
+          forwarder.suspectLink(shard);
+        }
+      }
+      if (waitedNanos >= LATE_NANOS && nowNanos - reviewedAtNanos >= LATE_NANOS) {
+        reviewLateAttempts(nowNanos);
+      }
+    }
+    drain(nowNanos);
+  }
+
+  /** Sends or ends the invocations that the throttle lets go. */
+  void drain(long nowNanos) {
+    drainsSoon = false;
+    refusals.drain(nowNanos);
+    throttle.drain(nowNanos);
+    send(nowNanos);
+  }
+
+  void inquireIfInDoubt() {
+    if (owner == null && oldest() != null) {
+      forwarder.inquire(shard);
+    }
+  }
+
+  boolean isEmpty() {
+    return oldest() == null && throttle.isIdle() && refusals.isEmpty();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Returns the part of {@link #bytes} that is not in large invocations. */
+  long smallBytes() {
+    return smallBytes;
+  }
+
+  /**
+   * An owner that is only slow is left in peace, as hundreds of nodes may be waiting for it. Nor
+   * does silence call for haste: a voter that was asked once says so itself when it takes over.
+   */
+  private boolean shouldInquire(long nowNanos, long waitedNanos) {
+    long sinceLastNanos = nowNanos - inquiredAtNanos;
+    boolean silent = Math.min(waitedNanos, nowNanos - heardAtNanos) >= SILENCE_NANOS;
+    long backoffNanos = Math.min(inquiredAtNanos - doubtedAtNanos, INQUIRY_BACKOFF_NANOS_MAX);
+    return sinceLastNanos >= waitedNanos / INQUIRIES_PER_WAIT
+        && (owner == null
+            ? sinceLastNanos >= backoffNanos
+            : silent && sinceLastNanos >= SILENCE_NANOS / 2);
+  }
+
+  private @Nullable PendingInvocation oldest() {
+    return sent.isEmpty() ? unsent.peek() : sent.firstEntry().getValue();
+  }
+
+  private void takeBackUnanswerable() {
+    for (var latest = sent.sequencedValues().reversed().iterator(); latest.hasNext(); ) {
+      PendingInvocation unfinished = latest.next();
+      if (mayHaveLostSome || !unfinished.outstanding) {
+        latest.remove();
+        unsent.addFirst(unfinished);
+      }
+    }
+    mayHaveLostSome = false;
+  }
+
+  private void doubt() {
+    if (owner != null) {
+      doubtAfresh();
+    }
+  }
+
+  private void doubtAfresh() {
+    owner = null;
+    doubtedAtNanos = forwarder.nanos();
+    forwarder.inquireSoon(this);
+  }
+
+  /** One that the throttle kept may be overdue, though those that were sent before it are not. */
+  private void reviewLateAttempts(long nowNanos) {
+    reviewedAtNanos = nowNanos;
+    var late = new HashMap<ObjectAddress, Integer>();
+    for (PendingInvocation unfinished : List.copyOf(sent.values())) {
+      ObjectAddress object = unfinished.object;
+      if (nowNanos - unfinished.startedAtNanos >= deadlineNanos) {
+        giveUp(unfinished);
+      } else if ((late.containsKey(object) || nowNanos - unfinished.attemptedAtNanos >= LATE_NANOS)
+          && late.merge(object, 1, Integer::sum) == LATE_ATTEMPTS_MAX) {
+        throttle.open(object, nowNanos);
+      }
+    }
+  }
+
+  private void giveUp(PendingInvocation overdue) {
+    cancel(overdue);
+    if (sent.remove(overdue.attempt) != null || unsent.remove(overdue)) {
+      end(overdue, Miss.UNKNOWN);
+    }
+  }
+
+  private void drainSoon() {
+    if (!drainsSoon && !throttle.isIdle()) {
+      drainsSoon = true;
+      forwarder.drainSoon(this);
+    }
+  }
+
+  private void send(long nowNanos) {
+    while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
+      PendingInvocation unfinished = unsent.remove();
+      if (unfinished.cancelled) {
+        end(unfinished, new Outcome.Refused(Refusal.CANCELLED));
+        continue;
+      }
+      if (unfinished.outstanding) {
+        unfinished.repeated = true;
+        unfinished.invocation = unfinished.invocation.repeated();
+        forwarder.count(Count.RESENT_REQUESTS);
+      }
+      unfinished.outstanding = true;
+      unfinished.attempt = forwarder.nextAttempt();
+      unfinished.attemptedAtNanos = nowNanos;
+      sent.put(unfinished.attempt, unfinished);
+      forwarder.send(
+          owner, new ForwardMessage.Run(shard, epoch, unfinished.attempt, unfinished.invocation));
+    }
+  }
+
+  /** Finishes an invocation that has passed the throttle. */
+  private void end(PendingInvocation unfinished, Outcome outcome) {
+    long nowNanos = forwarder.nanos();
+    throttle.onOutcome(unfinished, outcome, nowNanos);
+    drainSoon();
+    if (refusals.delays(unfinished, outcome, nowNanos)) {
+      return;
+    }
+    finish(
+        unfinished,
+        outcome instanceof Outcome.Refused(var reason) ? unfinished.refusal(reason) : outcome);
+  }
+
+  private void finish(PendingInvocation unfinished, Outcome outcome) {
+    account(-unfinished.weightBytes, -1);
+    unfinished.done.accept(outcome);
+  }
+
+  private void account(long byteChange, int countChange) {
+    bytes += byteChange;
+    smallBytes += Math.abs(byteChange) > LARGE_BYTES ? 0 : byteChange;
+    forwarder.account(byteChange, countChange);
+  }
+}

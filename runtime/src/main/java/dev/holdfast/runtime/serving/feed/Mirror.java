@@ -1,0 +1,440 @@
+package dev.holdfast.runtime.serving.feed;
+
+import dev.holdfast.api.Feed;
+import dev.holdfast.runtime.guard.ApplicationException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A relay's copy of one feed's view, with its recent changes and the messages made from them.
+ *
+ * <p>The loop only queues bytes here, and never takes the lock. The threads that serve watchers
+ * apply and encode them, so the application's code costs the loop nothing.
+ *
+ * <p>Watchers are shown a change only on top of a copy with that change's own {@link Stamp}. If the
+ * stamp has changed and the view has too, they are sent the whole view.
+ */
+final class Mirror {
+  private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+
+  private static final int QUEUED_BYTES_MAX = 2 << 20;
+  private static final int HISTORY_BYTES_MIN = 512 << 10;
+  private static final int MESSAGE_BYTES_MIN = 64 << 10;
+  private static final int LARGEST_MESSAGE_BYTES_MIN = 32 << 20;
+
+  /**
+   * Merged and encoded, changes shrink. The history must outlast the reading of a whole view, or a
+   * reader that is only a little quicker than the feed would get one whole view after another.
+   */
+  private static final int HISTORY_BYTES_PER_VIEW_BYTE = 4;
+
+  /**
+   * A whole view is encoded anew only this long, for each of its bytes, after the last: a quarter
+   * of a second for a megabyte. So a crowd that joins shares a few buffers.
+   */
+  private static final long WHOLE_NANOS_PER_BYTE = 250;
+
+  /** The subscription, the mirror and their empty collections. */
+  private static final int EMPTY_BYTES = 2 << 10;
+
+  /** A view is kept decoded, which is seldom smaller, and again as the message that shows it. */
+  static final int HELD_BYTES_PER_VIEW_BYTE = 3;
+
+  private static final int HELD_BYTES_PER_SHOWN_BYTE = 2;
+
+  /** A copy is weighed again once it has taken in a quarter of its size, and at least this much. */
+  private static final int UNWEIGHED_BYTES_MIN = 16 << 10;
+
+  /** Small changes may add much, so it is also weighed after a second, or one for each megabyte. */
+  private static final long UNWEIGHED_NANOS_PER_BYTE = 1_000;
+
+  private static final long UNWEIGHED_NANOS_MIN = 1_000_000_000;
+
+  private sealed interface Update {}
+
+  private record View(
+      Stamp stamp, long version, byte[] bytes, long weightBytes, List<Push> changes, long atNanos)
+      implements Update {}
+
+  private record Changes(Push push, long atNanos) implements Update {}
+
+  private final Topic topic;
+  private final long largestMessageBytes;
+  private final Queue<Update> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final AtomicLong undecodedBytes = new AtomicLong();
+  private final AtomicInteger watchers = new AtomicInteger();
+  private volatile int fetchedBytes;
+  private volatile boolean ended;
+  private volatile @Nullable String failure;
+
+  // Changed only under the lock.
+  private volatile Encoding encoding;
+  private volatile long version = -1;
+  private final AtomicLong generation = new AtomicLong(); // how often the copy has been replaced
+  private volatile long oldest; // where the history starts
+  private volatile long historyWeightBytes;
+  private volatile int shownBytes; // of the whole view's last message
+  private volatile long decodedBytes; // of the view, when it was last weighed
+  private volatile Watch.@Nullable Message whole;
+
+  // Guarded by the lock.
+  private final History history = new History();
+  private final Map<Long, Watch.Message> messagesByFrom = new HashMap<>();
+  private Feed.@Nullable Copy<Object> copy;
+  private @Nullable Stamp stamp; // of the copy
+  private long foldedBytes; // since the copy was last weighed
+  private long weighedAtNanos;
+  private long messageBytes;
+  private long wholeAtNanos;
+
+  Mirror(Topic topic, Encoding encoding, long nodeViewBytes) {
+    largestMessageBytes = Math.max(LARGEST_MESSAGE_BYTES_MIN, nodeViewBytes / 2);
+    this.topic = topic;
+    this.encoding = encoding;
+  }
+
+  /**
+   * {@code changes} may lead up to the view, and are shown only if they do. No more than one view
+   * stays queued. It counts as {@code weightBytes}, the owner's figure, until it is decoded.
+   */
+  void offerView(
+      Stamp madeIn,
+      long viewVersion,
+      byte[] view,
+      long weightBytes,
+      List<Push> changes,
+      long nowNanos) {
+    boolean isBackedUp =
+        queuedBytes.get() > QUEUED_BYTES_MAX || queue.stream().anyMatch(View.class::isInstance);
+    List<Update> superseded = isBackedUp ? List.copyOf(queue) : List.of();
+    fetchedBytes = view.length;
+    // Add before removing, or a joiner could find the queue empty and be given the old copy.
+    undecodedBytes.addAndGet(weightBytes);
+    queue.add(new View(madeIn, viewVersion, view, weightBytes, changes, nowNanos));
+    for (Update stale : superseded) {
+      if (queue.remove(stale)) {
+        dequeued(stale);
+      }
+    }
+  }
+
+  /** Returns false if too much is queued, since no watcher is reading. */
+  boolean offerChanges(Push push, long nowNanos) {
+    if (queuedBytes.get() > QUEUED_BYTES_MAX) {
+      return false;
+    }
+    queuedBytes.addAndGet(push.changes().length);
+    queue.add(new Changes(push, nowNanos));
+    return true;
+  }
+
+  /** Tells the watchers to go. */
+  void end() {
+    ended = true;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  @Nullable String failure() {
+    return failure;
+  }
+
+  void addWatchers(int count) {
+    watchers.addAndGet(count);
+  }
+
+  int watchers() {
+    return watchers.get();
+  }
+
+  int viewBytes() {
+    return Math.max(fetchedBytes, shownBytes);
+  }
+
+  /** Returns roughly how much memory it takes. */
+  long weightBytes() {
+    long byItsBytes =
+        Math.max(
+            (long) HELD_BYTES_PER_VIEW_BYTE * fetchedBytes,
+            (long) HELD_BYTES_PER_SHOWN_BYTE * shownBytes);
+    return EMPTY_BYTES
+        + Math.max(byItsBytes, Math.max(decodedBytes, undecodedBytes.get()) + shownBytes)
+        + queuedBytes.get()
+        + historyWeightBytes;
+  }
+
+  Topic topic() {
+    return topic;
+  }
+
+  Encoding encoding() {
+    return encoding;
+  }
+
+  /** Returns whether a watcher at {@code from} can go on without a whole view. */
+  boolean hasChangesAfter(Watch.Place from) {
+    catchUp();
+    return isInHistory(from);
+  }
+
+  /**
+   * Returns the next message for a watcher at {@code from}, or null if there is none yet.
+   *
+   * @param atLeast the lowest version that the watcher may be shown
+   */
+  Watch.@Nullable Message messageAfter(Watch.Place from, long atLeast, Pass pass) {
+    catchUp();
+    boolean hasNews = version > from.version() || generation.get() != from.generation();
+    return ended || version < atLeast || !hasNews ? null : encode(from, atLeast, pass);
+  }
+
+  /** Returns the last whole view, if it is held and may follow {@code from}. */
+  Watch.@Nullable Message heldView(
+      Watch.Place from, long atLeast, Predicate<Watch.Message> isHeld) {
+    Watch.Message view = whole;
+    if (view == null
+        || view.version() < Math.max(atLeast, leastAfter(from))
+        || !isHeld.test(view)) {
+      return null;
+    }
+    catchUp();
+    synchronized (this) { // Another thread may be replacing the copy that it was made from.
+      return view == whole && !ended ? view : null;
+    }
+  }
+
+  private long leastAfter(Watch.Place from) {
+    return from.version() + (from.generation() == generation.get() ? 1 : 0);
+  }
+
+  private boolean isInHistory(Watch.Place place) {
+    return place.generation() == generation.get() && place.version() >= oldest;
+  }
+
+  /** The lock is taken only when there is work, since another thread may be encoding at length. */
+  private void catchUp() {
+    if (!queue.isEmpty()) {
+      applyQueued();
+    }
+  }
+
+  private synchronized Watch.@Nullable Message encode(Watch.Place from, long atLeast, Pass pass) {
+    if (ended || encoding.isReplaced()) {
+      return null; // The copy may be half changed.
+    }
+    try {
+      boolean needsWhole = !isInHistory(from);
+      Watch.Message message =
+          needsWhole
+              ? whole(Math.max(atLeast, leastAfter(from)), pass.nowNanos())
+              : changesAfter(from.version());
+      if (message == null) {
+        return null;
+      }
+      if (encoding.isReplaced()) {
+        whole = null; // The code that made it may have read what a stop left half changed.
+        return null;
+      }
+      if (!needsWhole) {
+        pass.remember(this, from, message);
+      }
+      return message;
+    } catch (ApplicationException e) {
+      fail(e);
+      return null;
+    }
+  }
+
+  private Watch.Message changesAfter(long from) throws ApplicationException {
+    Watch.Message changes = messagesByFrom.get(from);
+    if (changes == null) {
+      changes = encodeChanges(from);
+      keepMessage(from, changes);
+    }
+    return changes;
+  }
+
+  /** Each of a thousand watchers may be at another version, and need most of the history. */
+  private void keepMessage(long from, Watch.Message message) {
+    if (messagesByFrom.isEmpty() || messageBytes > Math.max(history.bytes(), MESSAGE_BYTES_MIN)) {
+      messagesByFrom.clear();
+      messageBytes = 0;
+    }
+    messagesByFrom.put(from, message);
+    messageBytes += message.bytes().length;
+  }
+
+  private Watch.Message encodeChanges(long from) throws ApplicationException {
+    return message(() -> copy().encodeChanges(from, version, history.changesAfter(from, encoding)));
+  }
+
+  private Watch.Message message(Supplier<byte[]> encoder) throws ApplicationException {
+    return encoding.call(
+        topic.object(),
+        () ->
+            new Watch.Message(
+                new Watch.Place(generation.get(), version), requireRoom(encoder.get())));
+  }
+
+  private byte[] requireRoom(byte[] message) {
+    if (message.length > largestMessageBytes) {
+      failure =
+          "A message of the feed has %d bytes, and this node's heap allows %d."
+              .formatted(message.length, largestMessageBytes);
+      throw new IllegalArgumentException(failure);
+    }
+    return message;
+  }
+
+  private Watch.@Nullable Message whole(long atLeast, long nowNanos) throws ApplicationException {
+    if (whole == null
+        || (whole.version() < version
+            && nowNanos - wholeAtNanos >= whole.bytes().length * WHOLE_NANOS_PER_BYTE)) {
+      whole = message(() -> copy().encodeWhole(version));
+      wholeAtNanos = nowNanos;
+      shownBytes = whole.bytes().length;
+    }
+    return whole.version() >= atLeast ? whole : null;
+  }
+
+  private synchronized void applyQueued() {
+    for (Update update = queue.poll(); update != null && !ended; update = queue.poll()) {
+      messagesByFrom.clear();
+      try {
+        switch (update) {
+          case View view -> {
+            forgetReplacedCopy();
+            run(() -> take(view));
+          }
+          case Changes _ when encoding.isReplaced() -> {} // The subscription fetches a new view.
+          case Changes changes -> {
+            run(() -> apply(changes.push, changes.push.version(), changes.atNanos));
+            weighIfDue(changes);
+          }
+        }
+      } catch (ApplicationException e) {
+        fail(e);
+      } finally {
+        dequeued(update); // Only now, since a view takes its memory while it is being decoded.
+      }
+    }
+  }
+
+  private void forgetReplacedCopy() {
+    if (encoding.isReplaced()) {
+      encoding = encoding.inNewestLoad();
+      copy = null;
+      stamp = null;
+    }
+  }
+
+  /**
+   * The owner's view always replaces the copy, which may hold more than it shows. But watchers are
+   * sent the whole of it only if the changes would not bring them to the same.
+   */
+  private void take(View view) {
+    Encoding.Decoded fresh = encoding.copyOf(view.bytes);
+    boolean continues = foldsInto(view, fresh.copy());
+    copy = fresh.copy();
+    stamp = view.stamp;
+    decodedBytes = fresh.viewBytes();
+    shownBytes = continues && whole != null ? whole.bytes().length : 0;
+    foldedBytes = 0;
+    weighedAtNanos = view.atNanos;
+    if (continues) {
+      return;
+    }
+    generation.incrementAndGet();
+    oldest = view.version;
+    version = view.version;
+    history.clear();
+    historyWeightBytes = 0;
+    whole = null;
+  }
+
+  /** A view grows by what is folded into it, which may be far more than the changes' bytes. */
+  private void weighIfDue(Changes folded) throws ApplicationException {
+    foldedBytes += folded.push.changes().length;
+    int bytes = viewBytes();
+    boolean isDue =
+        foldedBytes > Math.max(UNWEIGHED_BYTES_MIN, bytes / 4)
+            || folded.atNanos - weighedAtNanos
+                > Math.max(UNWEIGHED_NANOS_MIN, bytes * UNWEIGHED_NANOS_PER_BYTE);
+    if (isDue && copy != null) {
+      shownBytes = message(() -> copy().encodeWhole(version)).bytes().length;
+      run(() -> decodedBytes = encoding.viewBytesOf(copy()).orElse(decodedBytes));
+      foldedBytes = 0;
+      weighedAtNanos = folded.atNanos;
+    }
+  }
+
+  /** Spoils the old copy, since this node's code may not fold changes as the owner's would. */
+  private boolean foldsInto(View view, Feed.Copy<Object> fresh) {
+    try {
+      view.changes.forEach(
+          push -> apply(push, Math.min(push.version(), view.version), view.atNanos));
+      return copy != null
+          && version == view.version
+          && Arrays.equals(copy.encodeWhole(version), fresh.encodeWhole(version));
+    } catch (RuntimeException _) {
+      return false; // The application's code need not accept a change that does not fit the view.
+    }
+  }
+
+  private void apply(Push push, long through, long atNanos) {
+    // A push that does not fit the copy comes with a newer view, or has one queued behind it.
+    if (!push.stamp().equals(stamp) || push.from() > version || through <= version) {
+      return;
+    }
+    // The view may keep a change and alter it in a later fold, so the history decodes its own.
+    encoding.changes(push, version, through).forEach(copy()::apply);
+    int bytesMax = Math.max(HISTORY_BYTES_MIN, fetchedBytes * HISTORY_BYTES_PER_VIEW_BYTE);
+    history.add(push, version, through, atNanos, bytesMax);
+    version = through;
+    oldest = history.start();
+    historyWeightBytes = history.weightBytes();
+  }
+
+  private void run(Runnable code) throws ApplicationException {
+    encoding.call(
+        topic.object(),
+        () -> {
+          code.run();
+          return true;
+        });
+  }
+
+  private void dequeued(Update update) {
+    switch (update) {
+      case Changes changes -> queuedBytes.addAndGet(-changes.push.changes().length);
+      case View view -> undecodedBytes.addAndGet(-view.weightBytes);
+    }
+  }
+
+  private Feed.Copy<Object> copy() {
+    return Objects.requireNonNull(copy);
+  }
+
+  private void fail(ApplicationException cause) {
+    LOG.error("The feed {} failed, so its watchers are disconnected", topic, cause);
+    if (failure == null) {
+      failure = "The feed failed. The node's log says why."; // An exception is not for strangers.
+    }
+    ended = true;
+  }
+}

@@ -1,5 +1,0 @@
-/** What serves one shard for one ownership, put together, and its part in backups. */
-@NullMarked
-package dev.holdfast.runtime.shard;
-
-import org.jspecify.annotations.NullMarked;

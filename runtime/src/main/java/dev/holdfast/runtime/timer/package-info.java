@@ -1,5 +1,0 @@
-/** Durable timers. */
-@NullMarked
-package dev.holdfast.runtime.timer;
-
-import org.jspecify.annotations.NullMarked;

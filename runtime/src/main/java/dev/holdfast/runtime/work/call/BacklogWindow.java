@@ -1,0 +1,82 @@
+package dev.holdfast.runtime.work.call;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the attempts that one object's backlog has under way, by how fast the object handles their
+ * answers. A service that has recovered can answer far faster. The object's timers would then wait
+ * behind seconds' worth of answers, and all its requests behind the timers.
+ *
+ * <p>For the calls' thread, but where a method says otherwise.
+ */
+final class BacklogWindow {
+  /** Enough for a busy object's ordinary retries. More would cost one that is full its requests. */
+  private static final int SIZE_MIN = 128;
+
+  /** Below this it doubles in a round trip, so that a moment's delay does not slow it for long. */
+  private static final int SIZE_USUAL = 512;
+
+  private static final int FIRST_SIZE = 2 * SIZE_USUAL;
+
+  /**
+   * Answers stand back for requests, so an object whose answers wait this long has no time to
+   * spare. Their number would not show that, since they come in bursts.
+   */
+  private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(10);
+
+  // For each answer, and so by these parts of its size in a round trip.
+  private static final double GROWTH = 0.125;
+  private static final double SHRINKAGE = 0.5;
+
+  private final AtomicLong handled = new AtomicLong();
+  private long answered;
+  private double size = FIRST_SIZE;
+  private volatile boolean isPressing;
+  private int underWay;
+
+  // How many answers had come at the last check, and whether the object was behind then.
+  private long answeredAtCheck;
+  private long checkedAtNanos;
+  private boolean isBehind;
+
+  boolean isFull() {
+    return underWay >= (isPressing ? Math.max(size, FIRST_SIZE) : size);
+  }
+
+  /**
+   * For the object's worker: sets whether some of the backlog can still beat its time-outs. Those
+   * would cost the object more than the answers do.
+   */
+  void setPressing(boolean now) {
+    if (isPressing != now) {
+      isPressing = now;
+    }
+  }
+
+  void addUnderWay(int change) {
+    underWay += change;
+  }
+
+  void onAnswer(boolean isToBacklog, long nowNanos) {
+    if (answered == 0 || nowNanos - checkedAtNanos >= WAIT_NANOS_MAX) {
+      isBehind = handled.get() < answeredAtCheck;
+      answeredAtCheck = answered;
+      checkedAtNanos = nowNanos;
+    }
+    answered++;
+    if (!isToBacklog) {
+      return;
+    }
+    if (isBehind) {
+      size = Math.max(SIZE_MIN, size - SHRINKAGE);
+    } else if (underWay >= size / 2) {
+      size += size < SIZE_USUAL ? 1 : GROWTH;
+    }
+  }
+
+  /** For the object's worker. */
+  void onHandled() {
+    handled.setRelease(handled.getPlain() + 1);
+  }
+}

@@ -1,0 +1,478 @@
+package dev.holdfast.runtime.work.call;
+
+import dev.holdfast.api.Call;
+import dev.holdfast.api.Cancellation;
+import dev.holdfast.replication.Ownership;
+import dev.holdfast.runtime.object.turn.Event;
+import dev.holdfast.runtime.object.turn.OwnerConfirmation;
+import dev.holdfast.runtime.object.turn.Turn;
+import dev.holdfast.runtime.queue.CallId;
+import dev.holdfast.runtime.queue.Guarded;
+import dev.holdfast.runtime.queue.Index;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.Outbox;
+import dev.holdfast.runtime.queue.QueueConsumer;
+import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.queue.SendBudget;
+import dev.holdfast.runtime.queue.SystemEvent;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One object's open calls of one kind. A call enters with the turn that makes it, and leaves with
+ * the turn that handles its answer, so whoever owns the object in between sends it. For the
+ * object's worker only.
+ */
+final class CallLane implements QueueConsumer {
+  /** A call's row moves at its first failure, and that entry has a few small rows besides. */
+  private static final int BYTES_MAX = Ownership.ENTRY_BYTES_MAX - (64 << 10);
+
+  /** Calls in memory keep their order, so only this many wait there while that order may change. */
+  private static final int READ_AHEAD = 2 * Outbox.PAGE_ROWS;
+
+  /** A service that has been silent for longer may be down, which must not shut the object. */
+  private static final long SILENCE_MILLIS_MAX = 1_000;
+
+  /** What a former owner is given to bring an answer that came at the end of its time-out. */
+  private static final long PASSING_ON_MILLIS = 1_000;
+
+  private final ObjectQueues queues;
+  private final Turn turn;
+  private final Lane lane;
+  private final SendBudget sendBudget;
+  private final @Nullable Dispatcher dispatcher;
+  private final Caller caller;
+  private final Outbox<PendingCall> outbox;
+  private final Schedule schedule;
+  private final Doubts doubts;
+  private final CallRows rows;
+  private final CallGuard guard;
+  private final UrgentCalls urgent = new UrgentCalls();
+  private final LiveBacklog live = new LiveBacklog();
+  private final SlowStart slowStart;
+  private final ParkedTwins twins;
+  private boolean retriesGoNext;
+  private long answeredAtMillis;
+
+  /** Whether its last call was one that no request and no time-out waits for. */
+  private boolean isForCleaningUp;
+
+  /**
+   * Since when the backlog could have been read. If it were always due, a new owner would read all
+   * the calls that it has inherited before it answered one request.
+   */
+  private long backlogDueMillis = Lane.NEVER;
+
+  /** The series and the ownership never change while the activation lives. */
+  private @Nullable String handlePrefix;
+
+  /** The call whose handler is running, which that handler must not end a second time. */
+  private @Nullable PendingCall answering;
+
+  /**
+   * A lane whose send budget is not open has no dispatcher, and never has room to hand anything
+   * over.
+   */
+  CallLane(
+      ObjectQueues queues,
+      Lane lane,
+      SendBudget sendBudget,
+      @Nullable Dispatcher dispatcher,
+      OwnerConfirmation ownerConfirmation) {
+    this.queues = queues;
+    this.lane = lane;
+    this.sendBudget = sendBudget;
+    this.dispatcher = dispatcher;
+    turn = queues.turn();
+    caller = new Caller(queues, this, lane.name(), sendBudget, ownerConfirmation);
+    outbox = new Outbox<>(queues, lane, sendBudget, dispatcher != null ? dispatcher : _ -> {});
+    schedule = outbox.schedule();
+    twins = new ParkedTwins(lane);
+    slowStart = new SlowStart(lane, caller, turn.wallMillis());
+    doubts = new Doubts(queues.queueSet(), lane, queues.abandonedThrough(), queues.latestNumber());
+    rows = new CallRows(turn, lane, caller, outbox);
+    guard = new CallGuard(turn, this, caller, outbox, doubts);
+  }
+
+  /** Returns the lane of this name, of the object whose turn it is. */
+  static CallLane of(Turn turn, String name) {
+    var queues = ObjectQueues.of(turn);
+    return (CallLane) queues.consumerOf(queues.queueSet().lane(Lane.Kind.CALLS, name));
+  }
+
+  @Override
+  public @Nullable Event next(long dueByMillis) {
+    long nowMillis = turn.wallMillis();
+    guard.observeClock(nowMillis);
+    if (!lane.isEmpty() && isRetired() != (lane.get(Lane.Figure.RETIRED) != 0)) {
+      return (SystemEvent) _ -> noteRetirement();
+    } else if (!lane.isEmpty() && doubts.needsRecount()) {
+      return (SystemEvent) _ -> doubts.recount();
+    } else if (!twins.areGone()) {
+      return (SystemEvent) _ -> twins.endSome(turn, this);
+    } else if (urgent.dueMillis() <= nowMillis && outbox.hasRoomInReserve()) {
+      return (SystemEvent)
+          _ -> urgent.sendDue(turn.wallMillis(), outbox::hasRoomInReserve, this::sendAhead);
+    }
+    boolean hasRetry = outbox.hasDueRetry(nowMillis);
+    if (!outbox.hasReady()) {
+      live.forgetAll();
+    }
+    caller.window().setPressing(Pacing.isTimed(caller) && !live.isEmpty());
+    boolean hasReady = outbox.hasReady() && mayReadAhead();
+    if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
+      backlogDueMillis = Lane.NEVER;
+      return null;
+    }
+    backlogDueMillis = Math.min(backlogDueMillis, nowMillis);
+    if (backlogDueMillis > dueByMillis) {
+      return null;
+    }
+    boolean retries = hasRetry && (retriesGoNext || !hasReady);
+    retriesGoNext = !retries;
+    return retries ? (SystemEvent) _ -> rows.sendRetries() : (SystemEvent) _ -> sendReady();
+  }
+
+  @Override
+  public long dueMillis(long nowMillis) {
+    if (dispatcher == null) {
+      return lane.dueMillisWithout(sendBudget);
+    } else if (holdsBackWrites(nowMillis)) {
+      return nowMillis + 1;
+    }
+    long millis = outbox.dueMillis(nowMillis);
+    boolean awaitsOutcome = millis <= nowMillis && outbox.hasHandedOver();
+    return Math.min(awaitsOutcome ? Lane.NEVER : millis, urgent.dueMillis());
+  }
+
+  /** A7: until a connection is denied, a crowd waits instead of being refused. */
+  @Override
+  public boolean holdsBackWrites(long nowMillis) {
+    return slowStart.awaitsConnections(nowMillis)
+        && dispatcher != null
+        && !dispatcher.hasFewConnections();
+  }
+
+  @Override
+  public void beforeCommit() {
+    guard.observeClock(turn.wallMillis());
+    if (outbox.hasAdded()) {
+      caller.setTimeOutMillis(queues.timeOutMillis());
+      isForCleaningUp = queues.isCleaningUp();
+      // An outage's time-outs go on firing after it. As new calls, theirs would double the load.
+      boolean joinsBacklog =
+          isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
+      outbox.sendAddedWhile(
+          joinsBacklog ? _ -> false : _ -> true, outbox::handOver, call -> live.add(call.number()));
+    }
+  }
+
+  @Override
+  public Guarded guarded() {
+    return guard;
+  }
+
+  CallRows rows() {
+    return rows;
+  }
+
+  void onTimedOut(ItemNumber call) {
+    if (!isForCleaningUp) {
+      live.onTimedOut(call);
+    }
+  }
+
+  void hasten(ItemNumber call) {
+    urgent.add(call, outbox.backoff(), turn.wallMillis());
+  }
+
+  long lastMadeMillis() {
+    return lane.isEmpty() ? 0 : lane.get(Lane.Figure.LAST_MADE_MILLIS);
+  }
+
+  Call start(long series, String path, StoredCall.Content content) {
+    ItemNumber number = queues.nextNumber();
+    long madeAtMillis = Math.max(turn.wallMillis(), lastMadeMillis());
+    var stored =
+        new StoredCall(
+            turn.life().number(),
+            series,
+            number.count(),
+            madeAtMillis,
+            path,
+            content,
+            turn.trace());
+    if (stored.sizeBytes() > BYTES_MAX) {
+      throw new IllegalArgumentException("a call may take at most " + BYTES_MAX + " bytes");
+    }
+    turn.state()
+        .runEngine(() -> {
+          // After an outage, a new hold would expire long before the backlog had been sent.
+          outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored.encode());
+          lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
+          doubts.onMade();
+        });
+    caller.onMade();
+    slowStart.onMade(turn.wallMillis());
+    if (handlePrefix == null) {
+      String destination = caller.name().destination();
+      handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.ownership());
+    }
+    return queues.nameCall(handlePrefix, number);
+  }
+
+  /** Returns whether the lane is waiting for the outcome of just this attempt. */
+  boolean awaits(PendingCall attempt) {
+    return attempt.isHandedOver();
+  }
+
+  /** Ends a call by running its handler, unless its caller has been deleted since. */
+  void answer(PendingCall call, byte[] body) throws UnreadableAnswerException {
+    StoredCall stored = call.stored();
+    turn.join(stored.trace());
+    slowStart.onAnswer();
+    answeredAtMillis = turn.wallMillis();
+    if (stored.life() == turn.life().number()) {
+      answering = call;
+      try {
+        declaration().prepare(this, call, body).run();
+      } finally {
+        answering = null;
+      }
+    }
+    // After the handler, which has usually cancelled the timer that would otherwise be freed.
+    turn.state().runEngine(() -> end(call));
+  }
+
+  /** Ends an unanswered call at its author's wish. */
+  Cancellation cancel(PendingCall call) {
+    if (answering != null && answering.number().equals(call.number())) {
+      return Cancellation.TOO_LATE;
+    }
+    boolean mayHaveRun = awaits(call) || mayHaveRunBefore(call);
+    outbox.forgetAdded(call.number());
+    end(call);
+    turn.emit(call::withdraw);
+    return mayHaveRun ? Cancellation.MAY_HAVE_TAKEN_EFFECT : Cancellation.NO_EFFECT;
+  }
+
+  /** Returns whether the service may have acted on any attempt before the present one. */
+  boolean mayHaveRunBefore(PendingCall call) {
+    return doubts.contain(call) || Trouble.of(call.entry()).mayHaveRun();
+  }
+
+  boolean isInDoubt(PendingCall call) {
+    return doubts.contain(call);
+  }
+
+  void end(PendingCall call) {
+    Schedule.Entry entry = call.entry();
+    if (entry != null) {
+      schedule.remove(entry);
+    }
+    outbox.remove(call, Index.START);
+    if (doubts.onEnded(call)) {
+      urgent.remove(call.number());
+      queues.consumers(Guarded.Listener.class).forEach(it -> it.onDoubtEnded(call.number()));
+    }
+  }
+
+  void doubt(PendingCall attempt, Doubt cause) {
+    if (awaits(attempt)) {
+      doubts.add(attempt, cause);
+    }
+  }
+
+  /** Has a call whose attempt has failed leave memory, and come back after a back-off. */
+  void retryLater(PendingCall attempt, Trouble trouble) {
+    if (awaits(attempt)) {
+      backOff(attempt, trouble);
+    }
+  }
+
+  /**
+   * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits the present
+   * one, so the call must be in doubt, as one that has changed hands is.
+   */
+  void putOff(ItemNumber number, long series, long notBeforeMillis) {
+    PendingCall call = rows.findUnanswered(number);
+    if (call == null || call.stored().series() != series || !doubts.contain(call)) {
+      return;
+    }
+    long nowMillis = turn.wallMillis();
+    Trouble before = Trouble.of(call.entry());
+    if (notBeforeMillis > Math.max(nowMillis, before.notBeforeMillis())) {
+      Trouble trouble =
+          before
+              .after(Postponement.REASON, before.expectedBytes())
+              .afterAttempt(true, notBeforeMillis)
+              .asOf(nowMillis);
+      supersede(call, trouble);
+    }
+  }
+
+  /** Stores what came of an earlier attempt, and withdraws any present one that has not left. */
+  void supersede(PendingCall call, Trouble trouble) {
+    doubts.add(call, Doubt.UNHANDLED);
+    backOff(call, trouble);
+    turn.emit(call::withdraw);
+  }
+
+  /**
+   * Puts an expiry off, and returns true, while an attempt that this lane does not await may still
+   * bring the answer. Only an inherited call has such attempts, and none began after its deadline.
+   */
+  boolean waitsOutOtherAttempts(PendingCall call) {
+    long timeOutMillis = dispatcher().destination().timeout().toMillis();
+    long leftMillis =
+        call.stored().deadlineMillis() + timeOutMillis + PASSING_ON_MILLIS - turn.wallMillis();
+    boolean waits = leftMillis > 0 && doubts.isInherited(call.number());
+    if (waits) {
+      rows.rest(call, leftMillis);
+    }
+    return waits;
+  }
+
+  /**
+   * Adds new calls that have long waited for their first attempts to the backlog. They would
+   * otherwise keep the room that newer calls need as soon as the service recovers.
+   */
+  void putBack(List<PendingCall> calls) {
+    for (PendingCall call : calls) {
+      if (awaits(call)) {
+        outbox.putBack(call, call.stored().encode());
+        live.add(call.number());
+        urgent.onFailed(call.number(), outbox.backoff(), turn.wallMillis());
+      }
+    }
+  }
+
+  /** Has a call whose answer was parked sent again, with a clean record. */
+  void askAgain(PendingCall call) {
+    if (caller.name().destination().equals(LaneName.NO_DESTINATION)) {
+      of(turn, declaration().name().text()).adopt(call.number(), call.stored());
+      end(call);
+    } else {
+      rows.restart(call);
+    }
+  }
+
+  /**
+   * Keeps an answer for an operator, with its call in doubt. Returns false if one entry cannot hold
+   * both the answer and the call's move, which the call's next answer will find done.
+   */
+  boolean park(PendingCall call, byte[] answer, String reason) {
+    if (!call.isAside() && call.stored().sizeBytes() + answer.length > BYTES_MAX) {
+      return false;
+    }
+    doubts.add(call, Doubt.UNHANDLED);
+    rows.park(call, answer);
+    ParkedAnswers.noticeOf(caller.name(), call.number(), call.stored(), reason).save(turn);
+    return true;
+  }
+
+  /** Has a call sent ahead of all others unless it is under way, and returns whether it can be. */
+  boolean sendNow(PendingCall call) {
+    if (dispatcher == null) {
+      return false;
+    }
+    handOverOnce(call);
+    turn.emit(() -> dispatcher().addFirst(call));
+    return true;
+  }
+
+  /** A7: returns whether the object must take on no more until some of these calls have left. */
+  boolean isBehind() {
+    return caller.isBehind()
+        || lacksRoomForTimedCall()
+        || (slowStart.isFull(turn.wallMillis()) && dispatcher().hasFewConnections());
+  }
+
+  boolean isRetired() {
+    return sendBudget.status() == SendBudget.Status.RETIRED;
+  }
+
+  /** The call would join the backlog, which a busy object sends too slowly to beat a time-out. */
+  private boolean lacksRoomForTimedCall() {
+    return Pacing.isTimed(caller)
+        && Math.abs(turn.wallMillis() - answeredAtMillis) < SILENCE_MILLIS_MAX
+        && !outbox.hasRoomForNew();
+  }
+
+  private void backOff(PendingCall attempt, Trouble trouble) {
+    rows.backOff(attempt, trouble);
+    urgent.onFailed(
+        attempt.number(), outbox.backoff(), Math.max(turn.wallMillis(), trouble.notBeforeMillis()));
+  }
+
+  private boolean destinationHas(Predicate<CallLane> test) {
+    for (CallLane other : queues.consumers(CallLane.class)) {
+      if (other.dispatcher == dispatcher && test.test(other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No answer will ever free the timers that began to wait before a destination was retired. */
+  private void noteRetirement() {
+    lane.set(Lane.Figure.RETIRED, isRetired() ? 1 : 0);
+    queues.consumers(Guarded.Listener.class).forEach(Guarded.Listener::onDoubtsEnded);
+  }
+
+  private AnswerHandler declaration() {
+    return turn.instance().handler(AnswerHandler.class, caller.name().kind());
+  }
+
+  /** The call keeps its idempotency key, and its number, by which it is in doubt. */
+  private void adopt(ItemNumber number, StoredCall stored) {
+    outbox.add(new PendingCall(caller, number, stored, null, true), stored.encode());
+    doubts.onInherited();
+  }
+
+  private boolean sendAhead(ItemNumber number) {
+    PendingCall call = rows.findUnanswered(number);
+    if (call == null || turn.wallMillis() < Trouble.of(call.entry()).notBeforeMillis()) {
+      return false;
+    }
+    handOverOnce(call);
+    turn.emit(() -> dispatcher().addAhead(call));
+    return true;
+  }
+
+  private void handOverOnce(PendingCall call) {
+    if (!awaits(call)) {
+      rows.handOver(call);
+    }
+  }
+
+  /** Beside a backlog that can still beat its time-outs, another only trickles. */
+  private boolean mayReadAhead() {
+    int inHand = outbox.readyBacklogInHand();
+    if (!live.isOvertaken() && destinationHas(other -> other.live.isOvertaken())) {
+      return inHand < Outbox.PAGE_ROWS;
+    }
+    return !live.hasHadCalls() || inHand < caller.backlogUnderWay() + READ_AHEAD;
+  }
+
+  private void sendReady() {
+    BooleanSupplier hasRoom = () -> outbox.hasRoomForBacklog(false);
+    BiConsumer<ItemNumber, byte[]> sender =
+        (number, value) -> rows.handOver(rows.readyCall(number, value));
+    if (live.isOvertaken()) {
+      live.sendNewest((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
+    } else {
+      outbox.sendReadyWhile(hasRoom, sender.andThen((number, _) -> live.forgetThrough(number)));
+    }
+  }
+
+  Dispatcher dispatcher() {
+    return Objects.requireNonNull(dispatcher);
+  }
+}

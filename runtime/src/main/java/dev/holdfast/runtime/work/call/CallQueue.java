@@ -1,0 +1,116 @@
+package dev.holdfast.runtime.work.call;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** Calls that wait for an attempt. Their callers take turns. For the calls' thread only. */
+final class CallQueue {
+  private final SequencedMap<Caller, ArrayDeque<PendingCall>> callers = new LinkedHashMap<>();
+  private final boolean isBacklog;
+  private int inFlight;
+
+  /** The calls of a backlog keep within their callers' {@linkplain BacklogWindow windows}. */
+  CallQueue(boolean isBacklog) {
+    this.isBacklog = isBacklog;
+  }
+
+  boolean isBacklog() {
+    return isBacklog;
+  }
+
+  /** Returns how many of the attempts that began here are under way. */
+  int inFlight() {
+    return inFlight;
+  }
+
+  void addInFlight(PendingCall call, int change) {
+    inFlight += change;
+    if (isBacklog) {
+      call.caller().addBacklogUnderWay(change);
+      call.setInWindow(change > 0);
+    }
+  }
+
+  void add(PendingCall call) {
+    callers.computeIfAbsent(call.caller(), _ -> new ArrayDeque<>(2)).add(call);
+  }
+
+  /** Makes a call that was taken, and has not been sent, its caller's first again. */
+  void putBack(PendingCall call) {
+    call.putBack();
+    callers.computeIfAbsent(call.caller(), _ -> new ArrayDeque<>(2)).addFirst(call);
+  }
+
+  Set<Caller> callers() {
+    return callers.keySet();
+  }
+
+  int countOf(Caller caller) {
+    ArrayDeque<PendingCall> calls = callers.get(caller);
+    return calls == null ? 0 : calls.size();
+  }
+
+  boolean isEmpty() {
+    while (!callers.isEmpty()) {
+      ArrayDeque<PendingCall> first = callers.firstEntry().getValue();
+      while (!first.isEmpty() && !first.getFirst().isWanted()) {
+        first.removeFirst();
+      }
+      if (!first.isEmpty()) {
+        return false;
+      }
+      callers.pollFirstEntry();
+    }
+    return true;
+  }
+
+  /** Passes over the callers that must wait, and returns whether any other has a call. */
+  boolean hasNext() {
+    for (int left = callers.size(); left > 0 && !isEmpty(); left--) {
+      var first = callers.firstEntry();
+      Caller caller = first.getKey();
+      if (!(isBacklog && caller.window().isFull()) && caller.isConfirmed()) {
+        return true;
+      }
+      callers.putLast(first.getKey(), first.getValue());
+    }
+    return false;
+  }
+
+  /** Takes out the calls that were here at the last review too. */
+  void takeStale(BiConsumer<Caller, List<PendingCall>> taker) {
+    callers.forEach((caller, calls) -> {
+      var stale = new ArrayList<PendingCall>();
+      for (PendingCall call : calls) {
+        if (call.review() && call.isWanted()) {
+          call.take();
+          stale.add(call);
+        }
+      }
+      if (!stale.isEmpty()) {
+        taker.accept(caller, stale);
+      }
+    });
+  }
+
+  /** Takes a call of the caller whose turn it is. {@link #hasNext} must just have said yes. */
+  PendingCall take() {
+    var first = callers.pollFirstEntry();
+    PendingCall call = first.getValue().removeFirst();
+    if (!first.getValue().isEmpty()) {
+      callers.put(first.getKey(), first.getValue());
+    }
+    return call;
+  }
+
+  /** Forgets the calls that are no longer wanted, since no send budget counts their memory. */
+  void purge() {
+    callers.values().forEach(calls -> calls.removeIf(call -> !call.isWanted()));
+    callers.values().removeIf(ArrayDeque::isEmpty);
+  }
+}

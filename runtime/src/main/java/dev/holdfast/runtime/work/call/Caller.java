@@ -1,0 +1,166 @@
+package dev.holdfast.runtime.work.call;
+
+import dev.holdfast.runtime.object.turn.Event;
+import dev.holdfast.runtime.object.turn.OwnerConfirmation;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.ObjectQueues;
+import dev.holdfast.runtime.queue.SendBudget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** One activation's lane of calls, as its {@link Dispatcher} sees it. For the calls' thread. */
+final class Caller {
+  static final int UNPACED = Integer.MAX_VALUE;
+
+  private final ObjectQueues queues;
+  private final CallLane consumer;
+  private final ObjectAddress address;
+  private final String lane;
+  private final LaneName name;
+  private final SendBudget sendBudget;
+  private final OwnerConfirmation ownerConfirmation;
+  private final BacklogWindow window = new BacklogWindow();
+  private List<Event> unposted = new ArrayList<>();
+  private int underWay;
+  private final AtomicInteger backlogUnderWay = new AtomicInteger();
+
+  /** How many more calls its object may make. It is behind once this is negative. */
+  private final AtomicInteger room = new AtomicInteger(UNPACED);
+
+  /** Null unless they are counted, which makes the transport's threads share a cache line. */
+  private volatile @Nullable AtomicInteger departures;
+
+  private volatile long timeOutMillis = Lane.NEVER;
+
+  Caller(
+      ObjectQueues queues,
+      CallLane consumer,
+      String lane,
+      SendBudget sendBudget,
+      OwnerConfirmation ownerConfirmation) {
+    this.ownerConfirmation = ownerConfirmation;
+    this.consumer = consumer;
+    this.queues = queues;
+    this.lane = lane;
+    this.sendBudget = sendBudget;
+    address = queues.turn().address();
+    name = LaneName.parse(lane);
+  }
+
+  /** For the turn of an event that was {@linkplain #post posted} here. */
+  CallLane consumer() {
+    return consumer;
+  }
+
+  ObjectAddress address() {
+    return address;
+  }
+
+  /** Returns the text of its {@link #name}. */
+  String lane() {
+    return lane;
+  }
+
+  LaneName name() {
+    return name;
+  }
+
+  SendBudget sendBudget() {
+    return sendBudget;
+  }
+
+  BacklogWindow window() {
+    return window;
+  }
+
+  boolean isGone() {
+    return queues.isClosed();
+  }
+
+  /** A6, for any thread: returns whether a majority has just confirmed that this node owns it. */
+  boolean isConfirmed() {
+    return ownerConfirmation.isConfirmed();
+  }
+
+  boolean hasAttemptsUnderWay() {
+    return underWay > 0;
+  }
+
+  void addUnderWay(int change) {
+    underWay += change;
+  }
+
+  /** For any thread. */
+  int backlogUnderWay() {
+    return backlogUnderWay.get();
+  }
+
+  void addBacklogUnderWay(int change) {
+    backlogUnderWay.addAndGet(change);
+  }
+
+  /** Keeps an event for the next {@link #post}, and returns whether it is the first. */
+  boolean keep(Event event) {
+    unposted.add(event);
+    return unposted.size() == 1;
+  }
+
+  /** For any thread: returns whether a further call would wait too long for its attempt. */
+  boolean isBehind() {
+    return room.get() < 0;
+  }
+
+  void setRoom(int calls) {
+    room.set(calls);
+  }
+
+  /** For the object's worker. A crowd could otherwise be granted whole between two reviews. */
+  void onMade() {
+    if (room.get() != UNPACED) {
+      room.updateAndGet(calls -> calls == UNPACED ? calls : calls - 1);
+    }
+  }
+
+  /** For the object's worker. */
+  void setCountsDepartures(boolean counts) {
+    departures = counts ? new AtomicInteger() : null;
+  }
+
+  /** For any thread: one of its attempts is being written to a connection. */
+  void onDeparture() {
+    AtomicInteger count = departures;
+    if (count != null) {
+      count.incrementAndGet();
+    }
+  }
+
+  /** For any thread. */
+  int departures() {
+    AtomicInteger count = departures;
+    return count == null ? 0 : count.get();
+  }
+
+  /** Returns the time that a timer has given to its latest call. */
+  long timeOutMillis() {
+    return timeOutMillis;
+  }
+
+  /** For the object's worker. */
+  void setTimeOutMillis(long millis) {
+    if (millis != timeOutMillis) {
+      timeOutMillis = millis;
+    }
+  }
+
+  void onCongestion(long nowNanos) {
+    queues.mailboxSender().onCongestion(nowNanos);
+  }
+
+  void post() {
+    queues.mailboxSender().postAll(unposted);
+    unposted = new ArrayList<>();
+  }
+}

@@ -1,0 +1,203 @@
+package dev.holdfast.runtime.work.call;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's queues and back-off for one kind of call. A service often fails for one kind alone, and
+ * that kind then slows no other. For the calls' thread only.
+ *
+ * <p>New calls and repeats take turns. In one queue, thousands of calls that keep failing would
+ * hold up for minutes a new call that the service would answer, and whose answer would lift the
+ * limit. Calls that have waited on disk count as repeats too.
+ */
+final class KindQueues {
+  /** After this many failures with no answer between, the kind is taken to be down. */
+  private static final int FAILURES_UNTIL_DOWN = 64;
+
+  /** One that was answered within this time is not, however many of its calls are refused. */
+  private static final long SILENCE_UNTIL_DOWN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Each call backs off, but a backlog of them would still be a flood. */
+  private static final int RATE_WHILE_DOWN = 50;
+
+  private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What waits as the service recovers would be a standing queue ahead of every newer call. */
+  private static final long REVIEW_NANOS_WHILE_DOWN = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * Callers that are behind take on no more, so their calls keep their places. Only a batch that
+   * would shut its object for longer than this becomes a backlog.
+   */
+  private static final long REVIEW_NANOS_WHILE_PACED = TimeUnit.SECONDS.toNanos(10);
+
+  private static final int ANSWERS_AVERAGED = 64;
+
+  /**
+   * After an outage, the backlogs of a crowd of objects share so many attempts at first. Each has a
+   * window of its own, and together they would take all cores, and all of the service's
+   * connections.
+   */
+  private static final int CROWD_ATTEMPTS = 128;
+
+  private static final double CROWD_DOUBLING_NANOS = 10e9;
+  private static final int CROWD_MIN = 5;
+
+  final CallQueue newCalls = new CallQueue(false);
+  final CallQueue repeats = new CallQueue(true);
+
+  /** The repeats that block a timer, which go before the others. */
+  final CallQueue urgent = new CallQueue(false);
+
+  /** Calls that have waited on disk, and have not failed. They share the repeats' turns. */
+  final CallQueue stale = new CallQueue(true);
+
+  private final List<CallQueue> turns = List.of(newCalls, repeats, newCalls, stale);
+
+  private final Permits permitsWhileDown;
+  private final Pacing pacing = new Pacing(newCalls);
+  private int turn;
+  private long answerNanos;
+  private long failuresInARow;
+  private long answeredAtNanos;
+  private long reviewedAtNanos;
+  private boolean unanswered;
+
+  /** If not, the service may be back, and the calls made since then are no part of its outage. */
+  private boolean hasFailedSinceReview;
+
+  private boolean wasDown;
+  private long recoveredAtNanos;
+
+  KindQueues(long nowNanos) {
+    permitsWhileDown = new Permits(RATE_WHILE_DOWN, nowNanos);
+    reviewedAtNanos = nowNanos;
+    answeredAtNanos = nowNanos - SILENCE_UNTIL_DOWN_NANOS;
+  }
+
+  /** Returns the next queue that has a call and may start it, and ends its turn. */
+  @Nullable CallQueue next(Predicate<CallQueue> hasSlot, long nowNanos) {
+    permitsWhileDown.refill(nowNanos);
+    if (isDown() && permitsWhileDown.isEmpty()) {
+      return null;
+    }
+    for (int i = 0; i < turns.size(); i++) {
+      CallQueue queue = inPlaceOf(turns.get(turn));
+      turn = (turn + 1) % turns.size();
+      if (!(queue.isBacklog() && isCrowded(nowNanos)) && queue.hasNext() && hasSlot.test(queue)) {
+        if (queue == newCalls) {
+          pacing.onTurn();
+        }
+        return queue;
+      }
+    }
+    return null;
+  }
+
+  void onAttempt() {
+    if (isDown()) {
+      permitsWhileDown.take();
+    }
+  }
+
+  void onAnswer(long startedAtNanos, long nowNanos) {
+    long nanos = nowNanos - startedAtNanos;
+    answerNanos = answerNanos == 0 ? nanos : answerNanos + (nanos - answerNanos) / ANSWERS_AVERAGED;
+    if (isDown()) {
+      wasDown = true;
+      recoveredAtNanos = nowNanos;
+    }
+    failuresInARow = 0;
+    unanswered = false;
+    answeredAtNanos = nowNanos;
+  }
+
+  void onFailure(long startedAtNanos, long nowNanos) {
+    failuresInARow++;
+    hasFailedSinceReview |= startedAtNanos - reviewedAtNanos >= 0;
+    unanswered = nowNanos - answeredAtNanos >= SILENCE_UNTIL_DOWN_NANOS;
+  }
+
+  /** Returns whether it is failing, and had no answer in the second before that either. */
+  boolean isUnanswered() {
+    return unanswered;
+  }
+
+  boolean isDown() {
+    return unanswered && failuresInARow >= FAILURES_UNTIL_DOWN;
+  }
+
+  boolean hasCallersBehind() {
+    return pacing.hasCallersBehind();
+  }
+
+  int inFlight() {
+    return newCalls.inFlight() + repeats.inFlight() + urgent.inFlight() + stale.inFlight();
+  }
+
+  /** Returns whether no call waits, and no caller waits to hear that it has caught up. */
+  boolean isEmpty() {
+    return newCalls.isEmpty()
+        && repeats.isEmpty()
+        && urgent.isEmpty()
+        && stale.isEmpty()
+        && pacing.isIdle();
+  }
+
+  /**
+   * Tells callers whether they are behind. Now and then, it gives up the new calls that were
+   * waiting the last time too.
+   */
+  void review(
+      BiConsumer<Caller, List<PendingCall>> giveBack,
+      int capacity,
+      boolean hasFewConnections,
+      long nowNanos) {
+    boolean isPaced =
+        isAnswering(nowNanos)
+            && (hasFewConnections
+                || newCalls.callers().stream().anyMatch(it -> Pacing.appliesTo(it, false)));
+    pacing.review(isPaced ? answerNanos : 0, capacity, hasFewConnections);
+    long intervalNanos =
+        isDown() && hasFailedSinceReview
+            ? REVIEW_NANOS_WHILE_DOWN
+            : isPaced ? REVIEW_NANOS_WHILE_PACED : REVIEW_NANOS;
+    if (nowNanos - reviewedAtNanos >= intervalNanos) {
+      reviewedAtNanos = nowNanos;
+      hasFailedSinceReview = false;
+      newCalls.takeStale(giveBack);
+      newCalls.purge();
+    }
+  }
+
+  void purge() {
+    List.of(repeats, urgent, stale).forEach(CallQueue::purge);
+  }
+
+  /** To refuse requests would not bring back a service that is down. */
+  boolean isAnswering(long nowNanos) {
+    return !unanswered && nowNanos - answeredAtNanos < SILENCE_UNTIL_DOWN_NANOS + answerNanos;
+  }
+
+  private boolean isCrowded(long nowNanos) {
+    return wasDown
+        && repeats.callers().size() + stale.callers().size() >= CROWD_MIN
+        && repeats.inFlight() + stale.inFlight()
+            >= CROWD_ATTEMPTS
+                * StrictMath.pow(2, (nowNanos - recoveredAtNanos) / CROWD_DOUBLING_NANOS);
+  }
+
+  private CallQueue inPlaceOf(CallQueue due) {
+    if (due == newCalls) {
+      return due;
+    } else if (urgent.hasNext()) {
+      return urgent;
+    }
+    CallQueue other = due == repeats ? stale : repeats;
+    return due.hasNext() ? due : other;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.holdfast.runtime.work.call;
+
+import dev.holdfast.runtime.object.turn.Label;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Outbox;
+import dev.holdfast.runtime.queue.Schedule;
+import org.jspecify.annotations.Nullable;
+
+/** An open call in memory. It is good for one attempt, and is read afresh for the next. */
+final class PendingCall extends Outbox.Item {
+  private static final int OVERHEAD_BYTES = 256;
+
+  private final Caller caller;
+  private final StoredCall stored;
+  private final Schedule.@Nullable Entry entry;
+
+  /** For the calls' thread: an operator may have it taken out of its turn. */
+  private boolean isTaken;
+
+  private boolean wasReviewed;
+  private boolean isInWindow;
+
+  /** The call has ended, or been parked, by some other way than this attempt. */
+  private volatile boolean isWithdrawn;
+
+  PendingCall(
+      Caller caller,
+      ItemNumber number,
+      StoredCall stored,
+      Schedule.@Nullable Entry entry,
+      boolean isBacklog) {
+    super(
+        number,
+        OVERHEAD_BYTES + stored.sizeBytes() + Trouble.of(entry).answer().length,
+        entry != null,
+        isBacklog);
+    this.caller = caller;
+    this.stored = stored;
+    this.entry = entry;
+  }
+
+  Caller caller() {
+    return caller;
+  }
+
+  StoredCall stored() {
+    return stored;
+  }
+
+  /** Returns its entry in the schedule, which it has from its first failure on. */
+  Schedule.@Nullable Entry entry() {
+    return entry;
+  }
+
+  Label label() {
+    return stored.label(caller.name());
+  }
+
+  void withdraw() {
+    isWithdrawn = true;
+  }
+
+  /** For the calls' thread: returns whether it still waits for its attempt. */
+  boolean isWanted() {
+    return !isTaken && isAwaited();
+  }
+
+  /** For any thread: returns whether its caller still has a use for an answer. */
+  boolean isAwaited() {
+    return !isWithdrawn && !caller.isGone();
+  }
+
+  /** For the calls' thread: returns whether it was waiting at the last review too. */
+  boolean review() {
+    boolean before = wasReviewed;
+    wasReviewed = true;
+    return before;
+  }
+
+  /** For the calls' thread: has its attempt count against its caller's window, or no longer. */
+  void setInWindow(boolean counts) {
+    if (counts != isInWindow) {
+      isInWindow = counts;
+      caller.window().addUnderWay(counts ? 1 : -1);
+    }
+  }
+
+  void take() {
+    isTaken = true;
+  }
+
+  void putBack() {
+    isTaken = false;
+  }
+}

@@ -1,0 +1,208 @@
+package dev.holdfast.runtime.work.call;
+
+import dev.holdfast.runtime.queue.SendBudget;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A5: chooses which call to one destination gets the next attempt. For the calls' thread only.
+ *
+ * <p>Each kind of call has {@linkplain KindQueues queues and a back-off} of its own. The kinds take
+ * turns, and within a queue so do the objects, so none waits for another's backlog. Attempts may
+ * hang, so neither one kind nor its repeats may take all the slots.
+ *
+ * <p>There are as many slots as the destination's concurrency, or as its connections can carry if
+ * that is less. So calls wait here, and nowhere else.
+ */
+final class Slots {
+  /** A kind leaves this part of the slots to other kinds, and its repeats as much to new calls. */
+  private static final int RESERVED_PART = 8;
+
+  /**
+   * A kind that is being answered may borrow the reserve, for as long as so many slots stay free.
+   */
+  private static final int NEVER_LENT = 64;
+
+  /**
+   * Beyond these, a backlog gets only the slots that no new call wants. With equal turns, the new
+   * calls would miss their time-outs after an outage, and so make the next backlog. Those of its
+   * calls that have not failed are assured of no more than a reserve.
+   */
+  private static final int BACKLOG_SLOTS_ASSURED = 512;
+
+  /**
+   * So many of a caller's new calls that wait, in parts of the slots and at least, are congestion.
+   */
+  private static final int CONGESTED_PART = 4;
+
+  private static final int CONGESTED_MIN = 256;
+
+  private final int concurrency;
+
+  /** In the order of their next turns. */
+  private final SequencedMap<SendBudget, KindQueues> kinds = new LinkedHashMap<>();
+
+  /** The calls that an operator wants sent now. */
+  private final CallQueue ordered = new CallQueue(false);
+
+  private volatile int capacity;
+  private int inFlight;
+
+  /** Whether the last {@link #take} passed a call over for want of a slot. */
+  private boolean wasFull;
+
+  /** A call that has been given a slot. */
+  record Slot(PendingCall call, KindQueues kind, CallQueue from) {}
+
+  Slots(int concurrency) {
+    this.concurrency = concurrency;
+    capacity = concurrency;
+  }
+
+  /** Begins a round of takes, with the number of attempts that the transport can carry. */
+  void setCapacity(int attempts) {
+    capacity = Math.min(concurrency, attempts);
+    wasFull = false;
+  }
+
+  /** For any thread. */
+  boolean hasFewConnections() {
+    return capacity < concurrency;
+  }
+
+  /** After a round of takes: returns whether more connections would have let more calls start. */
+  boolean lacksConnections() {
+    return wasFull && hasFewConnections();
+  }
+
+  void add(PendingCall call, long nowNanos) {
+    KindQueues kind = kindOf(call, nowNanos);
+    (call.isAside() ? kind.repeats : call.isBacklog() ? kind.stale : kind.newCalls).add(call);
+  }
+
+  void addAhead(PendingCall call, long nowNanos) {
+    kindOf(call, nowNanos).urgent.add(call);
+  }
+
+  void addFirst(PendingCall call) {
+    ordered.add(call);
+  }
+
+  boolean hasWaiting() {
+    for (KindQueues kind : kinds.values()) {
+      if (!kind.isEmpty()) {
+        return true;
+      }
+    }
+    return !ordered.isEmpty();
+  }
+
+  /** Gives a slot to the call whose turn it is, or returns null if the limits let none start. */
+  @Nullable Slot take(long nowNanos) {
+    wasFull = inFlight >= capacity;
+    if (wasFull) {
+      return null;
+    } else if (ordered.hasNext()) {
+      PendingCall call = ordered.take();
+      return occupy(call, kindOf(call, nowNanos), ordered);
+    }
+    for (var entry : kinds.entrySet()) {
+      KindQueues kind = entry.getValue();
+      CallQueue queue = kind.next(it -> findsSlot(kind, it, nowNanos), nowNanos);
+      if (queue != null) {
+        kinds.putLast(entry.getKey(), kind);
+        return occupy(queue.take(), kind, queue);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether a call that has been answered leaves many of its caller's new ones waiting. A
+   * caller that is paced keeps such a queue on purpose, and must not be slowed twice.
+   */
+  boolean isCongested(Slot slot) {
+    return !Pacing.appliesTo(slot.call.caller(), hasFewConnections())
+        && slot.kind.newCalls.countOf(slot.call.caller())
+            > Math.max(CONGESTED_MIN, concurrency / CONGESTED_PART);
+  }
+
+  void giveBack(Slot slot) {
+    inFlight--;
+    slot.from.addInFlight(slot.call, -1);
+  }
+
+  void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
+    kinds.values().forEach(kind -> kind.review(giveBack, capacity, hasFewConnections(), nowNanos));
+  }
+
+  void purge() {
+    kinds.values().forEach(KindQueues::purge);
+  }
+
+  private Slot occupy(PendingCall call, KindQueues kind, CallQueue from) {
+    call.take();
+    inFlight++;
+    from.addInFlight(call, 1);
+    return new Slot(call, kind, from);
+  }
+
+  private KindQueues kindOf(PendingCall call, long nowNanos) {
+    return kinds.computeIfAbsent(call.caller().sendBudget(), _ -> new KindQueues(nowNanos));
+  }
+
+  private boolean findsSlot(KindQueues kind, CallQueue queue, long nowNanos) {
+    boolean found = hasSlot(kind, queue, nowNanos);
+    wasFull |= !found;
+    return found;
+  }
+
+  private boolean hasSlot(KindQueues kind, CallQueue queue, long nowNanos) {
+    int slots = slotsOf(kind);
+    // Urgent repeats may take half of what the others must leave to new calls.
+    int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
+    int repeats = kind.inFlight() - kind.newCalls.inFlight();
+    int untriedMax = kind.hasCallersBehind() ? 1 : Math.ceilDiv(capacity, RESERVED_PART);
+    boolean hasItsShare =
+        repeats >= BACKLOG_SLOTS_ASSURED || (queue == kind.stale && queue.inFlight() >= untriedMax);
+    if (queue.isBacklog() && hasItsShare && hasNewCalls()) {
+      return false;
+    }
+    return (kind.inFlight() < slots || mayBorrow(kind, nowNanos))
+        && (queue == kind.newCalls || repeats < slots - reserve);
+  }
+
+  /**
+   * Where connections are few, their reserve is often all that can work off a crowd. That of the
+   * concurrency is never lent, since calls that hang would keep it until their time-outs.
+   */
+  private boolean mayBorrow(KindQueues kind, long nowNanos) {
+    return capacity - inFlight > NEVER_LENT
+        && kind.inFlight() < concurrency - concurrency / RESERVED_PART
+        && kind.isAnswering(nowNanos);
+  }
+
+  private boolean hasNewCalls() {
+    for (KindQueues kind : kinds.values()) {
+      if (!kind.isUnanswered() && !kind.newCalls.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A kind that gets no answers may hold only half of the slots that the others leave. Even the
+   * only kind so far leaves a reserve, since a new owner has yet to see the others, and half where
+   * connections are few.
+   */
+  private int slotsOf(KindQueues kind) {
+    int left = capacity - inFlight + kind.inFlight();
+    return kind.isUnanswered() && (kinds.size() > 1 || hasFewConnections())
+        ? Math.ceilDiv(left, 2)
+        : capacity - capacity / RESERVED_PART;
+  }
+}

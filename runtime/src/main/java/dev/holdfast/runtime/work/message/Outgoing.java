@@ -1,0 +1,61 @@
+package dev.holdfast.runtime.work.message;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Outbox;
+import dev.holdfast.runtime.routing.Envelope;
+
+/** A message that has not been accepted yet, while it is in its sender's memory. */
+public final class Outgoing extends Outbox.Item {
+  /** Its objects, and their places in the outbox and the forwarder. */
+  private static final int OVERHEAD_BYTES = 384;
+
+  private final Envelope envelope;
+  private final ItemNumber predecessor;
+  private final boolean canWait;
+
+  Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside, boolean canWait) {
+    super(envelope.number(), OVERHEAD_BYTES + envelope.payload().length, isAside, false);
+    this.envelope = envelope;
+    this.predecessor = predecessor;
+    this.canWait = canWait;
+  }
+
+  /** Reads a message's row. */
+  public static Envelope decode(ObjectAddress sender, ItemNumber number, byte[] row) {
+    var in = new Decoder(row);
+    return new Envelope(
+        sender,
+        ObjectAddress.read(in),
+        number,
+        in.choice(Envelope.Kind.values()),
+        in.text(),
+        in.bytes(),
+        Trace.readIfAny(in));
+  }
+
+  /** Returns a message's row, whose key has the sender and the number. */
+  public static byte[] encode(Envelope message) {
+    var out = new Encoder(64 + message.payload().length);
+    message.receiver().write(out);
+    out.choice(message.kind()).text(message.handler()).bytes(message.payload());
+    return Trace.write(message.trace(), out).toBytes();
+  }
+
+  Envelope envelope() {
+    return envelope;
+  }
+
+  /** Returns the last earlier message to the same receiver that may still be open. */
+  ItemNumber predecessor() {
+    return predecessor;
+  }
+
+  /** Returns whether it may leave a few milliseconds late, in company. */
+  boolean canWait() {
+    return canWait;
+  }
+}

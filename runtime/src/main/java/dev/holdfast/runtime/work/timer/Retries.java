@@ -1,0 +1,84 @@
+package dev.holdfast.runtime.work.timer;
+
+import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.queue.parking.Notice;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Times the retries of one object's timers. A timer that threw moves to the time of its retry, so
+ * that it holds up no other. For A3 it is still as late as ever, so this keeps the times for which
+ * such timers were set.
+ *
+ * <p>Only the time of the last retry is stored. A later activation takes every retry until then for
+ * overdue.
+ */
+final class Retries {
+  private static final long FIRST_MILLIS = 100;
+  private static final long LONGEST_MILLIS =
+      FIRST_MILLIS << (Notice.Kind.TIMER.throwsUntilParked() - 2);
+
+  /**
+   * While the object has a parked timer, all of another's tries fit in before a request must wait
+   * for it. A stream of timers that always throw would otherwise keep the object shut.
+   */
+  private static final long HURRIED_FIRST_MILLIS = 5;
+
+  /** Timers that have failed as often, and are due at about the same time, count as one. */
+  private record Cohort(int failures, long dueByMillis) {
+    static Cohort of(Schedule.Entry timer) {
+      long dueByMillis = Math.ceilDiv(timer.dueMillis(), FIRST_MILLIS) * FIRST_MILLIS;
+      return new Cohort(timer.failures(), dueByMillis);
+    }
+  }
+
+  private final Lane lane;
+  private final Map<Cohort, Long> promisedMillis = new HashMap<>();
+
+  Retries(Lane lane) {
+    this.lane = lane;
+    long lastMillis = lane.get(Lane.Figure.LATEST_RETRY_MILLIS);
+    if (lastMillis != 0) {
+      promisedMillis.put(new Cohort(0, lastMillis), overdueBefore(lastMillis));
+    }
+  }
+
+  /** Returns what takes the place of a timer that has just thrown. */
+  Schedule.Entry after(Schedule.Entry timer, long nowMillis) {
+    long firstMillis =
+        lane.table(Lane.Table.PARKED).isEmpty() ? FIRST_MILLIS : HURRIED_FIRST_MILLIS;
+    long dueMillis = nowMillis + (firstMillis << timer.failures());
+    var retry = new Schedule.Entry(timer.name(), dueMillis, timer.failures() + 1, timer.detail());
+    promisedMillis.merge(Cohort.of(retry), asPromised(timer).dueMillis(), Math::min);
+    lane.set(
+        Lane.Figure.LATEST_RETRY_MILLIS,
+        Math.max(dueMillis, lane.get(Lane.Figure.LATEST_RETRY_MILLIS)));
+    return retry;
+  }
+
+  /** Returns a timer that is due, at the time for which it was set or an earlier one. */
+  Schedule.Entry asPromised(Schedule.Entry timer) {
+    if (timer.failures() == 0) {
+      return timer;
+    }
+    long millis = promisedMillis.getOrDefault(Cohort.of(timer), overdueBefore(timer.dueMillis()));
+    return new Schedule.Entry(timer.name(), millis, timer.failures(), timer.detail());
+  }
+
+  /** Returns a time before which no timer was set to fire, given one before which none is due. */
+  long firstPromisedMillis(long firstDueMillis) {
+    if (!promisedMillis.isEmpty()) {
+      promisedMillis.keySet().removeIf(cohort -> cohort.dueByMillis < firstDueMillis);
+    }
+    return promisedMillis.isEmpty()
+        ? firstDueMillis
+        : Math.min(firstDueMillis, Collections.min(promisedMillis.values()));
+  }
+
+  /** Returns a time that was already overdue when this retry was made. */
+  private static long overdueBefore(long retryMillis) {
+    return Math.max(0, retryMillis - LONGEST_MILLIS - TimerLane.SLACK_MILLIS);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.holdfast.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.json.Json;
+import dev.holdfast.replication.wire.Decoder;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class PlainValuesTest {
+  record Place(int row) {}
+
+  record Sample(
+      long zero,
+      String missing,
+      Optional<String> none,
+      double notANumber,
+      byte[] bytes,
+      long[] longs,
+      Instant at,
+      Duration span,
+      BigDecimal price,
+      Map<Place, Boolean> taken) {}
+
+  @Test
+  void everyKindOfValueBecomesJsonWithoutItsClass() {
+    var sample =
+        new Sample(
+            0,
+            null,
+            Optional.empty(),
+            Double.NaN,
+            new byte[] {1},
+            new long[] {Long.MAX_VALUE},
+            Instant.EPOCH,
+            Duration.ofSeconds(1),
+            new BigDecimal("1.10"),
+            Map.of(new Place(3), true));
+    var stored = new Decoder(Codec.of(Sample.class).encode(sample));
+
+    assertThat(new String(Json.write(PlainValues.read(Schema.read(stored), stored)), UTF_8))
+        .isEqualTo(
+            """
+            {"zero":0,"missing":null,"none":null,"notANumber":"NaN","bytes":"AQ==",\
+            "longs":[9223372036854775807],"at":"1970-01-01T00:00:00Z","span":"PT1S","price":1.10,\
+            "taken":[{"key":{"row":3},"value":true}]}\
+            """);
+  }
+}

@@ -1,0 +1,190 @@
+package dev.holdfast.runtime.serving.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Feed;
+import dev.holdfast.codec.Codec;
+import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.TimeLimit;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MirrorTest {
+  private static final Topic TOPIC = new Topic(Newsroom.OBJECT, Newsroom.WORDS.name());
+  private static final Codec<String> TEXT = Codec.of(String.class);
+  private static final Stamp FIRST = new Stamp(Newsroom.FIRST_LINEAGE, 0);
+
+  /** Each change is a number of letters to add. */
+  private static final Feed<String, String> FILLER =
+      Feed.json(
+          "words", String.class, String.class, (text, n) -> text + "x".repeat(Integer.parseInt(n)));
+
+  /** Each letter is 2 bytes when it is stored, 4 in a message, and about 50 when it is decoded. */
+  record Letters(List<String> all) {
+    static Letters of(int count) {
+      return new Letters(Collections.nCopies(count, "x"));
+    }
+  }
+
+  private static final Feed<Letters, String> LETTERS =
+      Feed.json("words", Letters.class, String.class, (_, n) -> Letters.of(Integer.parseInt(n)));
+
+  private Mirror mirror;
+  private Watch watch;
+
+  /** This is what another thread finds while the loop is dropping a view and what follows it. */
+  @Test
+  void aChangeWhoseViewWasDroppedFromTheQueueDoesNotLandOnTheCopyBefore() {
+    givenAnEmptyCopyOf(Newsroom.WORDS);
+
+    offer(new Stamp(Newsroom.FIRST_LINEAGE, 1), 0, "b", 0);
+
+    assertThat(watch.next(0)).isNull();
+  }
+
+  @Test
+  void aFoldThatKeepsAChangeInItsViewDoesNotAlterWhatWatchersAreSentOfThatChange() {
+    givenACopyOf(Feed.json("words", int[].class, int[].class, MirrorTest::addInPlace), new int[0]);
+    var numbers = Codec.of(int[].class);
+    var stamp = new Stamp(new Lineage(0, 0, 0, 0, numbers.schema()), 0);
+    mirror.offerView(stamp, 0, numbers.encode(new int[0]), 0, List.of(), 0);
+    var header = new ChangeHeader(numbers.schema());
+    byte[] changes =
+        new Encoder()
+            .bytes(numbers.encode(new int[] {1}, header))
+            .bytes(numbers.encode(new int[] {2}, header))
+            .toBytes();
+
+    mirror.offerChanges(new Push(TOPIC, stamp, 0, 2, changes), 0);
+
+    assertThat(watch.next(0).bytes())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("{\"from\":0,\"version\":2,\"changes\":[[1],[2]]}");
+  }
+
+  @Test
+  void laggardsShareTheChangesThatOneOfThemHasHadDecoded() {
+    var encoding = new Encoding(() -> Newsroom.WORDS, TimeLimit.NONE);
+    var history = new History();
+    history.add(push(FIRST, 0, "old"), 0, 1, 0, 1 << 20);
+    history.add(push(FIRST, 1, "new"), 1, 2, 5_000_000_000L, 1 << 20);
+
+    List<Object> forFirst = history.changesAfter(0, encoding);
+    List<Object> forSecond = history.changesAfter(0, encoding);
+
+    assertThat(forSecond).containsExactly("old", "new");
+    assertThat(forSecond.getFirst()).isSameAs(forFirst.getFirst());
+  }
+
+  @Test
+  void aViewThatGrowsByItsChangesWeighsMoreWhenThoseHaveLeftTheHistory() {
+    givenAnEmptyCopyOf(Newsroom.WORDS);
+
+    for (int version = 0; version < 40; version++) {
+      offer(FIRST, version, "x".repeat(100_000), 0);
+      assertThat(watch.next(0)).isNotNull();
+    }
+
+    assertThat(mirror.weightBytes()).isGreaterThan(6_000_000);
+  }
+
+  @Test
+  void soDoesOneThatSmallChangesMakeLarge() {
+    givenAnEmptyCopyOf(FILLER);
+
+    offer(FIRST, 0, "4000000", 2_000_000_000);
+
+    assertThat(watch.next(0)).isNotNull();
+    assertThat(mirror.weightBytes()).isGreaterThan(6_000_000);
+  }
+
+  @Test
+  void aViewThatHasOutgrownAnyMessageEnds() {
+    givenAnEmptyCopyOf(FILLER);
+
+    offer(FIRST, 0, "34000000", 2_000_000_000);
+
+    assertThat(watch.next(0)).isNull();
+    assertThat(watch.hasEnded()).isTrue();
+  }
+
+  @Test
+  void aViewThatChangesMuchAndStaysSmallStaysLight() {
+    givenAnEmptyCopyOf(Feed.json("words", String.class, String.class, (_, text) -> text));
+
+    for (int version = 0; version < 400; version++) {
+      offer(FIRST, version, "x".repeat(100_000), 0);
+      assertThat(watch.next(0)).isNotNull();
+    }
+
+    assertThat(mirror.weightBytes()).isLessThan(1_500_000);
+  }
+
+  @Test
+  void aViewThatIsFetchedWeighsWhatItDecodesTo() {
+    givenACopyOf(LETTERS, Letters.of(100_000));
+
+    assertThat(mirror.weightBytes()).isGreaterThan(4_800_000);
+  }
+
+  @Test
+  void soDoesOneThatItsChangesHaveMade() {
+    givenACopyOf(LETTERS, Letters.of(0));
+
+    offer(FIRST, 0, "100000", 2_000_000_000);
+
+    assertThat(watch.next(0)).isNotNull();
+    assertThat(mirror.weightBytes()).isGreaterThan(4_800_000);
+  }
+
+  @Test
+  void andSoDoesAnArrayOfSmallNumbers() {
+    givenACopyOf(
+        Feed.json("words", long[].class, String.class, (all, _) -> all), new long[500_000]);
+
+    assertThat(mirror.weightBytes()).isGreaterThan(4_000_000);
+  }
+
+  @Test
+  void aViewWhoseMessageIsFarLargerThanItselfWeighsThatMessage() {
+    givenACopyOf(
+        Feed.binary(
+            "words",
+            String.class,
+            String.class,
+            n -> new JsonCopy<>("x".repeat(Integer.parseInt(n)), String::concat)),
+        "4000000");
+
+    assertThat(mirror.weightBytes()).isGreaterThan(6_000_000);
+  }
+
+  private static int[] addInPlace(int[] total, int[] change) {
+    if (total.length == 0) {
+      return change;
+    }
+    total[0] += change[0];
+    return total;
+  }
+
+  private void givenAnEmptyCopyOf(Feed<String, String> feed) {
+    givenACopyOf(feed, "");
+  }
+
+  private <V> void givenACopyOf(Feed<V, ?> feed, V view) {
+    mirror = new Mirror(TOPIC, new Encoding(() -> feed, TimeLimit.NONE), 0);
+    watch = new Watch(mirror, 0);
+    mirror.offerView(FIRST, 0, Codec.of(feed.viewType()).encode(view), 0, List.of(), 0);
+    assertThat(watch.next(0)).isNotNull();
+  }
+
+  private void offer(Stamp stamp, long from, String change, long nowNanos) {
+    assertThat(mirror.offerChanges(push(stamp, from, change), nowNanos)).isTrue();
+  }
+
+  private static Push push(Stamp stamp, long from, String change) {
+    byte[] bytes = TEXT.encode(change, new ChangeHeader(stamp.lineage().changes()));
+    return new Push(TOPIC, stamp, from, from + 1, new Encoder().bytes(bytes).toBytes());
+  }
+}

@@ -1,0 +1,136 @@
+package dev.holdfast.runtime.work.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Call;
+import dev.holdfast.api.Calls;
+import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sale makes 500 holds a second, which last ten seconds. Its service can take 2,000 calls. */
+class BacklogOrderTest {
+  private static final int STEPS_PER_SECOND = 10;
+  private static final int HOLDS_PER_STEP = 50;
+
+  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1000));
+  private final ArrayDeque<List<Rig.Call>> underWay = new ArrayDeque<>();
+  private final List<Integer> expired = new ArrayList<>();
+  private Timers expiry;
+  private Calls<Integer> charges;
+  private boolean namesCalls = true;
+  private boolean isBusy;
+  private int holds;
+
+  @BeforeEach
+  void declare() {
+    rig.declarations =
+        self -> {
+          Calls<String> refunds =
+              self.calls("refunds", "service", String.class, String.class, (_, _) -> {});
+          expiry =
+              self.timers(
+                  "expiry",
+                  name -> {
+                    expired.add(Integer.valueOf(name));
+                    refunds.post("/", name);
+                  });
+          charges =
+              self.calls(
+                  "charges",
+                  "service",
+                  Integer.class,
+                  String.class,
+                  (hold, _) -> expiry.cancel("" + hold));
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void callsThatCanStillBeatTheirTimeOutsGoBeforeThoseThatCannot(boolean timersNameTheirCalls) {
+    namesCalls = timersNameTheirCalls;
+    sellThroughAnOutage(50);
+    int firstWithSixSecondsLeft = holds - 4 * STEPS_PER_SECOND * HOLDS_PER_STEP;
+
+    pass(11, HOLDS_PER_STEP);
+
+    assertThat(expired.stream().filter(it -> it >= firstWithSixSecondsLeft).count()).isZero();
+    pass(40, 0);
+    assertThat(rig.store.countWork()).isZero();
+  }
+
+  @Test
+  void aBacklogThatCanAllBeSentInTimeLosesNoHold() {
+    sellThroughAnOutage(5);
+
+    pass(11, HOLDS_PER_STEP);
+
+    assertThat(expired).isEmpty();
+  }
+
+  @Test
+  void norDoesOneWhoseObjectIsSlowToTakeItsAnswers() {
+    sellThroughAnOutage(5, 2 * HOLDS_PER_STEP);
+    isBusy = true;
+
+    pass(11, 2 * HOLDS_PER_STEP);
+
+    assertThat(expired.size()).isZero();
+  }
+
+  private void sellThroughAnOutage(int seconds) {
+    sellThroughAnOutage(seconds, HOLDS_PER_STEP);
+  }
+
+  private void sellThroughAnOutage(int seconds, int holdsPerStep) {
+    rig.service = call -> call.answer(503, "down");
+    pass(seconds, holdsPerStep);
+    rig.service = call -> underWay.getLast().add(call);
+  }
+
+  private void pass(int seconds, int holdsPerStep) {
+    for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+      long endMillis = rig.wallMillis() + 1000 / STEPS_PER_SECOND;
+      underWay.add(new ArrayList<>());
+      if (underWay.size() > STEPS_PER_SECOND / 2) {
+        answer(underWay.remove());
+      }
+      rig.turn("x", _ -> IntStream.range(0, holdsPerStep).forEach(_ -> hold(holds++)));
+      rig.passMillis(endMillis - rig.wallMillis());
+    }
+  }
+
+  /** A busy object's worker comes only when the first answers have waited for two ticks. */
+  private void answer(List<Rig.Call> calls) {
+    var workers = new ArrayList<Runnable>();
+    rig.delaysWork = worker -> isBusy && workers.add(worker);
+    for (int i = 0; i < calls.size(); i++) {
+      calls.get(i).answer(200, "ok");
+      if (isBusy && i < 2) {
+        rig.settle();
+        rig.passMillis(10);
+      }
+    }
+    rig.settle();
+    rig.delaysWork = _ -> false;
+    workers.forEach(Runnable::run);
+  }
+
+  private void hold(int hold) {
+    Call charge = charges.start("/", hold);
+    if (namesCalls) {
+      expiry.set("" + hold, Duration.ofSeconds(10), List.of(charge));
+    } else {
+      expiry.set("" + hold, Duration.ofSeconds(10));
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package dev.holdfast.sandbox;
+
+import dev.holdfast.host.log.Halt;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.net.URLConnection;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.jar.Manifest;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads an application's classes and its libraries' with {@link CancellationPoints} in their loops
+ * and before their arrays, because Java has no other way to stop a thread. This contains mistakes.
+ * It is no sandbox: native code and a class loader of the application's own get past it.
+ *
+ * <p>Code that is stopped may leave anything that these classes can reach half changed. So it first
+ * waits here until the {@link Reloader} has retired this loader, and put another in its place.
+ */
+public final class ApplicationLoader extends URLClassLoader {
+  private static final Logger log = LoggerFactory.getLogger(ApplicationLoader.class);
+
+  static {
+    registerAsParallelCapable();
+  }
+
+  /** Waits of a second are counted, so that a pause of the whole process uses up only one. */
+  private static final int WAITS_FOR_RETIREMENT_MAX = 60;
+
+  private static final AtomicInteger RETIREMENTS = new AtomicInteger();
+
+  /** All loads share it, so that each jar is opened once. */
+  private final URLClassLoader files;
+
+  private final CountDownLatch stopWanted = new CountDownLatch(1);
+  private final CountDownLatch retired;
+
+  /** The call of the authenticator that has overflowed its stack here, or this if several have. */
+  private volatile @Nullable Object spoiler;
+
+  /** Reads only these jars and folders, whatever else their manifests name. */
+  public ApplicationLoader(List<URL> classPath, ClassLoader parent) {
+    this(new URLClassLoader(classPath.toArray(URL[]::new), null), parent, true);
+  }
+
+  private ApplicationLoader(URLClassLoader files, ClassLoader parent, boolean needsSuccessor) {
+    super("application", files.getURLs(), parent);
+    this.files = files;
+    retired = needsSuccessor ? new CountDownLatch(1) : stopWanted;
+  }
+
+  /** Returns how many loaders this process has retired. */
+  public static int retirements() {
+    return RETIREMENTS.get();
+  }
+
+  /** Returns a loader of the same code that has loaded nothing yet. */
+  ApplicationLoader successor() {
+    return new ApplicationLoader(files, getParent(), true);
+  }
+
+  /** The same for a {@link SideLoad}. Nothing need replace that, so to ask is to retire it. */
+  ApplicationLoader sibling() {
+    return new ApplicationLoader(files, getParent(), false);
+  }
+
+  /** Returns whether some code of this loader's waits to be stopped, or comes to within a time. */
+  boolean awaitStop(Duration patience) throws InterruptedException {
+    return stopWanted.await(patience.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Declares that nothing which these classes compute from now on is used. */
+  void retire() {
+    RETIREMENTS.incrementAndGet();
+    retired.countDown();
+  }
+
+  boolean isRetired() {
+    return retired.getCount() == 0;
+  }
+
+  /** Notes that a call of the authenticator has overflowed its stack in these classes. */
+  void spoil(Object call) {
+    synchronized (files) {
+      spoiler = spoiler == null || spoiler == call ? call : this;
+    }
+  }
+
+  boolean isSpoiled() {
+    return spoiler != null;
+  }
+
+  /** Whether a call's result may be used. One that catches its own overflow answers for that. */
+  boolean isSoundFor(Object call) {
+    Object culprit = spoiler;
+    return culprit == call || (culprit == null && !isRetired());
+  }
+
+  void askForRetirement() {
+    stopWanted.countDown();
+  }
+
+  /** Asks for a reload, and waits for it. If none can be had, only a restart ends the caller. */
+  void awaitRetirement() {
+    askForRetirement();
+    for (int waits = 0; !isRetired(); ) {
+      try {
+        if (!retired.await(1, TimeUnit.SECONDS) && ++waits == WAITS_FOR_RETIREMENT_MAX) {
+          haltProcess(new IllegalStateException("this code waits to be stopped"));
+        }
+      } catch (InterruptedException _) {
+        // The interrupt was meant to end the code, which the throw after this wait does.
+      }
+    }
+  }
+
+  /**
+   * A rehearsal's thread would confine the halt, but it shares these classes with the real node.
+   */
+  private static void haltProcess(Exception where) {
+    Thread.ofPlatform()
+        .inheritInheritableThreadLocals(false)
+        .start(() -> Halt.because("the application could not be reloaded for a minute", where));
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    try {
+      Enumeration<URL> found = findResources(name);
+      return found.hasMoreElements() ? found.nextElement() : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    boolean listsServices = name.startsWith("META-INF/services/") && !name.endsWith("/");
+    var found = new ArrayList<URL>();
+    for (URL resource : Collections.list(files.findResources(name))) {
+      if (isOnClassPath(resource)) {
+        found.add(listsServices ? OpenJars.alwaysCached(resource) : resource);
+      }
+    }
+    return Collections.enumeration(found);
+  }
+
+  private boolean isOnClassPath(URL resource) {
+    String address = resource.toString();
+    return Stream.of(getURLs())
+        .map(URL::toString)
+        .anyMatch(it -> address.startsWith(it.endsWith("/") ? it : "jar:" + it + "!/"));
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    URL file = findResource(name.replace('.', '/') + ".class");
+    if (file == null) {
+      throw new ClassNotFoundException(name);
+    }
+    try {
+      URLConnection connection = file.openConnection();
+      byte[] rewritten;
+      try (InputStream in = connection.getInputStream()) {
+        rewritten = withCheckpoints(name, in.readAllBytes());
+      }
+      CodeSource source =
+          connection instanceof JarURLConnection jar
+              ? enter(jar, name)
+              : new CodeSource(folderOf(file, name), (CodeSigner[]) null);
+      return defineClass(name, rewritten, 0, rewritten.length, source);
+    } catch (IOException | URISyntaxException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  private static byte[] withCheckpoints(String name, byte[] original) {
+    try {
+      return new Rewriter(original).rewritten();
+    } catch (IllegalArgumentException e) {
+      log.warn("{} is loaded without checkpoints, so its loops cannot be stopped", name, e);
+      return original;
+    }
+  }
+
+  /** Libraries read their own version from their package, and some check their signers. */
+  private CodeSource enter(JarURLConnection jar, String className) throws IOException {
+    String packageName = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+    Manifest manifest = getDefinedPackage(packageName) == null ? jar.getManifest() : null;
+    if (manifest != null && !packageName.isEmpty()) {
+      try {
+        definePackage(packageName, manifest, jar.getJarFileURL());
+      } catch (IllegalArgumentException _) {
+        // Another thread has just defined it.
+      }
+    }
+    return new CodeSource(jar.getJarFileURL(), jar.getJarEntry().getCodeSigners());
+  }
+
+  private static URL folderOf(URL file, String className) throws IOException, URISyntaxException {
+    int depth = (int) className.chars().filter(it -> it == '.').count();
+    return file.toURI().resolve("./" + "../".repeat(depth)).toURL();
+  }
+}

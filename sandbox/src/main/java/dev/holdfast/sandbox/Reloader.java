@@ -1,0 +1,347 @@
+package dev.holdfast.sandbox;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.host.thread.Errands;
+import dev.holdfast.json.Json;
+import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.app.Loads;
+import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.guard.ContextLoader;
+import dev.holdfast.runtime.guard.Guard;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads the whole application afresh before any of its code is stopped, so that nobody uses what
+ * the stop leaves half changed.
+ *
+ * <p>Code that must be stopped pauses at its checkpoint. The old classes go on serving while the
+ * new ones are loaded, and only then does it throw. Whoever runs the application's code checks
+ * afterwards that its load is still {@linkplain AppDefinition#newest the newest}, and otherwise
+ * does the work again. All stops that come meanwhile share one reload, so a stranger who provokes
+ * many cannot keep the node reloading. See {@code journal/reloading-after-a-stop.md}.
+ */
+public final class Reloader implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Reloader.class);
+
+  /** Each load serves at least this long, and at least as long as it took to make. */
+  private static final Duration SERVICE_MIN = Duration.ofSeconds(1);
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
+  /** Nothing waits for the reload after a handler's or a feed's overflow, so it can be rare. */
+  private static final Duration BETWEEN_OVERFLOW_RELOADS = Duration.ofMinutes(1);
+
+  /**
+   * A thread that the application started keeps its retired load in memory. Beyond this many, a
+   * stop restarts the node.
+   */
+  private static final int LINGERING_MAX = 256;
+
+  /** An overflow does without its reload beyond this many, so it never leads to a restart. */
+  private static final int LINGERING_MAX_FOR_OVERFLOW = 4;
+
+  /** Makes the application from a loader's classes. */
+  public interface Finder {
+    Application find(ClassLoader loader) throws IOException;
+  }
+
+  record Load(
+      ApplicationLoader loader,
+      Application application,
+      AppDefinition appDefinition,
+      Map<String, String> settings) {
+    Load {
+      if (appDefinition.callerCheck().isPresent()) {
+        // So that no earlier overflow is held against this load.
+        Overflows.count();
+      }
+    }
+  }
+
+  private final Finder finder;
+  private final AtomicReference<@Nullable Map<String, String>> nextSettings =
+      new AtomicReference<>();
+  private final String digest;
+
+  /** What the first load declared, without its code. */
+  private final AppDefinition first;
+
+  private final LeakWatch leaks =
+      new LeakWatch(StoppableThread::keptBytes, HeapReserve.INSTANCE::shortages);
+  private final Thread thread;
+  private final Set<ApplicationLoader> lingering =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+  private final SideLoad side =
+      new SideLoad(this::tryToLoadAside, this::isUsableAside, this::retire);
+  private volatile Load newest;
+
+  /**
+   * Has {@code application}, which is of {@code loader}'s classes, declare itself.
+   *
+   * @param digest names the code, so that two builds differ
+   */
+  public Reloader(
+      ApplicationLoader loader,
+      Application application,
+      Finder finder,
+      Map<String, String> settings,
+      String digest) {
+    this.finder = finder;
+    this.digest = digest;
+    newest =
+        new Load(loader, application, AppDefinition.of(application, settings, digest), settings);
+    first =
+        newest
+            .appDefinition
+            .withReloads(new ThreadsLoads(), new SoundAuthenticator(this::enterNewest))
+            .withBuild(() -> newest.appDefinition.build());
+    int overflows = Guard.overflows();
+    thread = Thread.ofPlatform().daemon().name("reload").start(() -> run(overflows));
+  }
+
+  /**
+   * Returns the application, whose authenticator and {@link AppDefinition#newest} follow reloads.
+   */
+  public AppDefinition appDefinition() {
+    return first;
+  }
+
+  /** Reloads within a few seconds. A setting that the application refuses keeps its old value. */
+  public void changeSettings(Map<String, String> settings) {
+    nextSettings.set(settings);
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  private Load enterNewest() {
+    Load aside = null;
+    if (Thread.currentThread() instanceof TurnThread worker) {
+      leaks.awaitRoom();
+      aside = worker.sideLoad;
+    }
+    Load load = aside != null && isUsableAside(aside) ? aside : newest;
+    if (Thread.currentThread() instanceof CheckedThread checked) {
+      checked.enter(load.loader);
+    }
+    return load;
+  }
+
+  private boolean isUsableAside(Load load) {
+    return !load.loader.isRetired() && load.settings.equals(newest.settings);
+  }
+
+  private @Nullable Load tryToLoadAside() {
+    try {
+      requireFewLingering(LINGERING_MAX);
+      Load load = Guard.call(() -> loadAfresh(newest.loader.sibling(), newest.settings));
+      log.warn("Loaded the application once more, for a long turn that reloads keep overtaking");
+      return load;
+    } catch (ApplicationException failure) {
+      log.error("Failed to load the application for a turn that reloads keep overtaking", failure);
+      return null;
+    }
+  }
+
+  private void run(int overflowsAtStart) {
+    int overflows = overflowsAtStart;
+    long overflowDueNanos = System.nanoTime();
+    try {
+      while (true) {
+        Map<String, String> changed = nextSettings.getAndSet(null);
+        if (changed != null) {
+          adopt(changed);
+        } else if (newest.loader.awaitStop(BETWEEN_LOOKS)) {
+          tryToReload("some of its code must be stopped", LINGERING_MAX, newest.settings);
+        } else if (Guard.overflows() != overflows && System.nanoTime() - overflowDueNanos >= 0) {
+          overflows = Guard.overflows();
+          overflowDueNanos = System.nanoTime() + BETWEEN_OVERFLOW_RELOADS.toNanos();
+          tryToReload(
+              "its code has overflowed a stack", LINGERING_MAX_FOR_OVERFLOW, newest.settings);
+        } else {
+          leaks.review(this::reloadForLeak);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The node is stopping.
+    }
+  }
+
+  private void reloadForLeak() throws InterruptedException {
+    side.condemn();
+    tryToReload(
+        "the heap has filled. Does a static field keep growing?", LINGERING_MAX, newest.settings);
+  }
+
+  /** A value that is refused must not keep another secret's stolen value in force. */
+  private void adopt(Map<String, String> wanted) throws InterruptedException {
+    tryToReload("a secret has changed", LINGERING_MAX, wanted);
+    List<String> names = namesNotAsIn(wanted);
+    if (names.size() > 2) {
+      // Some may work only together, as a key and its certificate do.
+      for (String leftOut : names) {
+        tryToChange(names.stream().filter(it -> !it.equals(leftOut)).toList(), wanted);
+      }
+    }
+    if (names.size() > 1) {
+      for (String name : names) {
+        tryToChange(List.of(name), wanted);
+      }
+    }
+    namesNotAsIn(wanted).forEach(name -> log.error("The secret {} keeps its old value", name));
+  }
+
+  private void tryToChange(List<String> names, Map<String, String> wanted)
+      throws InterruptedException {
+    var settings = new TreeMap<>(newest.settings);
+    names.forEach(name -> settings.put(name, wanted.get(name)));
+    if (!settings.equals(newest.settings)) {
+      tryToReload("the secrets " + names + " have changed", LINGERING_MAX, settings);
+    }
+  }
+
+  private List<String> namesNotAsIn(Map<String, String> wanted) {
+    return wanted.keySet().stream()
+        .filter(it -> !Objects.equals(wanted.get(it), newest.settings.get(it)))
+        .toList();
+  }
+
+  private void tryToReload(String why, int lingeringMax, Map<String, String> settings)
+      throws InterruptedException {
+    long beganAtNanos = System.nanoTime();
+    try {
+      requireFewLingering(lingeringMax);
+      replaceWith(Guard.call(() -> loadAfresh(newest.loader.successor(), settings)));
+      long millis = Duration.ofNanos(System.nanoTime() - beganAtNanos).toMillis();
+      log.warn("Reloaded the application in {} ms, because {}", millis, why);
+    } catch (ApplicationException failure) {
+      log.error("Failed to reload the application, though {}", why, failure);
+    }
+    long tookNanos = System.nanoTime() - beganAtNanos;
+    Thread.sleep(Duration.ofNanos(Math.max(SERVICE_MIN.toNanos(), tookNanos)));
+  }
+
+  private void requireFewLingering(int most) throws ApplicationException {
+    if (lingering.size() >= most) {
+      System.gc();
+    }
+    if (List.copyOf(lingering).size() >= most) {
+      throw ApplicationException.of(
+          most + " earlier loads are still in memory. Does its close() end the threads it starts?");
+    }
+  }
+
+  private Load loadAfresh(ApplicationLoader loader, Map<String, String> settings) {
+    Application application;
+    try {
+      application = finder.find(loader);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    try {
+      AppDefinition appDefinition = AppDefinition.of(application, settings, digest);
+      if (!outlineOf(appDefinition).equals(outlineOf(first))) {
+        throw new IllegalStateException("define() must declare the same each time");
+      }
+      if (!settings.equals(newest.settings) && !serversOf(appDefinition).equals(serversOf(first))) {
+        throw new IllegalStateException(
+            "a destination's name, scheme, host or port changes only with a restart");
+      }
+      return new Load(loader, application, appDefinition, settings);
+    } catch (RuntimeException | Error failure) {
+      closeInBackground(application);
+      throw failure;
+    }
+  }
+
+  /** Returns the declarations by which the node goes on routing as the first load told it to. */
+  private static List<Object> outlineOf(AppDefinition load) {
+    return List.of(
+        load.types(),
+        load.router().typesByRoute(),
+        load.router().feeds(),
+        load.callerCheck().isPresent());
+  }
+
+  private static List<String> serversOf(AppDefinition load) {
+    return load.destinations().stream().map(it -> it.name() + " " + it.url().resolve("/")).toList();
+  }
+
+  private void replaceWith(Load fresh) {
+    Load old = newest;
+    // In this order, whoever has seen the effect of a stop also sees that its load is replaced.
+    newest = fresh;
+    retire(old);
+  }
+
+  private void retire(Load old) {
+    old.loader.retire();
+    lingering.add(old.loader);
+    Json.forgetClasses();
+    closeInBackground(old.application);
+  }
+
+  /** It may wait for ever for a lock that stopped code has left held. */
+  private static void closeInBackground(Application application) {
+    if (application instanceof AutoCloseable closeable) {
+      Errands.start(
+          "close-application",
+          () -> {
+            try {
+              Guard.run(() -> closeUnchecked(closeable));
+            } catch (ApplicationException failure) {
+              log.warn("Failed to close an earlier load of the application", failure);
+            }
+          });
+    }
+  }
+
+  private static void closeUnchecked(AutoCloseable application) {
+    try (var _ = ContextLoader.enter(application.getClass().getClassLoader())) {
+      application.close();
+    } catch (Exception failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  private final class ThreadsLoads implements Loads {
+    @Override
+    public AppDefinition newest() {
+      return enterNewest().appDefinition;
+    }
+
+    @Override
+    public <R> R aside(Supplier<R> work) {
+      if (!(Thread.currentThread() instanceof TurnThread worker)) {
+        return work.get();
+      }
+      Load load = side.enter();
+      if (load == null) {
+        return work.get();
+      }
+      worker.sideLoad = load;
+      try {
+        return work.get();
+      } finally {
+        worker.sideLoad = null;
+        side.leave(load);
+      }
+    }
+  }
+}

@@ -1,0 +1,294 @@
+package dev.holdfast.sandbox;
+
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.MTD_void;
+import static java.util.Map.entry;
+
+import java.io.InputStream;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Method;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Puts {@link CancellationPoints} into one class file. */
+final class Rewriter {
+  private static final ClassDesc CHECKPOINTS = ClassDesc.of(CancellationPoints.class.getName());
+  private static final MethodTypeDesc TAKES_BYTES = MethodTypeDesc.of(CD_void, CD_long);
+  private static final MethodTypeDesc TAKES_OBJECT = MethodTypeDesc.of(CD_void, CD_Object);
+
+  /** An array's header, and the reference to it. */
+  private static final double ROW_BYTES = 24;
+
+  /** Each has a namesake in {@link CancellationPoints}, which takes any receiver as this type. */
+  private static final Map<String, Class<?>> REPLACED =
+      Map.of(
+          "java/lang/System.exit", System.class,
+          "java/lang/Runtime.exit", Runtime.class,
+          "java/lang/Runtime.halt", Runtime.class,
+          "java/lang/String.matches", String.class,
+          "java/lang/String.repeat", String.class,
+          "java/util/regex/Pattern.matches", Pattern.class,
+          "java/util/regex/Pattern.matcher", Pattern.class,
+          "java/io/InputStream.readAllBytes", InputStream.class,
+          "java/util/zip/GZIPInputStream.readAllBytes", InputStream.class,
+          "java/util/zip/InflaterInputStream.readAllBytes", InputStream.class);
+
+  /**
+   * The JDK's calls that make an array as long as their last argument, and of what. The compiler
+   * replaces some of their bodies, and with them the checkpoints of {@link JdkCheckpoints}.
+   */
+  private static final Map<String, TypeKind> SIZED =
+      Map.ofEntries(
+          entry("java/nio/ByteBuffer.allocate(I)", TypeKind.BYTE),
+          entry("java/nio/CharBuffer.allocate(I)", TypeKind.CHAR),
+          entry("java/io/ByteArrayOutputStream.<init>(I)", TypeKind.BYTE),
+          entry("java/lang/StringBuilder.<init>(I)", TypeKind.BYTE),
+          entry("java/lang/StringBuffer.<init>(I)", TypeKind.BYTE),
+          entry("java/lang/reflect/Array.newInstance(Ljava/lang/Class;I)", TypeKind.REFERENCE),
+          entry(
+              "jdk/internal/misc/Unsafe.allocateUninitializedArray(Ljava/lang/Class;I)",
+              TypeKind.BYTE),
+          entry("java/util/ArrayList.<init>(I)", TypeKind.REFERENCE),
+          entry("java/util/ArrayDeque.<init>(I)", TypeKind.REFERENCE),
+          entry("java/util/Arrays.copyOf([BI)", TypeKind.BYTE),
+          entry("java/util/Arrays.copyOf([CI)", TypeKind.CHAR),
+          entry("java/util/Arrays.copyOf([II)", TypeKind.INT),
+          entry("java/util/Arrays.copyOf([JI)", TypeKind.LONG),
+          entry("java/util/Arrays.copyOf([DI)", TypeKind.DOUBLE),
+          entry("java/util/Arrays.copyOf([Ljava/lang/Object;I)", TypeKind.REFERENCE));
+
+  /**
+   * No branch is added, so the old stack maps still hold. Making new ones would need every class
+   * that a method mentions, and libraries mention optional ones.
+   */
+  private static final ClassFile CLASS_FILES =
+      ClassFile.of(
+          ClassFile.StackMapsOption.DROP_STACK_MAPS,
+          ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS,
+          ClassFile.DeadCodeOption.KEEP_DEAD_CODE);
+
+  private final ClassModel original;
+
+  Rewriter(byte[] classFile) {
+    original = CLASS_FILES.parse(classFile);
+  }
+
+  byte[] rewritten() {
+    return withEachBody(Rewriter::rewrite);
+  }
+
+  /** Returns the class with its methods' code copied by {@code copier}, which adds no branch. */
+  byte[] withEachBody(BiConsumer<CodeModel, CodeBuilder> copier) {
+    return CLASS_FILES.transformClass(
+        original,
+        ClassTransform.transformingMethods((method, element) -> {
+          if (element instanceof CodeModel code) {
+            method.withCode(out -> {
+              copier.accept(code, out);
+              code.findAttribute(Attributes.stackMapTable())
+                  .ifPresent(table -> out.with(StackMapTableAttribute.of(table.entries())));
+            });
+          } else {
+            method.with(element);
+          }
+        }));
+  }
+
+  private static void rewrite(CodeModel code, CodeBuilder out) {
+    // A lambda is often the body of a loop in the JDK's code, such as a stream's.
+    if (code.parent().orElseThrow().methodName().stringValue().startsWith("lambda$")) {
+      out.invokestatic(CHECKPOINTS, "pass", MTD_void);
+    }
+    var passed = new HashSet<Label>();
+    Set<Label> catches = catchesOf(code);
+    boolean catching = false;
+    for (CodeElement element : code) {
+      // A stack map knows an object that is not yet constructed by the label of its instruction.
+      if (catching && element instanceof Instruction first) {
+        if (first.opcode() != Opcode.NEW) {
+          out.dup().invokestatic(CHECKPOINTS, "beforeCatching", TAKES_OBJECT);
+        }
+        catching = false;
+      }
+      TypeKind elements = elementsMadeBy(element);
+      if (elements != null) {
+        beforeArray(elements, out);
+      }
+      switch (element) {
+        case LabelTarget target -> {
+          passed.add(target.label());
+          catching |= catches.contains(target.label());
+        }
+        case BranchInstruction branch when passed.contains(branch.target()) ->
+            out.invokestatic(CHECKPOINTS, "pass", MTD_void);
+        case NewMultiArrayInstruction arrays ->
+            beforeArrays(arrays, ((CodeAttribute) code).maxLocals(), out);
+        case InvokeInstruction call when replace(call, out) -> {
+          continue;
+        }
+        case InvokeInstruction call -> beforeCall(call, out);
+        case InvokeDynamicInstruction call
+            when call.bootstrapArgs().stream().anyMatch(Rewriter::exits) -> {
+          out.invokedynamic(withoutExits(call));
+          continue;
+        }
+        default -> {}
+      }
+      out.with(element);
+      if (element instanceof InvokeInstruction call && findsHandle(call)) {
+        out.invokestatic(
+            CHECKPOINTS, "harmless", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle));
+      }
+    }
+  }
+
+  /**
+   * A {@code finally} is left out. It may guard itself, and it frees those who wait for its lock.
+   */
+  private static Set<Label> catchesOf(CodeModel code) {
+    var catches = new HashSet<Label>();
+    code.exceptionHandlers().forEach(it -> catches.add(it.handler()));
+    code.exceptionHandlers().stream()
+        .filter(it -> it.catchType().isEmpty())
+        .forEach(it -> catches.remove(it.handler()));
+    return catches;
+  }
+
+  /** If an instruction makes an array as long as the top of the stack says, returns of what. */
+  static @Nullable TypeKind elementsMadeBy(CodeElement instruction) {
+    return switch (instruction) {
+      case NewPrimitiveArrayInstruction array -> array.typeKind();
+      case NewReferenceArrayInstruction _ -> TypeKind.REFERENCE;
+      case InvokeInstruction call -> {
+        String type = call.type().stringValue();
+        yield SIZED.get(nameOf(call) + type.substring(0, type.indexOf(')') + 1));
+      }
+      default -> null;
+    };
+  }
+
+  private static void beforeCall(InvokeInstruction call, CodeBuilder out) {
+    if (nameOf(call).equals("java/lang/reflect/Method.invoke")) {
+      // It judges access by its caller, so it cannot be replaced. The method lies under two
+      // arguments.
+      out.dup2_x1().pop2().dup_x2();
+      out.invokestatic(
+          CHECKPOINTS,
+          "beforeInvoking",
+          MethodTypeDesc.of(CD_void, ClassDesc.of(Method.class.getName())));
+    }
+  }
+
+  static String nameOf(InvokeInstruction call) {
+    return call.owner().asInternalName() + "." + call.name().stringValue();
+  }
+
+  private static boolean findsHandle(InvokeInstruction call) {
+    return call.owner().asSymbol().equals(CD_MethodHandles_Lookup)
+        && call.typeSymbol().returnType().equals(CD_MethodHandle);
+  }
+
+  /** Whether it is a reference such as {@code System::exit}. */
+  private static boolean exits(ConstantDesc constant) {
+    return constant instanceof DirectMethodHandleDesc method
+        && CancellationPoints.exits(
+            method.owner().packageName() + "." + method.owner().displayName(), method.methodName());
+  }
+
+  private static DynamicCallSiteDesc withoutExits(InvokeDynamicInstruction call) {
+    ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
+    for (int i = 0; i < arguments.length; i++) {
+      if (arguments[i] instanceof DirectMethodHandleDesc method && exits(method)) {
+        arguments[i] =
+            MethodHandleDesc.ofMethod(
+                DirectMethodHandleDesc.Kind.STATIC,
+                CHECKPOINTS,
+                method.methodName(),
+                method.invocationType());
+      }
+    }
+    return DynamicCallSiteDesc.of(
+        call.bootstrapMethod(), call.name().stringValue(), call.typeSymbol(), arguments);
+  }
+
+  private static void beforeArray(TypeKind elements, CodeBuilder out) {
+    out.dup().i2l().loadConstant(bytesOf(elements)).lmul();
+    out.invokestatic(CHECKPOINTS, "beforeAllocating", TAKES_BYTES);
+  }
+
+  /** The lengths wait in spare locals. The size is a double, which cannot wrap round. */
+  private static void beforeArrays(NewMultiArrayInstruction arrays, int spare, CodeBuilder out) {
+    ClassDesc elements = arrays.arrayType().asSymbol();
+    for (int i = arrays.dimensions() - 1; i >= 0; i--) {
+      out.istore(spare + i);
+      elements = elements.componentType();
+    }
+    out.loadConstant((double) bytesOf(TypeKind.from(elements)));
+    for (int i = arrays.dimensions() - 1; i >= 0; i--) {
+      out.iload(spare + i).i2d().dmul().loadConstant(ROW_BYTES).dadd();
+    }
+    out.d2l().invokestatic(CHECKPOINTS, "beforeAllocating", TAKES_BYTES);
+    for (int i = 0; i < arrays.dimensions(); i++) {
+      out.iload(spare + i);
+    }
+  }
+
+  static long bytesOf(TypeKind element) {
+    return switch (element) {
+      case BOOLEAN, BYTE -> 1;
+      case CHAR, SHORT -> 2;
+      case INT, FLOAT -> 4;
+      default -> 8;
+    };
+  }
+
+  /** Calls the replacement of a method, and returns false if it has none. */
+  private static boolean replace(InvokeInstruction call, CodeBuilder out) {
+    String name = call.name().stringValue();
+    Class<?> receiver = REPLACED.get(nameOf(call));
+    if (receiver == null || call.opcode() == Opcode.INVOKESPECIAL) {
+      return false;
+    }
+    MethodTypeDesc type = call.typeSymbol();
+    out.invokestatic(
+        CHECKPOINTS,
+        name,
+        call.opcode() == Opcode.INVOKESTATIC
+            ? type
+            : type.insertParameterTypes(0, ClassDesc.of(receiver.getName())));
+    return true;
+  }
+}

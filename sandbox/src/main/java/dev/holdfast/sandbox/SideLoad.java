@@ -1,0 +1,60 @@
+package dev.holdfast.sandbox;
+
+import dev.holdfast.sandbox.Reloader.Load;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One further load of the application, for the turns that reloads keep overtaking. They share it,
+ * and it lasts until the last has left. Any thread may use it.
+ */
+final class SideLoad {
+  private final Supplier<@Nullable Load> make;
+  private final Predicate<Load> isUsable;
+  private final Consumer<Load> retire;
+  private volatile @Nullable Load present;
+  private int turns;
+
+  SideLoad(Supplier<@Nullable Load> make, Predicate<Load> isUsable, Consumer<Load> retire) {
+    this.make = make;
+    this.isUsable = isUsable;
+    this.retire = retire;
+  }
+
+  /** Returns the load, which the caller must {@link #leave}, or null if none can be made. */
+  synchronized @Nullable Load enter() {
+    Load load = present;
+    if (load == null || !isUsable.test(load)) {
+      end();
+      load = make.get();
+      present = load;
+    }
+    turns++;
+    return load;
+  }
+
+  synchronized void leave(Load entered) {
+    if (entered.equals(present) && --turns == 0) {
+      end();
+    }
+  }
+
+  /** Makes the present load unusable. It does not wait for a {@code define} that is under way. */
+  void condemn() {
+    Load load = present;
+    if (load != null) {
+      load.loader().askForRetirement();
+    }
+  }
+
+  private void end() {
+    Load load = present;
+    present = null;
+    turns = 0;
+    if (load != null) {
+      retire.accept(load);
+    }
+  }
+}
