@@ -8,6 +8,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.holdfast.runtime.guard.ContextLoader;
+import java.net.InetAddress;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +35,33 @@ class BoundariesTest {
         .dependOnClassesThat()
         .haveNameMatching(
             "io\\.netty\\..*|java\\.nio\\.(file|channels)\\..*|java\\.io\\.(RandomAccess)?File.*"
-                + "|java\\.net\\.(http\\..*|.*Socket|.*Connection|InetAddress)")
+                + "|java\\.net\\.(http\\..*|.*Socket|.*Connection)")
+        .check(CODE);
+  }
+
+  /** JSON's rules name an address as a kind of value, and may do no more than print one. */
+  @ParameterizedTest
+  @ValueSource(strings = {REPLICATION, CODEC, JSON, RUNTIME})
+  void looksUpNoNames(String module) {
+    noClasses()
+        .that()
+        .resideInAPackage(module)
+        .and()
+        .haveNameNotMatching(".*\\.(JsonTypes|ExactValues)")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(InetAddress.class)
+        .check(CODE);
+    noClasses()
+        .that()
+        .resideInAPackage(module)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it does more with an address than print it",
+                access ->
+                    access.getTargetOwner().isAssignableTo(InetAddress.class)
+                        && !access.getName().equals("toString")))
         .check(CODE);
   }
 
