@@ -13,6 +13,6 @@ The new form of the first case is [in the outside check](../faults/outside/named
 ## The judge's blind spot
 
 A node now logs the length and the end of each stall that puts calls in doubt. The judge takes one of at least 300 ms, during an attempt at that hold's charge, as a cause for a late hold, and for nothing else.
-It counts such holds apart, since they rest on the node's own word. In a run with wrong clocks it ignores the log.
+It counts such holds apart, since they rest on the node's own word, and disbelieves a stall within which the show granted a hold. In a run with wrong clocks it ignores the log.
 
 Polling `GET /calls` would have named each call, but it lists only 100 for each node, and would add to the load that is being judged.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.wire.Encoder;
 import java.math.BigDecimal;
+import java.net.URI;
+import java.time.DayOfWeek;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -168,6 +170,9 @@ class LooseMapTest {
             stripping.descendingMap(),
             Collections.unmodifiableNavigableMap(stripping),
             sorted(Comparator.comparing(it -> it.toLowerCase(Locale.ROOT)), "akin"),
+            sorted(String.CASE_INSENSITIVE_ORDER.thenComparing(Comparator.naturalOrder()), "Ann"),
+            sorted(Comparator.comparing(URI::create), "https://a.example/1"),
+            sorted(Comparator.comparing(DayOfWeek::valueOf), "MONDAY"),
             new IdentityHashMap<>(),
             new Trimming(),
             new Trimming().reversed(),

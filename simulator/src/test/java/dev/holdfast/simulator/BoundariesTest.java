@@ -47,7 +47,7 @@ class BoundariesTest {
         .that()
         .resideInAPackage(module)
         .and()
-        .haveNameNotMatching(".*\\.(JsonTypes|ExactValues)")
+        .haveNameNotMatching("dev\\.holdfast\\.json\\.rules\\.(JsonTypes|ExactValues)")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(InetAddress.class)

@@ -196,16 +196,16 @@ class FailoverTest {
   void aTrialThatGetsNoConnectionGoesTheUsualWay() throws Exception {
     serve(FIRST, _ -> 503, false);
     assertThat(call("charge")).startsWith("503");
-    long failedAtNanos = System.nanoTime();
     lookUps.acquire();
 
     await()
         .atMost(PATIENCE)
         .until(() -> {
-          // The pool looks its name up all the time, so a look-up alone does not show a trial.
-          boolean isTrialDue = System.nanoTime() - failedAtNanos > Failover.OUTAGE_NANOS;
+          long beganNanos = System.nanoTime();
           assertThat(call("charge")).startsWith("503");
-          return isTrialDue && lookUps.hasQueuedThreads();
+          // The pool looks its name up all the time, so only the wait for a dial shows a trial.
+          return System.nanoTime() - beganNanos >= PATIENCE.dividedBy(10).toNanos()
+              && lookUps.hasQueuedThreads();
         });
   }
 
