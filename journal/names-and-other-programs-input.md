@@ -31,6 +31,7 @@ So a map, a tree, a deserializer by hand and whatever Jackson buffers (the field
 ## Charsets
 
 One rule serves requests, forms and answers (`Charsets`): a body that is sound UTF-8 is that, and otherwise its declared charset decides.
+An East Asian charset is tried first, since a check found that 一 in GBK is also sound UTF-8, and was read as the Cyrillic һ.
 Trusting the label first would garble programs that declare ISO-8859-1 by default and send UTF-8, which we have always read correctly.
 A request is not recoded where it enters, since `bytes()` promises what was sent, and signatures are checked against that. Its charset travels as one more of the request's details, which an older owner ignores.
 

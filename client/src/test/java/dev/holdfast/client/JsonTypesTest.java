@@ -40,6 +40,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.BitSet;
 import java.util.Calendar;
+import java.util.Comparator;
 import java.util.Currency;
 import java.util.Date;
 import java.util.GregorianCalendar;
@@ -62,6 +63,7 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -379,6 +381,32 @@ class JsonTypesTest {
     record Waiting(Queue<Integer> line) {}
 
     assertNotWritten(new Waiting(new PriorityQueue<>(List.of(1, 3, 2))), "would lose its order");
+  }
+
+  @Test
+  void noHolderOrKindOfHeapHidesAnOrder() {
+    record Held(AtomicReference<SortedSet<Integer>> ranks) {}
+    record Named(Map.Entry<String, SortedSet<Integer>> ranks) {}
+    record Urgent(PriorityBlockingQueue<Integer> line) {}
+    record Waiting(Queue<Integer> line) {}
+    SortedSet<Integer> ranks = new TreeSet<>(Comparator.reverseOrder());
+    ranks.addAll(List.of(1, 2, 3));
+    var line = new PriorityBlockingQueue<>(ranks);
+
+    Stream.of(
+            new Held(new AtomicReference<>(ranks)),
+            new Named(Map.entry("a", ranks)),
+            new Urgent(line),
+            new Waiting(line))
+        .forEach(value -> assertNotWritten(value, "would lose its order"));
+  }
+
+  @Test
+  void aZoneWhoseOffsetWasChangedIsRefused() {
+    TimeZone zone = TimeZone.getTimeZone("Europe/Paris");
+    zone.setRawOffset(0);
+
+    assertNotWritten(List.of(zone), "ZoneId");
   }
 
   static Stream<Record> unlisted() {

@@ -6,7 +6,6 @@ import java.net.InetAddress;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SimpleTimeZone;
 import java.util.TimeZone;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -104,8 +103,7 @@ final class ExactValues extends ValueSerializerModifier {
                 && !it.equals(Locale.forLanguageTag(it.toLanguageTag()))
                 && !it.toString().equals("no_NO_NY")
             ? "Make it with Locale.forLanguageTag"
-            : value instanceof SimpleTimeZone it
-                    && !TimeZone.getTimeZone(it.getID()).hasSameRules(it)
+            : value instanceof TimeZone it && !TimeZone.getTimeZone(it.getID()).hasSameRules(it)
                 ? "Use a ZoneId"
                 : value instanceof InetAddress it && !it.toString().startsWith("/")
                     ? "Send its name or its address as a String"

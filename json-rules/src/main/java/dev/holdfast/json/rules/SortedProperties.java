@@ -9,6 +9,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -66,29 +68,51 @@ final class SortedProperties {
 
   private static boolean mayBeSorted(@Nullable JavaType type) {
     return type != null
-        && (isSorted(type) || type.hasRawClass(Queue.class) || mayBeSorted(type.getContentType()));
+        && (isSorted(type) || type.hasRawClass(Queue.class) || mayBeSorted(contentOf(type)));
+  }
+
+  private static @Nullable JavaType contentOf(JavaType type) {
+    return type.isTypeOrSubTypeOf(Map.Entry.class)
+        ? type.findSuperType(Map.Entry.class).containedType(1)
+        : type.getContentType();
   }
 
   private static boolean isSorted(JavaType type) {
-    return Stream.of(SortedSet.class, SortedMap.class, PriorityQueue.class)
+    return Stream.of(
+            SortedSet.class, SortedMap.class, PriorityQueue.class, PriorityBlockingQueue.class)
         .anyMatch(type::isTypeOrSubTypeOf);
   }
 
   private static boolean hasOwnOrder(@Nullable Object value, JavaType declared) {
-    Comparator<?> order =
-        value instanceof SortedSet<?> set
-            ? set.comparator()
-            : value instanceof SortedMap<?, ?> map
-                ? map.comparator()
-                : value instanceof PriorityQueue<?> queue ? queue.comparator() : null;
-    JavaType content = declared.getContentType();
+    Comparator<?> order = orderOf(value);
+    JavaType content = contentOf(declared);
     return (isSorted(declared) && order != null && !order.equals(Comparator.naturalOrder()))
         // It is written in the order of its heap, and would be read as a plain queue.
-        || (declared.hasRawClass(Queue.class) && value instanceof PriorityQueue)
+        || (declared.hasRawClass(Queue.class)
+            && (value instanceof PriorityQueue || value instanceof PriorityBlockingQueue))
         || (mayBeSorted(content) && contentsOf(value).anyMatch(it -> hasOwnOrder(it, content)));
   }
 
+  private static @Nullable Comparator<?> orderOf(@Nullable Object value) {
+    if (value instanceof SortedSet<?> set) {
+      return set.comparator();
+    }
+    if (value instanceof SortedMap<?, ?> map) {
+      return map.comparator();
+    }
+    if (value instanceof PriorityQueue<?> queue) {
+      return queue.comparator();
+    }
+    return value instanceof PriorityBlockingQueue<?> queue ? queue.comparator() : null;
+  }
+
   private static Stream<?> contentsOf(@Nullable Object value) {
+    if (value instanceof Map.Entry<?, ?> entry) {
+      return Stream.ofNullable(entry.getValue());
+    }
+    if (value instanceof AtomicReference<?> reference) {
+      return Stream.ofNullable(reference.get());
+    }
     if (value instanceof Collection<?> all) {
       return all.stream();
     }

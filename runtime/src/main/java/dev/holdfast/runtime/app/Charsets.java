@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one rule for the text of a request or an answer. It is UTF-8 if it can be, since many
- * programs declare a default that they do not use. Otherwise its {@code Content-Type} decides.
+ * programs declare a default that they do not use. Otherwise its {@code Content-Type} decides. So
+ * does one that names an East Asian charset, whose short words are often sound UTF-8 by chance.
  */
 public final class Charsets {
   private static final Pattern PARAMETER =
@@ -40,9 +41,15 @@ public final class Charsets {
 
   /** Returns the same array if it is UTF-8 already, or is not in the declared charset either. */
   public static byte[] toUtf8(byte[] body, Charset declared) {
-    return declared.equals(UTF_8) || decode(body, UTF_8).isPresent()
+    return declared.equals(UTF_8) || (!isEastAsian(declared) && decode(body, UTF_8).isPresent())
         ? body
         : decode(body, declared).map(text -> text.getBytes(UTF_8)).orElse(body);
+  }
+
+  /** Apart from Unicode's own, only these have characters of several bytes. */
+  private static boolean isEastAsian(Charset charset) {
+    return !charset.name().contains("UTF")
+        && (!charset.canEncode() || charset.newEncoder().maxBytesPerChar() > 1);
   }
 
   /** Strict, because a decoder that replaces what it cannot read makes one text out of several. */
