@@ -90,7 +90,9 @@ final class SortedProperties {
         // It is written in the order of its heap, and would be read as a plain queue.
         || (declared.hasRawClass(Queue.class)
             && (value instanceof PriorityQueue || value instanceof PriorityBlockingQueue))
-        || (mayBeSorted(content) && contentsOf(value).anyMatch(it -> hasOwnOrder(it, content)));
+        || (content != null
+            && mayBeSorted(content)
+            && contentsOf(value).anyMatch(it -> hasOwnOrder(it, content)));
   }
 
   private static @Nullable Comparator<?> orderOf(@Nullable Object value) {
