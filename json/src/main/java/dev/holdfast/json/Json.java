@@ -46,6 +46,7 @@ import tools.jackson.databind.type.LogicalType;
 public final class Json {
   private static final JsonMapper MAPPER =
       JsonMapper.builder(JsonFactory.builder().rootValueSeparator((String) null).build())
+          .addModule(new SimpleModule("names").setDeserializerModifier(new OtherNames()))
           .addModule(new SimpleModule().setValueInstantiators(new DirectConstructors()))
           .addModule(new SimpleModule("writeOnly").setSerializerModifier(new WriteOnlyParameters()))
           .addModule(StrictScalars.module())
@@ -346,6 +347,9 @@ public final class Json {
   }
 
   private static String explain(JacksonException e, boolean showsKeys) {
+    if (e instanceof OtherNames.Twice) {
+      return "The body has a field twice, under two names. Send only one of them.";
+    }
     if (e instanceof ValueInstantiationException) {
       return e.getCause() instanceof IllegalArgumentException invalid
               && invalid.getMessage() != null

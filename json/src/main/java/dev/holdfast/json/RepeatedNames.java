@@ -5,12 +5,14 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -21,6 +23,10 @@ import tools.jackson.databind.ObjectReader;
 final class RepeatedNames extends BoundedNumbers {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  /** These only pass a skip on. */
+  private static final Set<Class<?>> PARSERS =
+      Set.of(RepeatedNames.class, OtherNames.Watcher.class, JsonParserDelegate.class);
 
   /** Where each value of a repeated name begins, until it has been skipped. */
   private final BitSet unskipped;
@@ -66,11 +72,19 @@ final class RepeatedNames extends BoundedNumbers {
     int first = offsetOfToken(this);
     super.skipChildren();
     int last = offsetOfToken(this);
-    if (!unskipped.get(first, last + 1).isEmpty()
-        && STACK.getCallerClass().getName().startsWith("tools.jackson.databind.")) {
+    if (!unskipped.get(first, last + 1).isEmpty() && isSkippedByJackson()) {
       unskipped.clear(first, last + 1);
     }
     return this;
+  }
+
+  private static boolean isSkippedByJackson() {
+    return STACK.walk(frames ->
+        frames
+            .map(StackWalker.StackFrame::getDeclaringClass)
+            .dropWhile(PARSERS::contains)
+            .limit(1)
+            .anyMatch(it -> it.getName().startsWith("tools.jackson.databind.")));
   }
 
   private void requireSkippedBefore(int offset) {

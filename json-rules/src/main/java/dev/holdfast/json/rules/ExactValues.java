@@ -10,6 +10,7 @@ import java.util.TimeZone;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import javax.xml.namespace.QName;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
@@ -52,6 +53,9 @@ final class ExactValues extends ValueSerializerModifier {
         .anyMatch(it -> it.isAssignableFrom(type))) {
       return new Checked(usual, unused -> true, ExactValues::requireWholeInText);
     }
+    if (type == QName.class) {
+      return new Checked(usual, it -> !isWrittenAsObject(it), ExactValues::requireNoPrefix);
+    }
     List<AnnotatedMember> sorted =
         JsonTypes.isOfTheJdk(type) ? List.of() : SortedProperties.of(bean.get());
     if (sorted.isEmpty()) {
@@ -68,6 +72,11 @@ final class ExactValues extends ValueSerializerModifier {
       JavaType type,
       BeanDescription.Supplier bean,
       ValueSerializer<?> usual) {
+    ValueSerializer<?> whole = ofWholeKeys(type, usual);
+    return JsonTypes.isUntyped(type.getRawClass()) ? new MixedKeys(whole) : whole;
+  }
+
+  private static ValueSerializer<?> ofWholeKeys(JavaType type, ValueSerializer<?> usual) {
     boolean isAlwaysWhole = type.isFinal() && JsonTypes.isKey(type.getRawClass());
     if (isAlwaysWhole || !(usual instanceof JDKKeySerializers.Default)) {
       return usual;
@@ -112,6 +121,19 @@ final class ExactValues extends ValueSerializerModifier {
       throw new IllegalStateException(
           "This %s would not come back from JSON as it was. %s."
               .formatted(value.getClass().getName(), cure));
+    }
+  }
+
+  private static boolean isWrittenAsObject(@Nullable BeanProperty property) {
+    JsonFormat form = property == null ? null : property.getAnnotation(JsonFormat.class);
+    return form != null && form.shape() == JsonFormat.Shape.OBJECT;
+  }
+
+  private static void requireNoPrefix(Object name) {
+    if (!((QName) name).getPrefix().isEmpty()) {
+      throw new IllegalStateException(
+          "This QName would lose its prefix in JSON. Make it without one, or give the property"
+              + " @JsonFormat(shape = OBJECT).");
     }
   }
 

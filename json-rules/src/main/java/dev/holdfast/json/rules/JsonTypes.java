@@ -194,6 +194,10 @@ public final class JsonTypes {
     return KEYS.contains(listedAs(type)) || Enum.class.isAssignableFrom(type);
   }
 
+  static boolean isUntyped(Class<?> type) {
+    return UNTYPED.contains(type);
+  }
+
   /** An author's subclass of a date counts, since Jackson writes only the date. */
   static boolean isOfTheJdk(Class<?> type) {
     String module = type.getModule().getName();
