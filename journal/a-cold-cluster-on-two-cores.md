@@ -83,4 +83,4 @@ These are the slowest buyer's waits, in seconds, for every run. Buyers give up a
 ### What is left
 
 With half of two cores the sale can still fail. A show that sheds then answers several times fewer than once it has stopped, but runs with no refusal were nearly as far behind, so we left admission alone.
-Once, eight holds of two seconds, from its first second, expired before their charges reached the provider.
+Once, eight holds of two seconds, from its first second, expired before the provider had read their charges. [That was the provider's own delay](bugs/a-cold-sale-charged-too-late.md).

@@ -63,7 +63,9 @@ final class ShowAudit {
       }
       case Fact.LateCharge(long version, long cameMicros) -> {
         var hold = history.heldAt(version);
-        if (hold != null) hold.lateChargeMicros = cameMicros;
+        if (hold != null && (hold.lateChargeMicros == 0 || cameMicros < hold.lateChargeMicros)) {
+          hold.lateChargeMicros = cameMicros;
+        }
       }
       case Fact.Standstill standstill -> standstills.add(standstill);
       case Fact.Mishap mishap -> doubts.accept(mishap);

@@ -70,6 +70,11 @@ final class Http1Counter extends SimpleChannelInboundHandler<HttpObject> impleme
     if (channel != null) channel.flush();
   }
 
+  @Override
+  public long waitedMicros() {
+    return channel == null ? 0 : Kernel.quietMicros(channel);
+  }
+
   private static byte[] response(Till.Verdict verdict) {
     var head =
         "HTTP/1.1 "

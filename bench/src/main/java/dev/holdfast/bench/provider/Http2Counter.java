@@ -118,4 +118,9 @@ final class Http2Counter extends Http2FrameAdapter implements Till.Counter {
   public void flush() {
     if (context != null) context.channel().flush();
   }
+
+  @Override
+  public long waitedMicros() {
+    return context == null ? 0 : Kernel.quietMicros(context.channel());
+  }
 }

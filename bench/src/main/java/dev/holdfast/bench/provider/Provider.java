@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens on one port for both HTTP/1.1 and HTTP/2 without TLS. */
 public final class Provider implements AutoCloseable {
+  private static final Object GOING_DOWN = new Object();
+
   private final ProviderSettings settings;
   private final List<Loop> loops = new ArrayList<>();
   private final List<Till> tills = new ArrayList<>();
@@ -56,9 +58,9 @@ public final class Provider implements AutoCloseable {
   public void runOutages(RunClock clock) throws InterruptedException {
     for (var outage : settings.outages()) {
       clock.sleepUntil(outage.fromMicros());
-      listeners.forEach(listener -> listener.close().syncUninterruptibly());
+      for (int i = 0; i < loops.size(); i++) stopListening(listeners.get(i), tills.get(i));
       listeners.clear();
-      connections.forEach(Channel::close);
+      connections.forEach(it -> it.pipeline().fireUserEventTriggered(GOING_DOWN).close());
       for (int i = 0; i < loops.size(); i++) {
         var till = tills.get(i);
         loops.get(i).thread().execute(() -> till.noteMishap(Fact.Outage::new));
@@ -66,6 +68,16 @@ public final class Provider implements AutoCloseable {
       clock.sleepUntil(outage.toMicros());
       listen();
     }
+  }
+
+  private static void stopListening(Channel listener, Till till) {
+    Runnable stop =
+        () -> {
+          Kernel.dropWaiting(listener, till::noteUnread);
+          listener.close();
+        };
+    listener.eventLoop().execute(Fatal.guard(stop));
+    listener.closeFuture().syncUninterruptibly();
   }
 
   private void listen() {
@@ -128,6 +140,13 @@ public final class Provider implements AutoCloseable {
         context.pipeline().addLast(new HttpRequestDecoder(config), new Http1Counter(till));
       }
       context.pipeline().addLast(new Closer()).remove(this);
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+      if (event == GOING_DOWN) till.noteUnread(context.channel());
+      super.userEventTriggered(context, event);
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.holdfast.bench.wire.Body;
 import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.Fatal;
 import dev.holdfast.bench.wire.Loop;
+import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -56,6 +57,9 @@ final class Till {
     boolean write(int stream, Verdict verdict);
 
     void flush();
+
+    /** Returns a time for which the call that is being served has been in this host. */
+    long waitedMicros();
   }
 
   /** An attempt at a charge, by the run's clock. */
@@ -128,7 +132,7 @@ final class Till {
       noteRefund(show, body, key);
     } else {
       long buyer = Buyer.parse(show, body.buyer);
-      noteCharge(show, buyer, body, key);
+      noteCharge(show, buyer, body, key, counter);
       if (!Buyer.isPreloaded(buyer))
         charge = new Arrival(show, body.version, setup.clock().micros());
       if (Buyer.isDeclined(buyer)) verdict = Verdict.DECLINED;
@@ -146,7 +150,7 @@ final class Till {
     loop.recorder().note(show, new Fact.Moment(body.version, 0, setup.clock().micros()));
   }
 
-  private void noteCharge(int show, long buyer, Body body, CharSequence key) {
+  private void noteCharge(int show, long buyer, Body body, CharSequence key, Counter counter) {
     var recorder = loop.recorder();
     recorder.note(
         show,
@@ -160,9 +164,24 @@ final class Till {
           .timeline()
           .record(Traffic.of(show), Measure.CHARGE_LAG, Buyer.dueMicros(buyer), now);
       if (now - Buyer.dueMicros(buyer) > setup.plan().holdMillis(show) * 1000L) {
-        recorder.note(show, new Fact.LateCharge(body.version, now));
+        noteCame(show, body, counter.waitedMicros());
       }
     }
+  }
+
+  /** Notes when a charge came that an outage is about to throw away unread. */
+  void noteUnread(Channel connection) {
+    var body = Kernel.takeCharge(connection).map(BodyBuffer::parse).orElse(null);
+    int show = body == null ? ShowNames.STRANGER : setup.names().parse(body.show);
+    if (body != null && show != ShowNames.STRANGER) {
+      noteCame(show, body, Kernel.quietMicros(connection));
+    }
+  }
+
+  /** The clock is read after the kernel's count, so that no stall dates a charge too early. */
+  private void noteCame(int show, Body charge, long agoMicros) {
+    long cameMicros = setup.clock().micros() - agoMicros;
+    loop.recorder().note(show, new Fact.LateCharge(charge.version, cameMicros));
   }
 
   /** By its buyer's due time, a hold that had waited in a backlog would be paid in time. */

@@ -42,7 +42,10 @@ public sealed interface Fact {
   /** The provider closed a new connection unread, because it had too many. */
   record TurnedAway(long atMicros) implements Mishap {}
 
-  /** A provider first heard of a hold's charge more than a hold's time after its buyer was due. */
+  /**
+   * When a charge reached the provider's socket, if the provider never read it, or first did so
+   * more than a hold's time after its buyer was due.
+   */
   record LateCharge(long version, long cameMicros) implements Fact {}
 
   /** No charge could be made between two times, for want of the provider or of a majority. */
