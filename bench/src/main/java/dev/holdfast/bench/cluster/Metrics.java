@@ -16,11 +16,15 @@ record Metrics(Map<String, Double> totals, Map<Double, Double> gateWaitsUpTo) {
   static final String REPLICAS = "holdfast_replicas";
   static final String OWNED_SHARDS = "holdfast_owned_shards";
   static final String PENDING_CALLS = "holdfast_pending_calls";
+  static final String HOT_CPU_SECONDS = "holdfast_hot_cpu_seconds_total";
+  static final String HOT_TURNS = "holdfast_hot_turns_total";
+  static final String PROBE_SECONDS = "holdfast_core_probe_seconds_total";
+  static final String PROBES = "holdfast_core_probes_total";
 
   private static final String GATE_WAIT = "holdfast_gate_wait_seconds_bucket";
   private static final List<String> TOTALS =
       List.of(
-          CPU_SECONDS, RESIDENT_BYTES, SYNCS, LOG_ENTRIES, REPLICAS, OWNED_SHARDS, PENDING_CALLS);
+          CPU_SECONDS, RESIDENT_BYTES, SYNCS, LOG_ENTRIES, REPLICAS, OWNED_SHARDS, PENDING_CALLS, HOT_CPU_SECONDS, HOT_TURNS, PROBE_SECONDS, PROBES);
   private static final Pattern SAMPLE =
       Pattern.compile("^(\\w+)(\\{.*\\})? (\\S+)", Pattern.MULTILINE);
   private static final Pattern BOUND = Pattern.compile("\\ble=\"([^\"]+)\"");

@@ -91,6 +91,12 @@ public final class Monitor {
     usage.addLog(
         now.get(Metrics.SYNCS) - before.get(Metrics.SYNCS),
         now.get(Metrics.LOG_ENTRIES) - before.get(Metrics.LOG_ENTRIES));
+    usage.addHot(
+        new Usage.Hot(
+            now.get(Metrics.HOT_CPU_SECONDS) - before.get(Metrics.HOT_CPU_SECONDS),
+            now.get(Metrics.HOT_TURNS) - before.get(Metrics.HOT_TURNS),
+            now.get(Metrics.PROBE_SECONDS) - before.get(Metrics.PROBE_SECONDS),
+            now.get(Metrics.PROBES) - before.get(Metrics.PROBES)));
     usage.setPendingCalls(node.name(), now.get(Metrics.PENDING_CALLS));
     usage.setShare(
         node.name(),

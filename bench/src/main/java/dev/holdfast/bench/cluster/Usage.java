@@ -16,6 +16,10 @@ public final class Usage {
   private double stealSeconds;
   private double syncs;
   private double logEntries;
+  private Hot hot = new Hot(0, 0, 0, 0);
+
+  /** What the objects with a thread of their own used, and how fast their cores were. */
+  public record Hot(double cpuSeconds, double turns, double probeSeconds, double probes) {}
 
   /** How many shards a node holds, and how many of them it owns. */
   public record Share(int replicas, int owned) {}
@@ -33,6 +37,7 @@ public final class Usage {
         sum.addLoad(stretch.loadCpuSeconds);
         sum.addSteal(stretch.stealSeconds);
         sum.addLog(stretch.syncs, stretch.logEntries);
+        sum.addHot(stretch.hot);
       }
     }
     return sum;
@@ -66,6 +71,19 @@ public final class Usage {
   synchronized void addLog(double newSyncs, double newEntries) {
     syncs += newSyncs;
     logEntries += newEntries;
+  }
+
+  synchronized void addHot(Hot more) {
+    hot =
+        new Hot(
+            hot.cpuSeconds + more.cpuSeconds,
+            hot.turns + more.turns,
+            hot.probeSeconds + more.probeSeconds,
+            hot.probes + more.probes);
+  }
+
+  public synchronized Hot hot() {
+    return hot;
   }
 
   public synchronized Map<String, Double> cpuSeconds() {

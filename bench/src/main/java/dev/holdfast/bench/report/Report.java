@@ -236,6 +236,8 @@ public final class Report {
     add(parts, "own lag", main.at("/ownLagMs/p99"), " ms");
     if (measuredItself(main)) parts.add("THE GENERATOR LAGGED");
     add(parts, "servers", measured.path("serverCores"), " cores");
+    add(parts, "hot thread", measured.at("/hotThreads/grantMicros"), " us a grant");
+    add(parts, "core probe", measured.at("/hotThreads/probeMicros"), " us");
     add(parts, "steal", measured.path("stealSeconds"), " s");
     parts.add(run.path("processor").asString());
     run.path("remarks").forEach(remark -> parts.add(remark.asString()));

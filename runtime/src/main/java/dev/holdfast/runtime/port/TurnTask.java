@@ -15,6 +15,11 @@ public interface TurnTask extends Runnable {
     return false;
   }
 
+  /** Returns how many turns it has run. While it runs on another thread, that may be too few. */
+  default long turns() {
+    return 0;
+  }
+
   /** Returns whether its owner has been fenced, so that nothing it does counts. Any thread. */
   boolean isFenced();
 

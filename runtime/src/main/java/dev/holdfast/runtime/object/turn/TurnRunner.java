@@ -44,6 +44,7 @@ final class TurnRunner implements TurnTask {
 
   private boolean started;
   private boolean loaded;
+  private long turns;
 
   /** When the batch began, or else when its last turn ended. */
   private long nowNanos;
@@ -94,6 +95,11 @@ final class TurnRunner implements TurnTask {
   @Override
   public boolean canWait() {
     return mailbox.intake.canWait();
+  }
+
+  @Override
+  public long turns() {
+    return turns;
   }
 
   @Override
@@ -327,6 +333,7 @@ final class TurnRunner implements TurnTask {
     entry.beganAtNanos = nowNanos;
     Transactor.Result result = transactor.run(entry, action);
     loaded = true;
+    turns++;
     return switch (result) {
       case COMMITTED -> {
         nowNanos = entry.endedAtNanos;
