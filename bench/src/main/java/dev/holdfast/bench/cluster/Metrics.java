@@ -24,7 +24,17 @@ record Metrics(Map<String, Double> totals, Map<Double, Double> gateWaitsUpTo) {
   private static final String GATE_WAIT = "holdfast_gate_wait_seconds_bucket";
   private static final List<String> TOTALS =
       List.of(
-          CPU_SECONDS, RESIDENT_BYTES, SYNCS, LOG_ENTRIES, REPLICAS, OWNED_SHARDS, PENDING_CALLS, HOT_CPU_SECONDS, HOT_TURNS, PROBE_SECONDS, PROBES);
+          CPU_SECONDS,
+          RESIDENT_BYTES,
+          SYNCS,
+          LOG_ENTRIES,
+          REPLICAS,
+          OWNED_SHARDS,
+          PENDING_CALLS,
+          HOT_CPU_SECONDS,
+          HOT_TURNS,
+          PROBE_SECONDS,
+          PROBES);
   private static final Pattern SAMPLE =
       Pattern.compile("^(\\w+)(\\{.*\\})? (\\S+)", Pattern.MULTILINE);
   private static final Pattern BOUND = Pattern.compile("\\ble=\"([^\"]+)\"");

@@ -71,7 +71,10 @@ public final class HotMeter {
 
   /** It takes the best of three, since the thread may lose its core during one. */
   private void probe() {
-    long nanos = Math.min(timeSum(), Math.min(timeSum(), timeSum()));
+    long nanos = Long.MAX_VALUE;
+    for (int i = 0; i < 3; i++) {
+      nanos = Math.min(nanos, timeSum());
+    }
     attempts.increment();
     if (attempts.sum() > WARM_UP_PROBES) {
       probeNanos.add(nanos);
