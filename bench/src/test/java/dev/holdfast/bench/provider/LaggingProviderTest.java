@@ -105,7 +105,10 @@ class LaggingProviderTest {
             });
       }
     }
-    assertThat(charges).extracting(Fact.LateCharge::version).hasSize(CHARGES).doesNotHaveDuplicates();
+    assertThat(charges)
+        .extracting(Fact.LateCharge::version)
+        .hasSize(CHARGES)
+        .doesNotHaveDuplicates();
     for (var charge : charges) {
       var sending = sendings.get((int) charge.version());
       assertThat(charge.cameMicros())
