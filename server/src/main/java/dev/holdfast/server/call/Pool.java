@@ -331,10 +331,13 @@ final class Pool {
     capacity.onServiceFull(System.nanoTime());
   }
 
-  /** After a takeover, the dead node's watchers would otherwise take the sockets first. */
+  /**
+   * Keeps watchers from the sockets that its calls need, and from half as many again, with which
+   * they catch up. After a takeover, the dead node's watchers would otherwise take them for good.
+   */
   private void reportWanted() {
-    int needed = Math.ceilDiv(unsent.size(), Math.max(1, expectedCapacity));
-    int lacking = Math.max(0, Math.min(needed, connectionsMax - open.size()) - dialing);
+    int needed = Math.ceilDiv(sent.size() + unsent.size(), Math.max(1, expectedCapacity));
+    int lacking = Math.max(0, Math.min(needed + needed / 2, connectionsMax) - open.size() - dialing);
     if (lacking != wanted) {
       sockets.addWantedByCalls(lacking - wanted);
       wanted = lacking;

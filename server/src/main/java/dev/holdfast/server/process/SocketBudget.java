@@ -84,7 +84,7 @@ public final class SocketBudget {
     return spare > 2 * all.max / MARGIN_PART || requestSockets > all.max / 4;
   }
 
-  /** Counts the connections that calls are waiting for, and that watchers must leave room for. */
+  /** Counts the connections that calls may soon need, and that watchers must leave room for. */
   public void addWantedByCalls(int change) {
     wantedByCalls.addAndGet(change);
   }

@@ -354,6 +354,24 @@ class HttpCallsTest {
   }
 
   @Test
+  void andForHalfAsManyAgainAsCallsAreUsing() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      while (caller.sockets.hasRoomForWatcher(0)) {
+        caller.sockets.take();
+      }
+      IntStream.range(0, 500).forEach(_ -> caller.sockets.giveBack());
+
+      startHeld(caller, provider.destination().withConcurrency(5000).withTimeout(PATIENCE), 400);
+      await().until(() -> provider.held.size() == 400);
+
+      assertThat(caller.sockets.hasRoomForWatcher(0)).isFalse();
+      IntStream.range(0, 110).forEach(_ -> caller.sockets.giveBack());
+      assertThat(caller.sockets.hasRoomForWatcher(0)).isTrue();
+    }
+  }
+
+  @Test
   void whenNoMoreConnectionsCanBeOpenedTheOpenOnesCarryOn() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = caller()) {
