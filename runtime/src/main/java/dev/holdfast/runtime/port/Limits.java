@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param objectCacheBytes what one object may keep of the state that it has read or written
  * @param nodeCacheBytes the size of all objects in memory, past which the least used are evicted
  * @param idleNanos how long an unused object stays in memory
- * @param windowBytes what a node may have under way of one kind of call, and of its messages
+ * @param windowBytes what a node may have under way of one kind of call. It holds the seconds
+ *     for which a busy object's calls may wait
  * @param nodeWindowBytes the same for all its calls; messages may have a quarter of that
  * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
  * @param feedFanOut to how many others a node sends each push of a feed; they pass it on to the
@@ -51,7 +52,7 @@ public record Limits(
           32 << 20,
           256 << 20,
           TimeUnit.MINUTES.toNanos(10),
-          24 << 20,
+          96 << 20,
           128 << 20,
           128 << 20,
           20,
@@ -61,6 +62,11 @@ public record Limits(
   /** Returns the size of all calls' answers that are being received or wait to be handled. */
   public long nodeAnswerBytes() {
     return nodeWindowBytes / 2;
+  }
+
+  /** Returns what a node may have under way of its messages. */
+  public long messageWindowBytes() {
+    return Math.min(Math.min(windowBytes, 24 << 20), nodeWindowBytes / 4);
   }
 
   /** Returns what one object's filters may take. With its cache, that leaves others a fifth. */

@@ -25,6 +25,9 @@ final class BacklogWindow {
    */
   private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(10);
 
+  /** A backlog that can be saved whole is sent in this many, or up to twice as many. */
+  private static final int ROUND_TRIPS = 6;
+
   // For each answer, and so by these parts of its size in a round trip.
   private static final double GROWTH = 0.125;
   private static final double SHRINKAGE = 0.5;
@@ -33,6 +36,7 @@ final class BacklogWindow {
   private long answered;
   private double size = FIRST_SIZE;
   private volatile boolean isPressing;
+  private volatile long assured;
   private int underWay;
 
   // How many answers had come at the last check, and whether the object was behind then.
@@ -41,16 +45,24 @@ final class BacklogWindow {
   private boolean isBehind;
 
   boolean isFull() {
-    return underWay >= (isPressing ? Math.max(size, FIRST_SIZE) : size);
+    return !isAssured() && underWay >= (isPressing ? Math.max(size, FIRST_SIZE) : size);
+  }
+
+  /** Returns whether a further attempt waits neither for spare time nor for spare slots. */
+  boolean isAssured() {
+    return underWay < assured;
   }
 
   /**
-   * For the object's worker: sets whether some of the backlog can still beat its time-outs. Those
-   * would cost the object more than the answers do.
+   * For the object's worker: sets whether some of the backlog can still beat its time-outs, and how
+   * many calls can if all go soon. Those time-outs would cost the object more than the answers do.
    */
-  void setPressing(boolean now) {
-    if (isPressing != now) {
+  void setPressing(boolean now, long savableCalls) {
+    // Rounded, so that the calls' thread seldom sees it change.
+    long attempts = Long.highestOneBit(savableCalls) / ROUND_TRIPS;
+    if (isPressing != now || assured != attempts) {
       isPressing = now;
+      assured = attempts;
     }
   }
 

@@ -36,9 +36,6 @@ final class CallLane implements QueueConsumer {
   /** Calls in memory keep their order, so only this many wait there while that order may change. */
   private static final int READ_AHEAD = 2 * Outbox.PAGE_ROWS;
 
-  /** A service that has been silent for longer may be down, which must not shut the object. */
-  private static final long SILENCE_MILLIS_MAX = 1_000;
-
   /** What a former owner is given to bring an answer that came at the end of its time-out. */
   private static final long PASSING_ON_MILLIS = 1_000;
 
@@ -55,10 +52,9 @@ final class CallLane implements QueueConsumer {
   private final CallGuard guard;
   private final UrgentCalls urgent = new UrgentCalls();
   private final LiveBacklog live = new LiveBacklog();
-  private final SlowStart slowStart;
+  private final CallRoom room;
   private final ParkedTwins twins;
   private boolean retriesGoNext;
-  private long answeredAtMillis;
 
   /** Whether its last call was one that no request and no time-out waits for. */
   private boolean isForCleaningUp;
@@ -94,7 +90,7 @@ final class CallLane implements QueueConsumer {
     outbox = new Outbox<>(queues, lane, sendBudget, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     twins = new ParkedTwins(lane);
-    slowStart = new SlowStart(lane, caller, turn.wallMillis());
+    room = new CallRoom(lane, caller, outbox, turn.wallMillis());
     doubts = new Doubts(queues.queueSet(), lane, queues.abandonedThrough(), queues.latestNumber());
     rows = new CallRows(turn, lane, caller, outbox);
     guard = new CallGuard(turn, this, caller, outbox, doubts);
@@ -124,7 +120,10 @@ final class CallLane implements QueueConsumer {
     if (!outbox.hasReady()) {
       live.forgetAll();
     }
-    caller.window().setPressing(Pacing.isTimed(caller) && !live.isEmpty());
+    caller
+        .window()
+        .setPressing(
+            Pacing.isTimed(caller) && !live.isEmpty(), live.savable(nowMillis, caller.timeOutMillis()));
     boolean hasReady = outbox.hasReady() && mayReadAhead();
     if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
       backlogDueMillis = Lane.NEVER;
@@ -151,12 +150,9 @@ final class CallLane implements QueueConsumer {
     return Math.min(awaitsOutcome ? Lane.NEVER : millis, urgent.dueMillis());
   }
 
-  /** A7: until a connection is denied, a crowd waits instead of being refused. */
   @Override
   public boolean holdsBackWrites(long nowMillis) {
-    return slowStart.awaitsConnections(nowMillis)
-        && dispatcher != null
-        && !dispatcher.hasFewConnections();
+    return dispatcher != null && room.holdsBackWrites(nowMillis);
   }
 
   @Override
@@ -169,7 +165,7 @@ final class CallLane implements QueueConsumer {
       boolean joinsBacklog =
           isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
       outbox.sendAddedWhile(
-          joinsBacklog ? _ -> false : _ -> true, outbox::handOver, call -> live.add(call.number()));
+          joinsBacklog ? _ -> false : _ -> true, outbox::handOver, this::onJoinedBacklog);
     }
   }
 
@@ -218,8 +214,7 @@ final class CallLane implements QueueConsumer {
           lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
           doubts.onMade();
         });
-    caller.onMade();
-    slowStart.onMade(turn.wallMillis());
+    room.onMade();
     if (handlePrefix == null) {
       String destination = caller.name().destination();
       handlePrefix = CallId.handlePrefix(turn.address(), destination, series, number.ownership());
@@ -236,8 +231,7 @@ final class CallLane implements QueueConsumer {
   void answer(PendingCall call, byte[] body) throws UnreadableAnswerException {
     StoredCall stored = call.stored();
     turn.join(stored.trace());
-    slowStart.onAnswer();
-    answeredAtMillis = turn.wallMillis();
+    room.onAnswer(turn.wallMillis());
     if (stored.life() == turn.life().number()) {
       answering = call;
       try {
@@ -347,7 +341,7 @@ final class CallLane implements QueueConsumer {
     for (PendingCall call : calls) {
       if (awaits(call)) {
         outbox.putBack(call, call.stored().encode());
-        live.add(call.number());
+        onJoinedBacklog(call);
         urgent.onFailed(call.number(), outbox.backoff(), turn.wallMillis());
       }
     }
@@ -387,25 +381,28 @@ final class CallLane implements QueueConsumer {
     return true;
   }
 
-  /** A7: returns whether the object must take on no more until some of these calls have left. */
+  /** A7: returns whether the object must refuse writes until some of these calls have left. */
   boolean isBehind() {
-    return caller.isBehind()
-        || lacksRoomForTimedCall()
-        || (slowStart.isFull(turn.wallMillis()) && dispatcher().hasFewConnections());
+    return dispatcher != null && room.refusesWrites(turn.wallMillis(), dispatcher.hasFewConnections());
   }
 
   boolean isRetired() {
     return sendBudget.status() == SendBudget.Status.RETIRED;
   }
 
-  /** The call would join the backlog, which a busy object sends too slowly to beat a time-out. */
-  private boolean lacksRoomForTimedCall() {
-    return Pacing.isTimed(caller)
-        && Math.abs(turn.wallMillis() - answeredAtMillis) < SILENCE_MILLIS_MAX
-        && !outbox.hasRoomForNew();
+  private void onJoinedBacklog(PendingCall call) {
+    live.add(call.number());
+    countIfSavable(call);
+  }
+
+  private void countIfSavable(PendingCall call) {
+    if (Pacing.isTimed(caller) && !call.isBacklog()) {
+      live.countSavable(turn.wallMillis(), caller.timeOutMillis());
+    }
   }
 
   private void backOff(PendingCall attempt, Trouble trouble) {
+    countIfSavable(attempt);
     rows.backOff(attempt, trouble);
     urgent.onFailed(
         attempt.number(), outbox.backoff(), Math.max(turn.wallMillis(), trouble.notBeforeMillis()));

@@ -82,6 +82,11 @@ final class CallQueue {
     return false;
   }
 
+  /** {@link #hasNext} must just have said yes. */
+  Caller nextCaller() {
+    return callers.firstEntry().getKey();
+  }
+
   /** Takes out the calls that were here at the last review too. */
   void takeStale(BiConsumer<Caller, List<PendingCall>> taker) {
     callers.forEach((caller, calls) -> {

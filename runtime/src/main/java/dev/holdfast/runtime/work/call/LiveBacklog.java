@@ -19,6 +19,11 @@ final class LiveBacklog {
   private boolean isOvertaken;
   private boolean hasHadCalls;
 
+  /** About how many timed calls have been put off within the last time-out, as of a time. */
+  private double savable;
+
+  private long countedAtMillis;
+
   /** The lowest and the highest of some calls that joined the backlog one after another. */
   private record Page(ItemNumber first, ItemNumber last, int calls) {
     Page with(ItemNumber call) {
@@ -54,9 +59,21 @@ final class LiveBacklog {
     }
   }
 
+  /** A new call has failed, or has joined the backlog without an attempt. */
+  void countSavable(long nowMillis, long timeOutMillis) {
+    savable = faded(nowMillis, timeOutMillis) + 1;
+    countedAtMillis = nowMillis;
+  }
+
+  /** Returns about how many calls must be sent soon. Once it is overtaken, they are too many. */
+  long savable(long nowMillis, long timeOutMillis) {
+    return isOvertaken ? 0 : (long) faded(nowMillis, timeOutMillis);
+  }
+
   /** The time-out of a call has fired. Those of all earlier calls are taken to have, too. */
   void onTimedOut(ItemNumber call) {
     isOvertaken |= !pages.isEmpty() && !pages.getFirst().first.isAfter(call);
+    savable = isOvertaken ? 0 : savable;
     forgetThrough(call);
   }
 
@@ -83,5 +100,10 @@ final class LiveBacklog {
     Page page = pages.removeLast();
     sender.apply(page.first, page.last).map(page::from).ifPresent(pages::add);
     isOvertaken = !pages.isEmpty();
+  }
+
+  private double faded(long nowMillis, long timeOutMillis) {
+    double age = (double) Math.abs(nowMillis - countedAtMillis) / Math.max(1, timeOutMillis);
+    return savable * Math.max(0, 1 - age);
   }
 }

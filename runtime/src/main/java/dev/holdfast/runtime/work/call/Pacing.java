@@ -10,10 +10,13 @@ import java.util.function.Predicate;
  * long. For the calls' thread only.
  */
 final class Pacing {
+  /** For calls whose time-out is unknown or distant, where connections are few. */
   private static final long WAIT_MILLIS = 500;
 
-  /** Where connections and memory allow, a call may wait for this part of its time-out. */
-  private static final int TIME_OUT_PART = 20;
+  /** A call may wait for this part of its time-out, so it is still in time if the pace halves. */
+  private static final int TIME_OUT_PART = 3;
+
+  private static final long WAIT_MILLIS_MAX = 5_000;
 
   /** Calls that have longer than this can wait on disk, as those with no time-out do. */
   private static final long TIME_OUT_MILLIS_MAX = TimeUnit.MINUTES.toMillis(1);
@@ -71,7 +74,7 @@ final class Pacing {
     }
     int waiting = newCalls.callers().stream().mapToInt(newCalls::countOf).sum();
     for (Caller caller : paced) {
-      long waitMillis = waitMillisMax(caller, hasFewConnections);
+      long waitMillis = waitMillisMax(caller);
       int roomInRounds = (int) (waitMillis / roundMillis) - newCalls.countOf(caller);
       int room = Math.max(roomInRounds, (int) (share * waitMillis / turnMillis) - waiting);
       hasCallersBehind |= caller.isBehind() || room < 0;
@@ -79,9 +82,9 @@ final class Pacing {
     }
   }
 
-  private static long waitMillisMax(Caller caller, boolean hasFewConnections) {
-    return hasFewConnections || caller.sendBudget().isCrowded()
-        ? WAIT_MILLIS
-        : Math.max(WAIT_MILLIS, caller.timeOutMillis() / TIME_OUT_PART);
+  private static long waitMillisMax(Caller caller) {
+    return isTimed(caller)
+        ? Math.min(caller.timeOutMillis() / TIME_OUT_PART, WAIT_MILLIS_MAX)
+        : WAIT_MILLIS;
   }
 }

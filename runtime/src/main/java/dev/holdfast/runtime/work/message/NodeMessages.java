@@ -20,7 +20,7 @@ public final class NodeMessages {
   /** Makes them for a node that starts now. */
   public NodeMessages(Limits limits, long nowNanos) {
     sendBudget =
-        SendBudget.of("#messages", Math.min(limits.windowBytes(), limits.nodeWindowBytes() / 4));
+        SendBudget.of("#messages", limits.messageWindowBytes());
     pace = new Pace(QUIET_INTERVAL_NANOS, BURST, nowNanos);
   }
 
