@@ -251,6 +251,17 @@ public final class Rig implements Clock {
         usual.keyLifeNanos());
   }
 
+  /** For a client that leaves if it is kept waiting. It may be refused, but only with 429. */
+  public boolean isServedAtOnce(Answer answer) {
+    if (answer.status == 0) {
+      answer.giveUp.run();
+      settle();
+    } else if (answer.status != 200 && answer.status != 429) {
+      throw new AssertionError("a request got " + answer.status);
+    }
+    return answer.status == 200;
+  }
+
   /** Makes a POST that runs {@code script}, which returns a {@link Reply} or the body of one. */
   public ObjectRequest post(String id, Function<Thing, Object> script) {
     return request("POST", id, script);

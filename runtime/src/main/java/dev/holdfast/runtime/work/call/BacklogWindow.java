@@ -25,8 +25,8 @@ final class BacklogWindow {
    */
   private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A backlog that can be saved whole is sent in this many, or up to twice as many. */
-  private static final int ROUND_TRIPS = 6;
+  /** A backlog that can be saved whole is sent in about this many. */
+  private static final int ROUND_TRIPS = 8;
 
   // For each answer, and so by these parts of its size in a round trip.
   private static final double GROWTH = 0.125;
@@ -48,6 +48,11 @@ final class BacklogWindow {
     return !isAssured() && underWay >= (isPressing ? Math.max(size, FIRST_SIZE) : size);
   }
 
+  /** For any thread: returns how many attempts {@link #isAssured} allows. */
+  long assured() {
+    return assured;
+  }
+
   /** Returns whether a further attempt waits neither for spare time nor for spare slots. */
   boolean isAssured() {
     return underWay < assured;
@@ -59,7 +64,7 @@ final class BacklogWindow {
    */
   void setPressing(boolean now, long savableCalls) {
     // Rounded, so that the calls' thread seldom sees it change.
-    long attempts = Long.highestOneBit(savableCalls) / ROUND_TRIPS;
+    long attempts = savableCalls / ROUND_TRIPS / SIZE_MIN * SIZE_MIN;
     if (isPressing != now || assured != attempts) {
       isPressing = now;
       assured = attempts;

@@ -455,7 +455,8 @@ final class CallLane implements QueueConsumer {
     if (!live.isOvertaken() && destinationHas(other -> other.live.isOvertaken())) {
       return inHand < Outbox.PAGE_ROWS;
     }
-    return !live.hasHadCalls() || inHand < caller.backlogUnderWay() + READ_AHEAD;
+    return !live.hasHadCalls()
+ || inHand < Math.max(caller.backlogUnderWay(), caller.window().assured()) + READ_AHEAD;
   }
 
   private void sendReady() {

@@ -157,10 +157,7 @@ final class KindQueues {
       int capacity,
       boolean hasFewConnections,
       long nowNanos) {
-    boolean isPaced =
-        isAnswering(nowNanos)
-            && (hasFewConnections
-                || newCalls.callers().stream().anyMatch(it -> Pacing.appliesTo(it, false)));
+    boolean isPaced = isAnswering(nowNanos) && (hasFewConnections || pacing.hasTimedCallers());
     pacing.review(isPaced ? answerNanos : 0, capacity, hasFewConnections);
     long intervalNanos =
         isDown() && hasFailedSinceReview

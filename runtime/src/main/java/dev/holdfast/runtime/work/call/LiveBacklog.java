@@ -19,7 +19,7 @@ final class LiveBacklog {
   private boolean isOvertaken;
   private boolean hasHadCalls;
 
-  /** About how many timed calls have been put off within the last time-out, as of a time. */
+  /** About how many timed calls have been put off lately, as of a time. It fades slowly. */
   private double savable;
 
   private long countedAtMillis;
@@ -103,7 +103,7 @@ final class LiveBacklog {
   }
 
   private double faded(long nowMillis, long timeOutMillis) {
-    double age = (double) Math.abs(nowMillis - countedAtMillis) / Math.max(1, timeOutMillis);
+    double age = (double) Math.abs(nowMillis - countedAtMillis) / Math.max(1, timeOutMillis) / 2;
     return savable * Math.max(0, 1 - age);
   }
 }

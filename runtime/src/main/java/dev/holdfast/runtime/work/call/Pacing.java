@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A7: tells the callers of one kind how many more calls they may make before those would wait too
@@ -46,6 +47,11 @@ final class Pacing {
     return hasCallersBehind;
   }
 
+  /** Returns whether it has a caller to pace, even where connections are plenty. */
+  boolean hasTimedCallers() {
+    return Stream.concat(paced.stream(), newCalls.callers().stream()).anyMatch(Pacing::isTimed);
+  }
+
   boolean isIdle() {
     return paced.isEmpty();
   }
@@ -56,27 +62,26 @@ final class Pacing {
   }
 
   /**
-   * Callers take turns, so each of a caller's calls waits for at most one of every other's. But
-   * many callers with one call each are soon gone, so none is behind while its share of the turns
-   * would clear the whole queue in time. With {@code answerNanos} of 0, none is paced.
+   * A caller is behind once its share of the turns would not clear its calls in time. With {@code
+   * answerNanos} of 0, none is paced.
    */
   void review(long answerNanos, int capacity, boolean hasFewConnections) {
     turnsAveraged = capacity;
     double turnMillis = answerNanos / 1e6 / capacity;
-    double roundMillis = turnMillis * newCalls.callers().size();
+    // A caller that is behind may have a crowd waiting, even if all its calls have just left.
     Predicate<Caller> isPaced =
-        it -> roundMillis > 0 && appliesTo(it, hasFewConnections) && newCalls.countOf(it) > 0;
+        it ->
+            turnMillis > 0
+                && appliesTo(it, hasFewConnections)
+                && (newCalls.countOf(it) > 0 || it.isBehind());
     paced.stream().filter(isPaced.negate()).forEach(it -> it.setRoom(Caller.UNPACED));
-    paced.clear();
+    paced.removeIf(isPaced.negate().or(it -> newCalls.countOf(it) > 0));
     hasCallersBehind = false;
-    if (roundMillis > 0) {
+    if (turnMillis > 0) {
       newCalls.callers().stream().filter(isPaced).forEach(paced::add);
     }
-    int waiting = newCalls.callers().stream().mapToInt(newCalls::countOf).sum();
     for (Caller caller : paced) {
-      long waitMillis = waitMillisMax(caller);
-      int roomInRounds = (int) (waitMillis / roundMillis) - newCalls.countOf(caller);
-      int room = Math.max(roomInRounds, (int) (share * waitMillis / turnMillis) - waiting);
+      int room = (int) (share * waitMillisMax(caller) / turnMillis) - newCalls.countOf(caller);
       hasCallersBehind |= caller.isBehind() || room < 0;
       caller.setRoom(room);
     }

@@ -22,7 +22,7 @@ class BacklogOrderTest {
   private static final int STEPS_PER_SECOND = 10;
   private static final int HOLDS_PER_STEP = 50;
 
-  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1000));
+  private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1000));
   private final ArrayDeque<List<Rig.Call>> underWay = new ArrayDeque<>();
   private final List<Integer> expired = new ArrayList<>();
   private Timers expiry;
@@ -85,6 +85,21 @@ class BacklogOrderTest {
     pass(11, 2 * HOLDS_PER_STEP);
 
     assertThat(expired.size()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void norDoesAShortOutageOfABusySaleThatNeedsMostOfItsSlots(int seconds) {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    declare();
+    isBusy = true;
+    int holdsPerStep = 1000;
+    sellThroughAnOutage(seconds, holdsPerStep);
+
+    pass(12, holdsPerStep);
+
+    assertThat(expired.stream().map(it -> it / holdsPerStep).distinct()).as("the steps whose holds expired").isEmpty();
+    assertThat(holds).as("granted").isEqualTo((seconds + 12) * STEPS_PER_SECOND * holdsPerStep);
   }
 
   private void sellThroughAnOutage(int seconds) {

@@ -144,6 +144,10 @@ class FewConnectionsTest {
     assertThat(countOf(429, crowd)).isZero();
 
     IntStream.range(0, 3).forEach(_ -> step());
+    assertThat(countOf(200, crowd)).isEqualTo(64);
+
+    // No room comes, so the rest are refused.
+    rig.passMillis(500);
     assertThat(countOf(429, crowd)).isEqualTo(1000 - 64);
   }
 
@@ -228,7 +232,7 @@ class FewConnectionsTest {
     var granted = new ArrayList<Long>();
     for (int i = 0; i < 500; i++) {
       callOnceEach(7 * i, 7);
-      rig.turn("x", x -> IntStream.range(0, 4).forEach(_ -> x.calls.post("/", "0")));
+      rig.isServedAtOnce(rig.turn("x", x -> IntStream.range(0, 4).forEach(_ -> x.calls.post("/", "0"))));
       sellOne(granted);
     }
 
@@ -248,7 +252,7 @@ class FewConnectionsTest {
   }
 
   private long grantedToACrowd() {
-    return countOf(200, crowd());
+    return crowd().stream().filter(rig::isServedAtOnce).count();
   }
 
   private List<Rig.Answer> crowd() {
@@ -283,9 +287,7 @@ class FewConnectionsTest {
 
   private void sellOne(List<Long> granted) {
     long nowMillis = rig.wallMillis();
-    int status = rig.turn("x", x -> x.calls.post("/", "" + nowMillis)).status;
-    assertThat(status).isIn(200, 429);
-    if (status == 200) {
+    if (rig.isServedAtOnce(rig.turn("x", x -> x.calls.post("/", "" + nowMillis)))) {
       granted.add(nowMillis);
     }
     step();

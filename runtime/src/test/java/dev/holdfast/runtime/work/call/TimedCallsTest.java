@@ -9,7 +9,9 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A sale is offered 300 holds a second. Its destination's concurrency carries 140. */
@@ -20,13 +22,16 @@ class TimedCallsTest {
   private Calls<String> charges;
   private int granted;
   private int expired;
+  private long longestWaitMillis;
+  private final Map<String, Long> madeAtMillis = new HashMap<>();
 
   @Test
   void anObjectTakesOnOnlyTheCallsThatCanBeatTheirTimeOuts() {
     sellForTwentySeconds(Duration.ofSeconds(5));
 
     assertThat(expired).isZero();
-    assertThat(granted).isBetween(2700, 3000);
+    assertThat(granted).isGreaterThan(2700);
+    assertThat(longestWaitMillis).as("within half of the time-out").isLessThan(2500);
   }
 
   @Test
@@ -58,19 +63,24 @@ class TimedCallsTest {
                   String.class,
                   (hold, _) -> expiry.cancel(hold));
         };
-    rig.service = call -> underWay.getLast().add(call);
-    for (int step = 0; step < 2000; step++) {
+    rig.service =
+        call -> {
+          long waitMillis = rig.wallMillis() - madeAtMillis.get(call.request());
+          longestWaitMillis = Math.max(longestWaitMillis, waitMillis);
+          underWay.getLast().add(call);
+        };
+    // It runs on until the last short hold has been paid, or has expired.
+    for (int step = 0; step < 2600; step++) {
       underWay.add(new ArrayList<>());
       if (underWay.size() > 20) {
         underWay.remove().forEach(call -> call.answer(200, "ok"));
       }
-      for (int i = 0; i < 3; i++) {
+      for (int i = 0; i < 3 && step < 2000; i++) {
         String hold = "" + granted;
-        int status =
-            rig.turn("x", _ -> expiry.set(hold, holdTime, List.of(charges.start("/", hold))))
-                .status;
-        assertThat(status).isIn(200, 429);
-        granted += status == 200 ? 1 : 0;
+        madeAtMillis.put(hold, rig.wallMillis());
+        Rig.Answer answer =
+            rig.turn("x", _ -> expiry.set(hold, holdTime, List.of(charges.start("/", hold))));
+        granted += rig.isServedAtOnce(answer) ? 1 : 0;
       }
       rig.passMillis(10);
     }
