@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Definition;
 import dev.holdfast.api.Reply;
+import dev.holdfast.host.release.Build;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.server.process.SocketBudget;
 import java.net.URI;
@@ -30,8 +31,8 @@ class WaitingPlacesIT {
         new ScratchCluster(config, folder.resolve("scratch"), false, new SocketBudget(80));
     var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     try {
-      int port =
-          cluster.start(AppDefinition.of(WaitingPlacesIT::define, Map.of())).getFirst().getPort();
+      var application = AppDefinition.of(WaitingPlacesIT::define, Map.of());
+      int port = cluster.start(application, Build.CURRENT.formats().newest()).getFirst().getPort();
       var request =
           HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/rooms/r"))
               .POST(HttpRequest.BodyPublishers.noBody())

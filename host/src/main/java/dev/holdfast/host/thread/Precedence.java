@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Making the others nice is not enough. A thread that wakes is often put on a busy core though
  * others are idle, and waits there until a nicer one's time slice ends. So those that carry
- * requests ask for short slices, which lets them cut in, and bulk work keeps to a corner of a large
- * host.
+ * requests ask for short slices, which lets them cut in, and keep off the cores that {@link
+ * Interrupts} fill. Bulk work keeps to a corner of a large host.
  */
 public final class Precedence {
   /** Stands for the id of a thread, where there is none to be had. */
@@ -39,6 +39,8 @@ public final class Precedence {
   /** Set on a thread that has yielded to requests, and on all that descend from it. */
   private static final ThreadLocal<Boolean> YIELDS = new InheritableThreadLocal<>();
 
+  private static final BitSet INTERRUPTED = Interrupts.busiestCores();
+
   private Precedence() {}
 
   public static int currentThreadId() {
@@ -53,6 +55,7 @@ public final class Precedence {
   public static void carryRequests() {
     if (YIELDS.get() == null) { // A rehearsal's loops must not cut in on the real node's.
       Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
+      Kernel.setCores(Kernel.THIS_THREAD, quietOf(allowedCores(), INTERRUPTED));
     }
   }
 
@@ -105,6 +108,13 @@ public final class Precedence {
     return corner;
   }
 
+  /** Leaves the interrupted cores out, unless the host is too small to spare them. */
+  static BitSet quietOf(BitSet allowed, BitSet interrupted) {
+    var quiet = (BitSet) allowed.clone();
+    quiet.andNot(interrupted);
+    return quiet.cardinality() >= 2 * CORNER_CORES_MIN ? quiet : allowed;
+  }
+
   private static void retire(int threadId) {
     Kernel.setNice(threadId, BULK);
     corner(threadId);
@@ -112,8 +122,12 @@ public final class Precedence {
 
   private static void corner(int threadId) {
     Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
-    int firstThreadId = (int) ProcessHandle.current().pid();
-    Kernel.setCores(threadId, cornerOf(Kernel.coresOf(firstThreadId)));
+    Kernel.setCores(threadId, cornerOf(allowedCores()));
+  }
+
+  /** Those of the process's first thread, which keeps what it was started with. */
+  private static BitSet allowedCores() {
+    return Kernel.coresOf((int) ProcessHandle.current().pid());
   }
 
   private static void forThreadsNamed(String pattern, IntConsumer action) {

@@ -54,6 +54,13 @@ class PrecedenceTest {
     assertThat(Precedence.cornerOf(cores(0, 7))).isEqualTo(cores(0, 7));
   }
 
+  @Test
+  void requestsKeepOffAnInterruptedCoreUnlessTheHostIsSmall() {
+    assertThat(Precedence.quietOf(cores(0, 32), cores(31, 32))).isEqualTo(cores(0, 31));
+    assertThat(Precedence.quietOf(cores(0, 16), cores(31, 32))).isEqualTo(cores(0, 16));
+    assertThat(Precedence.quietOf(cores(0, 8), cores(7, 8))).isEqualTo(cores(0, 8));
+  }
+
   private static BitSet cores(int from, int to) {
     var cores = new BitSet();
     cores.set(from, to);

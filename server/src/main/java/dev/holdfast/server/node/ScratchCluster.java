@@ -84,15 +84,16 @@ final class ScratchCluster {
     runFolder = real.runFolder().resolve("rehearsal-" + UUID.nameUUIDFromBytes(place));
   }
 
-  /** Returns where the nodes serve clients. */
-  List<InetSocketAddress> start(AppDefinition appDefinition) {
+  /** Returns where the nodes serve clients. They store {@code format}, as the real node does. */
+  List<InetSocketAddress> start(AppDefinition appDefinition, int format) {
     var starts = new ArrayList<CompletableFuture<InetSocketAddress>>();
     for (int i = 1; i <= NODES; i++) {
       var name = new NodeId("scratch-" + i);
       var metrics = Metrics.withoutProcess();
       var node = new Assembly(configOf(name), appDefinition, metrics, sockets, PEER_STRANGERS_MAX);
       nodes.add(node);
-      starts.add(CompletableFuture.supplyAsync(() -> start(name, node, metrics), THREAD_EACH));
+      starts.add(
+          CompletableFuture.supplyAsync(() -> start(name, node, metrics, format), THREAD_EACH));
     }
     CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
     return starts.stream().map(CompletableFuture::join).toList();
@@ -134,9 +135,10 @@ final class ScratchCluster {
     Folders.deleteTree(runFolder);
   }
 
-  private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics) {
+  private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics, int format) {
     try {
       Engine engine = node.join(coordinator.membership(node.loop()), Jars.ANY, _ -> true);
+      node.data().raiseFormat(format);
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
       InetSocketAddress address = node.serveClients(engine, real.security().operators()).address();

@@ -53,6 +53,7 @@ final class WarmUpRunner {
   private final AtomicBoolean failed = new AtomicBoolean();
   private final Password password = new Password();
   private long answered;
+  private int format;
 
   WarmUpRunner(NodeConfig config) {
     this.config = config;
@@ -60,7 +61,8 @@ final class WarmUpRunner {
   }
 
   /** A failure only leaves the node cold. The caller must hold the data folder's lock. */
-  void rehearse(AppDefinition application) throws InterruptedException {
+  void rehearse(AppDefinition application, int storedFormat) throws InterruptedException {
+    format = storedFormat;
     Thread stage = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(application));
     curtain.await();
     // A throw-away node that has failed may never finish starting, or stopping.
@@ -130,7 +132,7 @@ final class WarmUpRunner {
       throws Exception {
     var cluster = new ScratchCluster(config, folder, /* cramped= */ withMishaps);
     try {
-      List<InetSocketAddress> nodes = cluster.start(sealed);
+      List<InetSocketAddress> nodes = cluster.start(sealed, format);
       try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {
         if (withMishaps) {
           cluster.expectRush();

@@ -15,27 +15,36 @@ import org.slf4j.LoggerFactory;
 public final class NativeHeap {
   private static final Logger log = LoggerFactory.getLogger(NativeHeap.class);
 
-  private static final long GROWTH_BYTES_MAX = 64 << 20;
+  private static final long GROWTH_BYTES_MIN = 64 << 20;
+
+  /** A busy node grows for minutes as its caches fill, and each trim holds its requests up. */
+  private static final int BUSY_GROWTH_PARTS_OF_HEAP = 8;
+
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
   private static final Path STATUS = Path.of("/proc/self/status");
 
+  private final long busyGrowthBytesMax;
   private long leastBytes = residentBytes();
 
-  NativeHeap() throws IOException {}
+  NativeHeap(long javaHeapBytes) throws IOException {
+    busyGrowthBytesMax = Math.max(GROWTH_BYTES_MIN, javaHeapBytes / BUSY_GROWTH_PARTS_OF_HEAP);
+  }
 
   /**
-   * Trims whenever the process has grown by 64 MB, so that what is free cannot pile up. The
-   * launcher's limit on glibc's arenas makes that rare, but a node may be started without it.
+   * Trims once the process has grown by 64 MB, so that what is free cannot pile up. While it uses
+   * over half a core, it may grow by an eighth of its Java heap first. The launcher's limit on
+   * glibc's arenas makes a trim rare, but a node may be started without it.
    */
   public static void keepTrim() {
     Errands.start(
         "native-heap",
         () -> {
           try {
-            var heap = new NativeHeap();
+            var heap = new NativeHeap(Runtime.getRuntime().maxMemory());
             while (true) {
+              Duration before = cpuTime();
               Thread.sleep(BETWEEN_LOOKS);
-              heap.trimIfGrown();
+              heap.trimIfGrown(cpuTime().minus(before).compareTo(BETWEEN_LOOKS.dividedBy(2)) > 0);
             }
           } catch (IOException | InterruptedException notLinux) {
             log.debug("Cannot watch the native heap", notLinux);
@@ -43,13 +52,17 @@ public final class NativeHeap {
         });
   }
 
-  void trimIfGrown() throws IOException {
+  void trimIfGrown(boolean isBusy) throws IOException {
     long bytes = residentBytes();
     leastBytes = Math.min(leastBytes, bytes);
-    if (bytes - leastBytes > GROWTH_BYTES_MAX) {
+    if (bytes - leastBytes > (isBusy ? busyGrowthBytesMax : GROWTH_BYTES_MIN)) {
       trim();
       leastBytes = residentBytes();
     }
+  }
+
+  private static Duration cpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
   /** ZGC maps the Java heap as shared memory, so that is not counted. */

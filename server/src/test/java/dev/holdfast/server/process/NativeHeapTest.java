@@ -10,10 +10,19 @@ import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
 class NativeHeapTest {
-  /** Blocks that stay keep the C library from giving back those between them, as in a cache. */
   @Test
   void whatIsFreedBetweenBlocksThatStayIsGivenBack() throws IOException {
-    var heap = new NativeHeap();
+    assertThat(bytesGivenBack(new NativeHeap(8L << 30), false)).isGreaterThan(128 << 20);
+  }
+
+  @Test
+  void aBusyNodeKeepsItUnlessItIsMuchBesideItsHeap() throws IOException {
+    assertThat(bytesGivenBack(new NativeHeap(8L << 30), true)).isLessThan(128 << 20);
+    assertThat(bytesGivenBack(new NativeHeap(1L << 30), true)).isGreaterThan(128 << 20);
+  }
+
+  /** Blocks that stay keep the C library from giving back those between them, as in a cache. */
+  private static long bytesGivenBack(NativeHeap heap, boolean isBusy) throws IOException {
     try (var kept = Arena.ofConfined()) {
       try (var freed = Arena.ofConfined()) {
         for (int i = 1; i <= 8192; i++) {
@@ -21,10 +30,10 @@ class NativeHeapTest {
         }
       }
       long before = NativeHeap.residentBytes();
-
-      heap.trimIfGrown();
-
-      assertThat(before - NativeHeap.residentBytes()).isGreaterThan(128 << 20);
+      heap.trimIfGrown(isBusy);
+      return before - NativeHeap.residentBytes();
+    } finally {
+      NativeHeap.trim();
     }
   }
 }
