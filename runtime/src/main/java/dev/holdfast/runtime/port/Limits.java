@@ -14,8 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param objectCacheBytes what one object may keep of the state that it has read or written
  * @param nodeCacheBytes the size of all objects in memory, past which the least used are evicted
  * @param idleNanos how long an unused object stays in memory
- * @param windowBytes what a node may have under way of one kind of call. It holds the seconds
- *     for which a busy object's calls may wait
+ * @param windowBytes what a node may have under way of one kind of call. It holds the seconds for
+ *     which a busy object's calls may wait
  * @param nodeWindowBytes the same for all its calls; messages may have a quarter of that
  * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
  * @param feedFanOut to how many others a node sends each push of a feed; they pass it on to the

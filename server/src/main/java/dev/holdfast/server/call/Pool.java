@@ -337,7 +337,8 @@ final class Pool {
    */
   private void reportWanted() {
     int needed = Math.ceilDiv(sent.size() + unsent.size(), Math.max(1, expectedCapacity));
-    int lacking = Math.max(0, Math.min(needed + needed / 2, connectionsMax) - open.size() - dialing);
+    int lacking =
+        Math.max(0, Math.min(needed + needed / 2, connectionsMax) - open.size() - dialing);
     if (lacking != wanted) {
       sockets.addWantedByCalls(lacking - wanted);
       wanted = lacking;

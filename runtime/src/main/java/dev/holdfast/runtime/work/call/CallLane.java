@@ -123,7 +123,8 @@ final class CallLane implements QueueConsumer {
     caller
         .window()
         .setPressing(
-            Pacing.isTimed(caller) && !live.isEmpty(), live.savable(nowMillis, caller.timeOutMillis()));
+            Pacing.isTimed(caller) && !live.isEmpty(),
+            live.savable(nowMillis, caller.timeOutMillis()));
     boolean hasReady = outbox.hasReady() && mayReadAhead();
     if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
       backlogDueMillis = Lane.NEVER;
@@ -383,7 +384,8 @@ final class CallLane implements QueueConsumer {
 
   /** A7: returns whether the object must refuse writes until some of these calls have left. */
   boolean isBehind() {
-    return dispatcher != null && room.refusesWrites(turn.wallMillis(), dispatcher.hasFewConnections());
+    return dispatcher != null
+        && room.refusesWrites(turn.wallMillis(), dispatcher.hasFewConnections());
   }
 
   boolean isRetired() {
@@ -456,7 +458,7 @@ final class CallLane implements QueueConsumer {
       return inHand < Outbox.PAGE_ROWS;
     }
     return !live.hasHadCalls()
- || inHand < Math.max(caller.backlogUnderWay(), caller.window().assured()) + READ_AHEAD;
+        || inHand < Math.max(caller.backlogUnderWay(), caller.window().assured()) + READ_AHEAD;
   }
 
   private void sendReady() {

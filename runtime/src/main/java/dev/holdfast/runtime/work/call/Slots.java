@@ -168,7 +168,10 @@ final class Slots {
     int untriedMax = kind.hasCallersBehind() ? 1 : Math.ceilDiv(capacity, RESERVED_PART);
     boolean hasItsShare =
         repeats >= BACKLOG_SLOTS_ASSURED || (queue == kind.stale && queue.inFlight() >= untriedMax);
-    if (queue.isBacklog() && hasItsShare && !queue.nextCaller().window().isAssured() && hasNewCalls()) {
+    if (queue.isBacklog()
+        && hasItsShare
+        && !queue.nextCaller().window().isAssured()
+        && hasNewCalls()) {
       return false;
     }
     return (kind.inFlight() < slots || mayBorrow(kind, nowNanos))

@@ -19,8 +19,7 @@ public final class NodeMessages {
 
   /** Makes them for a node that starts now. */
   public NodeMessages(Limits limits, long nowNanos) {
-    sendBudget =
-        SendBudget.of("#messages", limits.messageWindowBytes());
+    sendBudget = SendBudget.of("#messages", limits.messageWindowBytes());
     pace = new Pace(QUIET_INTERVAL_NANOS, BURST, nowNanos);
   }
 

@@ -98,7 +98,9 @@ class BacklogOrderTest {
 
     pass(12, holdsPerStep);
 
-    assertThat(expired.stream().map(it -> it / holdsPerStep).distinct()).as("the steps whose holds expired").isEmpty();
+    assertThat(expired.stream().map(it -> it / holdsPerStep).distinct())
+        .as("the steps whose holds expired")
+        .isEmpty();
     assertThat(holds).as("granted").isEqualTo((seconds + 12) * STEPS_PER_SECOND * holdsPerStep);
   }
 

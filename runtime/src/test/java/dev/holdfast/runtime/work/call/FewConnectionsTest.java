@@ -232,7 +232,8 @@ class FewConnectionsTest {
     var granted = new ArrayList<Long>();
     for (int i = 0; i < 500; i++) {
       callOnceEach(7 * i, 7);
-      rig.isServedAtOnce(rig.turn("x", x -> IntStream.range(0, 4).forEach(_ -> x.calls.post("/", "0"))));
+      rig.isServedAtOnce(
+          rig.turn("x", x -> IntStream.range(0, 4).forEach(_ -> x.calls.post("/", "0"))));
       sellOne(granted);
     }
 
