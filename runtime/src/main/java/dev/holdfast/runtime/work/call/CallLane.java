@@ -458,7 +458,7 @@ final class CallLane implements QueueConsumer {
       return inHand < Outbox.PAGE_ROWS;
     }
     return !live.hasHadCalls()
-        || inHand < Math.max(caller.backlogUnderWay(), caller.window().assured()) + READ_AHEAD;
+        || inHand < caller.backlogUnderWay() + Math.max(caller.window().assured(), READ_AHEAD);
   }
 
   private void sendReady() {
