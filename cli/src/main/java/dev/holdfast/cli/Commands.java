@@ -5,6 +5,7 @@ import dev.holdfast.cli.operate.BackupCommand;
 import dev.holdfast.cli.operate.CallsCommand;
 import dev.holdfast.cli.operate.CheckAppCommand;
 import dev.holdfast.cli.operate.DeclareLostCommand;
+import dev.holdfast.cli.operate.DeployCommand;
 import dev.holdfast.cli.operate.DrainCommand;
 import dev.holdfast.cli.operate.ExpectCommand;
 import dev.holdfast.cli.operate.ExportCommand;
@@ -69,6 +70,7 @@ import picocli.CommandLine.TypeConversionException;
       RestoreCommand.class,
       ExportCommand.class,
       CheckAppCommand.class,
+      DeployCommand.class,
       FinishUpgradeCommand.class,
       VersionCommand.class
     })

@@ -5,6 +5,7 @@ import dev.holdfast.codec.ValueType.ListOf;
 import dev.holdfast.codec.ValueType.MapOf;
 import dev.holdfast.codec.ValueType.OptionalOf;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class Compatibility {
 
   private final Set<Pair> compared = new HashSet<>();
   private final List<String> conflicts = new ArrayList<>();
+  private final List<String> novelties = new ArrayList<>();
   private boolean needsDefault;
 
   private Compatibility(boolean isUpgrade) {
@@ -45,6 +47,13 @@ final class Compatibility {
   static boolean covers(ValueType stored, ValueType reader) {
     var comparison = new Compatibility(false);
     return comparison.conflicts(stored, reader, "").isEmpty() && !comparison.needsDefault;
+  }
+
+  /** Returns what values of {@code later} may hold that code with {@code earlier} cannot read. */
+  static List<String> novelties(ValueType earlier, ValueType later, String place) {
+    var comparison = new Compatibility(true);
+    var _ = comparison.conflicts(earlier, later, place);
+    return comparison.novelties;
   }
 
   private List<String> conflicts(ValueType stored, ValueType reader, String place) {
@@ -85,6 +94,10 @@ final class Compatibility {
       }
     }
     needsDefault |= !namesOf(was).containsAll(namesOf(is));
+    if (isUpgrade) {
+      noteNew(namesOf(was), namesOf(is), "fills " + place + ".%s");
+      noteNew(was.retired(), is.retired(), "is stored without " + place + ".%s");
+    }
     if (isUpgrade && inKey) {
       compareKeys(was, is, place);
     } else {
@@ -155,7 +168,14 @@ final class Compatibility {
     return record.components().stream().map(Component::name).sorted().toList();
   }
 
+  private void noteNew(Collection<String> was, Collection<String> is, String form) {
+    is.stream().filter(it -> !was.contains(it)).forEach(it -> novelties.add(form.formatted(it)));
+  }
+
   private void compareEnums(EnumType was, EnumType is, String place) {
+    if (isUpgrade) {
+      noteNew(was.names(), is.names(), "has %s in " + place);
+    }
     for (String name : Stream.concat(was.names().stream(), was.retired().stream()).toList()) {
       if (isUpgrade && !is.names().contains(name) && !is.retired().contains(name)) {
         conflicts.add(

@@ -70,6 +70,14 @@ public final class Schema {
     return Compatibility.ofUpgrade(earlier.type(), type(), place);
   }
 
+  /**
+   * Returns each way in which a value of this schema may be unreadable to a jar with {@code
+   * earlier}, as the end of a sentence about that value.
+   */
+  public List<String> noveltiesSince(Schema earlier, String place) {
+    return Compatibility.novelties(earlier.type(), type(), place);
+  }
+
   /** Returns the type, with its classes, from which a running jar's schema was derived. */
   ValueType source() {
     return Objects.requireNonNull(source);

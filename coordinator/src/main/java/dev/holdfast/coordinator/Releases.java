@@ -190,6 +190,8 @@ public final class Releases {
             .findAll(members.stream().map(it -> layout.session(it.node())).toList(), Session::read)
             .stream()
             .collect(Collectors.toMap(Session::self, it -> it));
+    var record = new DeploymentRecord(connection, layout);
+    DeploymentRecord.Survey deployed = record.survey(znodes);
     var running = new ArrayList<Rollout.Node>();
     var absent = new ArrayList<String>();
     for (Registrant member : members) {
@@ -197,10 +199,12 @@ public final class Releases {
       if (session == null) {
         absent.add(member.node().name());
       } else {
-        running.add(new Rollout.Node(member.node().name(), session.build(), session.jar()));
+        String name = member.node().name();
+        String jar = deployed.reportOf(name).map(it -> it.runs().label()).orElse(session.jar());
+        running.add(new Rollout.Node(name, session.build(), jar));
       }
     }
-    return new Rollout(readFormat(znodes, layout), running, absent);
+    return new Rollout(readFormat(znodes, layout), running, absent, deployed.remarks());
   }
 
   private List<Registrant> members(Znodes znodes) throws KeeperException, InterruptedException {

@@ -160,6 +160,10 @@ public final class ZooKeeperCoordinator implements Membership, AutoCloseable {
     return new SchemaRecord(connection, layout);
   }
 
+  public DeploymentRecord deployments() {
+    return new DeploymentRecord(connection, layout);
+  }
+
   public Releases releases() {
     return releases;
   }

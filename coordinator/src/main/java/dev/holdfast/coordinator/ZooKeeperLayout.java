@@ -19,6 +19,8 @@ import java.util.List;
  *             /founders      the nodes that the shards were first placed on
  *             /schemas       what the application's jars have declared
  *             /format        the stored format that is switched on
+ *             /deployment    the jar that has been deployed, and any deploy that is under way
+ *             /jar-NAME      how far each node has come with that
  *             /unstarted-NAME empty; until a run of the node is about to answer peers (D3)
  *             /shards/N      each shard's record; the znode's version is the record's
  *             /index/NAME/N  empty; changes in one step with the record (D1)
@@ -80,6 +82,14 @@ record ZooKeeperLayout(ClusterSettings settings) {
 
   String format() {
     return base() + "/format";
+  }
+
+  String deployment() {
+    return base() + "/deployment";
+  }
+
+  String jarReport(String node) {
+    return base() + "/jar-" + node;
   }
 
   String schemas() {

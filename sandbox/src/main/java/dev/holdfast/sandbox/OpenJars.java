@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.util.jar.JarFile;
 
 /** Reads jars through the files that the JDK keeps open, which outlast the loss of their names. */
 public final class OpenJars {
@@ -15,10 +16,20 @@ public final class OpenJars {
   /** Opens a part of a class path now, unless it is a folder. */
   public static void keep(URL part) throws IOException {
     if (!part.getPath().endsWith("/")) {
-      var _ =
-          ((JarURLConnection) URI.create("jar:" + part + "!/").toURL().openConnection())
-              .getJarFile();
+      var _ = open(part);
     }
+  }
+
+  /** Closes one that has been kept, whose classes nobody needs any more. */
+  public static void release(URL part) throws IOException {
+    if (!part.getPath().endsWith("/")) {
+      open(part).close();
+    }
+  }
+
+  private static JarFile open(URL jar) throws IOException {
+    return ((JarURLConnection) URI.create("jar:" + jar + "!/").toURL().openConnection())
+        .getJarFile();
   }
 
   /**

@@ -59,7 +59,11 @@ public final class Reloader implements AutoCloseable {
     Application find(ClassLoader loader) throws IOException;
   }
 
+  /** One jar. Its digest names the code, so that two builds differ. */
+  record Code(Finder finder, String digest) {}
+
   record Load(
+      Code code,
       ApplicationLoader loader,
       Application application,
       AppDefinition appDefinition,
@@ -72,10 +76,11 @@ public final class Reloader implements AutoCloseable {
     }
   }
 
-  private final Finder finder;
   private final AtomicReference<@Nullable Map<String, String>> nextSettings =
       new AtomicReference<>();
-  private final String digest;
+
+  /** Held while the newest load is replaced. */
+  private final Object replacing = new Object();
 
   /** What the first load declared, without its code. */
   private final AppDefinition first;
@@ -100,15 +105,13 @@ public final class Reloader implements AutoCloseable {
       Finder finder,
       Map<String, String> settings,
       String digest) {
-    this.finder = finder;
-    this.digest = digest;
-    newest =
-        new Load(loader, application, AppDefinition.of(application, settings, digest), settings);
+    AppDefinition declared = AppDefinition.of(application, settings, digest);
+    newest = new Load(new Code(finder, digest), loader, application, declared, settings);
     first =
         newest
             .appDefinition
             .withReloads(new ThreadsLoads(), new SoundAuthenticator(this::enterNewest))
-            .withBuild(() -> newest.appDefinition.build());
+            .following(() -> newest.appDefinition);
     int overflows = Guard.overflows();
     thread = Thread.ofPlatform().daemon().name("reload").start(() -> run(overflows));
   }
@@ -123,6 +126,45 @@ public final class Reloader implements AutoCloseable {
   /** Reloads within a few seconds. A setting that the application refuses keeps its old value. */
   public void changeSettings(Map<String, String> settings) {
     nextSettings.set(settings);
+  }
+
+  /** Returns the settings that are in force. */
+  public Map<String, String> settings() {
+    return newest.settings;
+  }
+
+  /** Names what {@code next} declares otherwise, though a running node cannot change it. */
+  public List<String> fixturesChangedBy(Reloader next) {
+    return Fixtures.changedBetween(newest.appDefinition, next.newest.appDefinition);
+  }
+
+  /**
+   * Has another jar's classes serve from now on, with all that has been compiled of them. Nothing
+   * may use {@code next} afterwards, and it must have {@linkplain #fixturesChangedBy changed no
+   * fixture}.
+   *
+   * @throws ApplicationException if it refuses a secret that has changed since it was loaded
+   */
+  public void switchTo(Reloader next) throws ApplicationException, InterruptedException {
+    next.thread.interrupt();
+    next.thread.join();
+    synchronized (replacing) {
+      Load load = next.newest;
+      Map<String, String> settings = newest.settings;
+      if (load.settings.equals(settings)) {
+        replaceWith(load);
+      } else {
+        replaceWith(Guard.call(() -> loadAfresh(load, load.loader.successor(), settings)));
+        retire(load);
+      }
+    }
+  }
+
+  /** Gives up a jar that was loaded for a deploy, and has not served. */
+  public void discard() {
+    close();
+    Json.forgetClasses();
+    closeInBackground(newest.application);
   }
 
   @Override
@@ -144,13 +186,14 @@ public final class Reloader implements AutoCloseable {
   }
 
   private boolean isUsableAside(Load load) {
-    return !load.loader.isRetired() && load.settings.equals(newest.settings);
+    return !load.loader.isRetired() && load.appDefinition.build() == newest.appDefinition.build();
   }
 
   private @Nullable Load tryToLoadAside() {
     try {
       requireFewLingering(LINGERING_MAX);
-      Load load = Guard.call(() -> loadAfresh(newest.loader.sibling(), newest.settings));
+      Load model = newest;
+      Load load = Guard.call(() -> loadAfresh(model, model.loader.sibling(), model.settings));
       log.warn("Loaded the application once more, for a long turn that reloads keep overtaking");
       return load;
     } catch (ApplicationException failure) {
@@ -227,7 +270,9 @@ public final class Reloader implements AutoCloseable {
     long beganAtNanos = System.nanoTime();
     try {
       requireFewLingering(lingeringMax);
-      replaceWith(Guard.call(() -> loadAfresh(newest.loader.successor(), settings)));
+      synchronized (replacing) {
+        replaceWith(Guard.call(() -> loadAfresh(newest, newest.loader.successor(), settings)));
+      }
       long millis = Duration.ofNanos(System.nanoTime() - beganAtNanos).toMillis();
       log.warn("Reloaded the application in {} ms, because {}", millis, why);
     } catch (ApplicationException failure) {
@@ -247,30 +292,32 @@ public final class Reloader implements AutoCloseable {
     }
   }
 
-  private Load loadAfresh(ApplicationLoader loader, Map<String, String> settings) {
+  private static Load loadAfresh(
+      Load model, ApplicationLoader loader, Map<String, String> settings) {
     Application application;
     try {
-      application = finder.find(loader);
+      application = model.code.finder.find(loader);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     try {
-      AppDefinition appDefinition = AppDefinition.of(application, settings, digest);
-      if (!outlineOf(appDefinition).equals(outlineOf(first))) {
+      AppDefinition appDefinition = AppDefinition.of(application, settings, model.code.digest);
+      if (!outlineOf(appDefinition).equals(outlineOf(model.appDefinition))) {
         throw new IllegalStateException("define() must declare the same each time");
       }
-      if (!settings.equals(newest.settings) && !serversOf(appDefinition).equals(serversOf(first))) {
+      if (!settings.equals(model.settings)
+          && !serversOf(appDefinition).equals(serversOf(model.appDefinition))) {
         throw new IllegalStateException(
             "a destination's name, scheme, host or port changes only with a restart");
       }
-      return new Load(loader, application, appDefinition, settings);
+      return new Load(model.code, loader, application, appDefinition, settings);
     } catch (RuntimeException | Error failure) {
       closeInBackground(application);
       throw failure;
     }
   }
 
-  /** Returns the declarations by which the node goes on routing as the first load told it to. */
+  /** Returns what all loads of one jar must agree on. */
   private static List<Object> outlineOf(AppDefinition load) {
     return List.of(
         load.types(),

@@ -98,7 +98,9 @@ final class Rewriter {
       ClassFile.of(
           ClassFile.StackMapsOption.DROP_STACK_MAPS,
           ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS,
-          ClassFile.DeadCodeOption.KEEP_DEAD_CODE);
+          ClassFile.DeadCodeOption.KEEP_DEAD_CODE,
+          // The tables of local variables may name slots that no instruction uses.
+          ClassFile.DebugElementsOption.DROP_DEBUG);
 
   private final ClassModel original;
 

@@ -62,6 +62,15 @@ final class AdminPort {
 
   private record Problem(String detail) {}
 
+  /** An answer that every node would give. */
+  static final class Refusal extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Refusal(String why) {
+      super(why);
+    }
+  }
+
   synchronized Http http() throws IOException {
     if (http == null) {
       http = new Http(tls);
@@ -146,6 +155,8 @@ final class AdminPort {
       throws IOException, InterruptedException {
     try {
       return ask(List.of(node.admin()), method, path, body);
+    } catch (Refusal e) {
+      throw new Refusal(node.name() + ": " + e.getMessage());
     } catch (IOException e) {
       throw new IOException(node.name() + ": " + e.getMessage(), e);
     }
@@ -194,7 +205,7 @@ final class AdminPort {
         return response.body();
       }
       if (speaksForTheCluster(response)) {
-        throw new IOException(explain(origin, response));
+        throw new Refusal(explain(origin, response));
       }
       failures.add(explain(origin, response));
     }

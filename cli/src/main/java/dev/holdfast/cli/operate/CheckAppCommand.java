@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
     name = "check-app",
     description = {
       "Say whether a running cluster would admit a jar, before any node is stopped for it.",
+      "It also says when a rollback from that jar would leave an object waiting.",
       "It changes nothing, and exits with 1 if the jar would be refused. Give it the nodes'"
           + " settings."
     })
@@ -27,19 +28,23 @@ public final class CheckAppCommand implements Callable<Integer> {
   @Mixin AdminPort admin;
   @Mixin Report report;
 
-  private record Verdict(String jar, boolean admitted, String detail) {}
+  private record Verdict(String jar, boolean admitted, String detail, List<String> rollbackRisks) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     Verdict verdict = judge(admin.get("/schemas", Schemas.Encoded.class).decode());
     report.result(
         verdict,
-        "%s would be %s. %s"
-            .formatted(verdict.jar, verdict.admitted ? "admitted" : "refused", verdict.detail));
+        "%s would be %s. %s\n%s"
+            .formatted(
+                verdict.jar,
+                verdict.admitted ? "admitted" : "refused",
+                verdict.detail,
+                DeployProgress.warningOf(verdict.rollbackRisks)));
     return verdict.admitted ? 0 : 1;
   }
 
-  private Verdict judge(SchemaHistory history) throws IOException {
+  private Verdict judge(SchemaHistory history) throws IOException, InterruptedException {
     try {
       JarSchema declared = ApplicationJar.declarations(jar, settings.settingsWithSecrets());
       Schemas.with(declared, history);
@@ -50,10 +55,12 @@ public final class CheckAppCommand implements Callable<Integer> {
           unchecked.isEmpty()
               ? ""
               : "The constructors of %s threw, so their objects are checked only as they load."
-                  .formatted(unchecked));
+                  .formatted(unchecked),
+          declared.rollbackRisks(
+              admin.get("/declarations", Schemas.Encoded.class).decode().declarations()));
     } catch (IllegalArgumentException refusal) {
       return new Verdict(
-          ApplicationJar.label(jar), false, "A node would say: " + refusal.getMessage());
+          ApplicationJar.label(jar), false, "A node would say: " + refusal.getMessage(), List.of());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.holdfast.cli.operate;
 
+import dev.holdfast.server.admin.AdminService;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.DamagedBackupException;
@@ -65,7 +66,7 @@ final class Restore {
   /** Returns whether every shard has the backup's data, and none has lost it since. */
   boolean run() throws IOException, InterruptedException {
     int shards = manifest.shards().size();
-    var target = admin.get("/restore", Imports.Standing.class);
+    Imports.Standing target = awaitAnyNode();
     String cluster = target.cluster();
     if (!target.backup().equals(manifest.id()) || admin.nodesUp().shards() != shards) {
       throw new IOException(
@@ -94,6 +95,25 @@ final class Restore {
             """
                 .formatted(cluster, shards, StatusText.shards(lost)));
     return lost.isEmpty();
+  }
+
+  /** A new cluster's nodes say that they are starting for some seconds. */
+  private Imports.Standing awaitAnyNode() throws IOException, InterruptedException {
+    long beganAtNanos = nanos.getAsLong();
+    for (boolean first = true; ; first = false) {
+      try {
+        return admin.get("/restore", Imports.Standing.class);
+      } catch (IOException failure) {
+        if (!String.valueOf(failure.getMessage()).contains(AdminService.STARTING)
+            || nanos.getAsLong() - beganAtNanos > TIMEOUT.toNanos()) {
+          throw failure;
+        }
+      }
+      if (first) {
+        report.progress("Waiting for the nodes to start.");
+      }
+      Thread.sleep(PAUSE);
+    }
   }
 
   /** Only a survey ends it, since a shard that was loaded earlier may have been lost since. */

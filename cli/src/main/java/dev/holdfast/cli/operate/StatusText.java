@@ -44,6 +44,7 @@ final class StatusText {
           "Every node has format %d, and the cluster still stores format %d. Once you will not roll back, run holdfast finish-upgrade.\n"
               .formatted(rollout.sharedFormat(), rollout.format()));
     }
+    rollout.deploys().forEach(remark -> text.append(remark).append('\n'));
     if (!health.shardsWithAcceptedLoss().isEmpty()) {
       text.append(
           "A loss was accepted in the past for %s. See %s\n"

@@ -56,7 +56,7 @@ class StatusCommandTest {
     var health = new ClusterHealth(List.of(), true, 2, 0, 0, List.of(), List.of(), List.of(laptop));
 
     assertThat(status(health, false)).isZero();
-    assertThat(StatusText.of(health, new Rollout(6, List.of(), List.of())))
+    assertThat(StatusText.of(health, new Rollout(6, List.of(), List.of(), List.of())))
         .contains("its loss would shut them", "machine laptop: 2 shards: 0 1");
   }
 
@@ -91,7 +91,7 @@ class StatusCommandTest {
             "/calls",
             new TroubledCalls(List.of(calls), 0, List.of()),
             "/releases",
-            new Rollout(6, List.of(), List.of()));
+            new Rollout(6, List.of(), List.of(), List.of()));
     try (var port = new FakeAdminPort(path -> Optional.of(answers.get(path)))) {
       var command = new StatusCommand();
       command.admin = port.admin();

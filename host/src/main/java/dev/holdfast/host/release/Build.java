@@ -23,6 +23,9 @@ public record Build(String release, String commit, Versions links, Versions form
 
   private static final Versions FORMATS = new Versions(6, 8);
 
+  /** From this format on, every node follows a deploy. */
+  public static final int FORMAT_WITH_DEPLOYS = 8;
+
   public static final Build CURRENT = current();
 
   /** Stands for the builds that did not say what they were. */

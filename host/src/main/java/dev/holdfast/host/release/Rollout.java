@@ -1,6 +1,7 @@
 package dev.holdfast.host.release;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -8,8 +9,13 @@ import java.util.Optional;
  *
  * @param format the one that the cluster has switched on
  * @param absent the nodes that are neither running nor declared lost
+ * @param deploys sentences on a deploy that is under way or has failed
  */
-public record Rollout(int format, List<Node> nodes, List<String> absent) {
+public record Rollout(int format, List<Node> nodes, List<String> absent, List<String> deploys) {
+  /** Nodes of an earlier release say nothing of deploys. */
+  public Rollout {
+    deploys = Objects.requireNonNullElse(deploys, List.of());
+  }
 
   /** A running node, with the name and digest of its application's jar. */
   public record Node(String name, Build build, String jar) {}

@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -34,7 +33,10 @@ public final class AppDefinition {
   private final @Nullable Rehearsal rehearsal;
   private final @Nullable CallerCheck callerCheck;
   private final ClassLoader classLoader;
-  private final LongSupplier build;
+  private final long build;
+
+  /** Gives the load that serves now, if another jar or other settings may replace this one. */
+  private final @Nullable Supplier<AppDefinition> serving;
 
   /** It is null where there is only ever one load of the application. */
   private final @Nullable Loads loads;
@@ -50,7 +52,8 @@ public final class AppDefinition {
     rehearsal = declared.rehearsal;
     callerCheck = declared.authenticator == null ? null : new CallerCheck(declared.authenticator);
     this.classLoader = classLoader;
-    this.build = () -> build;
+    this.build = build;
+    serving = null;
     loads = null;
   }
 
@@ -60,7 +63,7 @@ public final class AppDefinition {
       @Nullable CallerCheck callerCheck,
       Predicate<String> checkedState,
       @Nullable Loads loads,
-      LongSupplier build) {
+      @Nullable Supplier<AppDefinition> serving) {
     this.loads = loads;
     // One that follows reloads must not keep the first load, and all that its static fields hold.
     boolean follows = loads != null;
@@ -74,7 +77,8 @@ public final class AppDefinition {
     this.callerCheck = callerCheck;
     this.checkedState = checkedState;
     classLoader = follows ? Application.class.getClassLoader() : original.classLoader;
-    this.build = build;
+    build = original.build;
+    this.serving = serving;
   }
 
   /**
@@ -117,7 +121,7 @@ public final class AppDefinition {
         callerCheck == null ? null : new CallerCheck(authenticator),
         checkedState,
         loads,
-        build);
+        serving);
   }
 
   /**
@@ -125,12 +129,7 @@ public final class AppDefinition {
    * that pass a test. Any thread may apply it, and its answers change as other jars start.
    */
   public AppDefinition withCheckedState(Predicate<String> isChecked) {
-    return new AppDefinition(this, destinations, callerCheck, isChecked, loads, build);
-  }
-
-  /** Returns whether the check at start would have noticed a rename of {@code type/name}. */
-  boolean isStateChecked(String name) {
-    return checkedState.test(name);
+    return new AppDefinition(this, destinations, callerCheck, isChecked, loads, serving);
   }
 
   /**
@@ -139,12 +138,19 @@ public final class AppDefinition {
    */
   public AppDefinition withReloads(Loads loads, Authenticator authenticator) {
     CallerCheck keeper = callerCheck == null ? null : new CallerCheck(authenticator);
-    return new AppDefinition(this, destinations, keeper, checkedState, loads, build);
+    return new AppDefinition(this, destinations, keeper, checkedState, loads, serving);
   }
 
-  /** Returns the same application, for a node whose settings may change while it runs. */
-  public AppDefinition withBuild(LongSupplier newestBuild) {
-    return new AppDefinition(this, destinations, callerCheck, checkedState, loads, newestBuild);
+  /**
+   * Returns the same application, for a node whose jar or settings may change while it runs. Its
+   * routes, its build and the names that it has retired or moved are those of {@code serving}.
+   */
+  public AppDefinition following(Supplier<AppDefinition> serving) {
+    return new AppDefinition(this, destinations, callerCheck, checkedState, loads, serving);
+  }
+
+  private AppDefinition serving() {
+    return serving == null ? this : serving.get();
   }
 
   /**
@@ -172,7 +178,7 @@ public final class AppDefinition {
 
   /** Returns a fingerprint of the code and the settings. It is never negative. */
   public long build() {
-    return build.getAsLong();
+    return serving().build;
   }
 
   /** Returns the loader of the application's classes. */
@@ -181,10 +187,11 @@ public final class AppDefinition {
   }
 
   /**
-   * Returns the application's routes and assets. Only {@link #newest} is sure to have their code.
+   * Returns the application's routes and assets. A deploy replaces them, so ask for each request.
+   * Only {@link #newest} is sure to have their code.
    */
   public Router router() {
-    return router;
+    return serving().router;
   }
 
   /** Returns whether the application has a type of object called {@code name}. */
@@ -199,17 +206,17 @@ public final class AppDefinition {
 
   /** Returns the names that the application says it has given up. */
   public Set<String> retired() {
-    return retired;
+    return serving().retired;
   }
 
   /** Returns the state that the application says has moved, in the order in which it said so. */
   public List<StateMove> moves() {
-    return moves;
+    return serving().moves;
   }
 
-  /** Returns what is known of the names that a type once declared. */
-  public FormerNames formerNamesOf(String type) {
-    return new FormerNamesOfType(this, type);
+  /** Returns what is known of the names that a type once declared, to the code of {@code load}. */
+  public FormerNames formerNamesOf(String type, AppDefinition load) {
+    return new FormerNamesOfType(load, checkedState, type);
   }
 
   /** Returns the outside services that the application calls, by name. */

@@ -1,9 +1,11 @@
 package dev.holdfast.runtime.app;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Answers for one type of an application, whose own names all begin with {@code type/}. */
-record FormerNamesOfType(AppDefinition application, String type) implements FormerNames {
+record FormerNamesOfType(AppDefinition application, Predicate<String> checkedState, String type)
+    implements FormerNames {
   @Override
   public boolean isRetired(String name) {
     return application.retired().contains(type + "/" + name);
@@ -23,6 +25,6 @@ record FormerNamesOfType(AppDefinition application, String type) implements Form
 
   @Override
   public boolean isChecked(String name) {
-    return application.isStateChecked(type + "/" + name);
+    return checkedState.test(type + "/" + name);
   }
 }

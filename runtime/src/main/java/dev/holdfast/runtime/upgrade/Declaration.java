@@ -77,6 +77,17 @@ public record Declaration(Kind kind, String name, List<Schema> schemas) {
     return conflicts;
   }
 
+  /** Returns what may be stored under this that a jar with an earlier version cannot read. */
+  List<String> noveltiesSince(Declaration earlier) {
+    var novelties = new ArrayList<String>();
+    for (int i = 0; i < schemas.size(); i++) {
+      for (String what : schemas.get(i).noveltiesSince(earlier.schemas.get(i), kind.parts.get(i))) {
+        novelties.add("anything in " + describe() + " " + what);
+      }
+    }
+    return novelties;
+  }
+
   /** Returns whether every jar that may follow this may also follow {@code earlier}. */
   boolean supersedes(Declaration earlier) {
     return isVersionOf(earlier) && (equals(earlier) || conflictsFollowing(earlier).isEmpty());

@@ -41,6 +41,11 @@ public final class SchemaHistory {
                 .filter(it -> it.kind().isState() && !unfinished.contains(it.type())));
   }
 
+  /** Returns one that holds only these. */
+  public static SchemaHistory of(List<Declaration> declarations) {
+    return new SchemaHistory(List.of(), declarations, EarlierRemovals.NONE);
+  }
+
   /** Reads what {@link #encode} wrote, or the shorter form of an earlier release. */
   public static SchemaHistory decode(byte[] bytes) {
     var in = new Decoder(bytes);
@@ -83,6 +88,11 @@ public final class SchemaHistory {
               + String.join("\n  ", conflicts));
     }
     return merge(own);
+  }
+
+  /** Returns the latest version of all that its jars have declared. */
+  public List<Declaration> declarations() {
+    return List.copyOf(declarations);
   }
 
   /** Returns the fingerprints of the jars that have been admitted. */

@@ -2,7 +2,9 @@ package dev.holdfast.server.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.host.release.Versions;
+import dev.holdfast.json.Json;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Response;
@@ -34,6 +36,9 @@ import org.slf4j.LoggerFactory;
 
 /** The routes of the admin port. It is open from the start, long before the node is ready. */
 public final class AdminService implements Service {
+  /** The detail of the answer to any order until the node takes clients. */
+  public static final String STARTING = "The node is starting or stopping.";
+
   private static final Logger log = LoggerFactory.getLogger(AdminService.class);
   private static final int TIMEOUT_SECONDS = 10;
 
@@ -43,8 +48,7 @@ public final class AdminService implements Service {
   private static final String NAME = "/([^/]*)";
   private static final String SHARD = "/shards/([0-9]{1,5})";
   private static final Response READY = Inspector.ok(Map.of("ready", true));
-  private static final Response NOT_READY =
-      Problems.of(503, "unavailable", "The node is starting or stopping.");
+  private static final Response NOT_READY = Problems.of(503, "unavailable", STARTING);
   private static final Response CUT_OFF =
       Problems.of(503, "unavailable", "The node is cut off from most of its peers.");
   private static final Response PRESSED =
@@ -58,7 +62,12 @@ public final class AdminService implements Service {
 
   /** Where a started node takes questions and orders. */
   public record Handlers(
-      Inspector inspector, Orders orders, Schemas schemas, Exports exports, Imports imports) {}
+      Inspector inspector,
+      Orders orders,
+      Schemas schemas,
+      Exports exports,
+      Imports imports,
+      Deploys deploys) {}
 
   /** Whether clients should come to the node. */
   public enum Readiness {
@@ -148,6 +157,14 @@ public final class AdminService implements Service {
         (at, it) -> at.inspector.expect(it.name(1), it.name(2), it.number(3), it.number(4)));
 
     route("GET", "/schemas", (at, _) -> at.schemas.export());
+    route("GET", "/declarations", (at, _) -> at.deploys.declarations());
+    route(
+        "PUT",
+        "/jars/([0-9a-f]{64})/at/([0-9]{1,10})",
+        (at, it) -> at.deploys.upload(it.name(1), Long.parseLong(it.name(2)), it.body));
+    route("GET", "/deployment", (at, _) -> at.deploys.survey());
+    route("POST", "/deployment", (at, it) -> at.deploys.deploy(Json.read(it.body, Jar.class)));
+    route("POST", "/deployment/rollback", (at, _) -> at.deploys.rollBack());
 
     String backup = "/backups" + NAME;
     route("PUT", backup, AdminService::beginBackup);

@@ -75,7 +75,7 @@ public final class Inspector {
         .releases()
         .rollout()
         .orTimeout(COORDINATOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> new Rollout(format(), List.of(), List.of()));
+        .exceptionally(_ -> new Rollout(format(), List.of(), List.of(), List.of()));
   }
 
   int format() {

@@ -84,9 +84,27 @@ public final class Schemas {
       SchemaRecord.Found found = shared.read();
       SchemaHistory next = with(jar, found.history().merge(onDisk));
       if (shared.compareAndSet(found, next)) {
-        known = next;
+        learn(next);
         return;
       }
+    }
+  }
+
+  /**
+   * For a running node: checks another jar as a start would, and returns what it then declares.
+   *
+   * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
+   */
+  public JarSchema vet(JarSchema jar) {
+    return jar.retiringRemovalsIn(with(jar, known));
+  }
+
+  /** As {@link #admit}, for a running node. One that it has saved needs no coordinator. */
+  public void admitAndSave(JarSchema jar) throws IOException, InterruptedException {
+    SchemaHistory before = saved;
+    if (!Arrays.equals(with(jar, before).encode(), before.encode())) {
+      admit(jar);
+      save(known);
     }
   }
 
@@ -144,8 +162,12 @@ public final class Schemas {
     }
   }
 
-  private synchronized void save(SchemaHistory more) throws IOException {
+  private synchronized void learn(SchemaHistory more) {
     known = known.merge(more);
+  }
+
+  private synchronized void save(SchemaHistory more) throws IOException {
+    learn(more);
     byte[] encoded = known.encode();
     if (!Arrays.equals(encoded, saved.encode())) {
       own.write(known);

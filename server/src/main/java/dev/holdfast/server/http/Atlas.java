@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ public final class Atlas {
 
   private final String cluster;
   private final ShardMap map;
-  private final Router router;
+  private final Supplier<Router> router;
   private final Function<NodeId, @Nullable InetSocketAddress> addresses;
   private @Nullable HttpAnswer latest;
   private long madeAtNanos;
@@ -44,7 +45,7 @@ public final class Atlas {
   public Atlas(
       String cluster,
       ShardMap map,
-      Router router,
+      Supplier<Router> router,
       Function<NodeId, @Nullable InetSocketAddress> addresses) {
     this.cluster = cluster;
     this.map = map;
@@ -70,7 +71,7 @@ public final class Atlas {
       owners[shard] =
           owner == null ? UNKNOWN : indexes.computeIfAbsent(owner.node(), node -> add(node, nodes));
     }
-    return new Page(cluster, nodes, owners, router.typesByRoute());
+    return new Page(cluster, nodes, owners, router.get().typesByRoute());
   }
 
   private int add(NodeId node, List<String> nodes) {

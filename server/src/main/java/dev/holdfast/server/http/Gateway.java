@@ -3,7 +3,6 @@ package dev.holdfast.server.http;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
-import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
@@ -44,7 +43,7 @@ public final class Gateway implements Service {
 
   private final Loop httpLoop;
   private final Loop nodeLoop;
-  private final Router router;
+  private final AppDefinition application;
   private final @Nullable Authentication authentication;
   private final Doorstep doorstep;
   private final Atlas atlas;
@@ -76,7 +75,7 @@ public final class Gateway implements Service {
     this.httpLoop = httpLoop;
     this.nodeLoop = nodeLoop;
     budget = new TripBudget(tripBytesMax);
-    router = application.router();
+    this.application = application;
     authentication =
         application
             .callerCheck()
@@ -101,8 +100,10 @@ public final class Gateway implements Service {
   public void serve(Exchange exchange) {
     exchange.signAs(doorstep.signerFor(exchange.head()));
     Routed routed =
-        router.route(
-            exchange.method(), exchange.target(), exchange.body(), keyOf(exchange), exchange);
+        application
+            .router()
+            .route(
+                exchange.method(), exchange.target(), exchange.body(), keyOf(exchange), exchange);
     boolean isAuthenticated = authentication != null && !(routed instanceof Routed.Asset);
     Response refusal = doorstep.refusalOf(exchange.head(), isAuthenticated);
     if (refusal != null) {

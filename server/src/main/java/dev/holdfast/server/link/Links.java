@@ -65,6 +65,7 @@ public final class Links implements Network {
 
   private final int strangersMax;
   private final Departures departures;
+  private final JarLoans jarLoans = new JarLoans();
   private final LongAdder framesDropped = new LongAdder();
   private final LongAdder connectionsRejected = new LongAdder();
   private boolean warnedThisTick;
@@ -148,6 +149,11 @@ public final class Links implements Network {
   /** Writes all that has been sent and is due, with one system call for each connection. */
   public void flush() {
     departures.flush();
+  }
+
+  /** What gives deployed jars to the nodes that ask at this port. Any thread may use it. */
+  public JarLoans jarLoans() {
+    return jarLoans;
   }
 
   /** How many frames met a full link. Any thread may ask. */

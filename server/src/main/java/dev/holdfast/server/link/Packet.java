@@ -44,7 +44,9 @@ record Packet(Kind kind, List<byte[]> frames) {
     /** The sender will send no more, and nothing is wrong. */
     GOODBYE,
     /** What the sender's disk remembers of {@link Jars}: the history, and then each of its jars. */
-    HISTORY
+    HISTORY,
+    /** In place of a handshake: asks for a piece of a deployed jar, or is it ({@link JarLoans}). */
+    JAR
   }
 
   static ByteBuf preamble(ByteBufAllocator allocator) {

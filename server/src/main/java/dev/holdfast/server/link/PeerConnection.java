@@ -197,6 +197,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Depar
       held.add(packet);
       return;
     }
+    if (link == null && packet.kind() == Kind.JAR) {
+      links.jarLoans().lend(packet, channel);
+      return;
+    }
     if ((peer == null) != (packet.kind() == Kind.HELLO)) {
       throw new MalformedException("a packet out of turn: " + packet.kind());
     }
@@ -215,6 +219,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Depar
           histories.save(packet, this);
         }
       }
+      case JAR -> throw new MalformedException("a packet out of turn: " + packet.kind());
       case GOODBYE -> leave().addListener(ChannelFutureListener.CLOSE);
     }
   }

@@ -210,7 +210,7 @@ final class Assembly {
         new Atlas(
             cluster,
             node.replicator().map(),
-            appDefinition.router(),
+            appDefinition::router,
             engine.membership()::httpAddress);
     var heap = HeapBudget.ofThisProcess();
     SocketBudget clients = sockets.part(heap.connectionsMax());

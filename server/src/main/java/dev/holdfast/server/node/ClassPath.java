@@ -1,19 +1,20 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.replication.wire.Encoder;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.URL;
-import java.nio.file.FileSystem;
 import java.nio.file.FileSystemNotFoundException;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -26,7 +27,11 @@ import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 
 /** The jars and folders that make up an application, in the order in which they are searched. */
 record ClassPath(List<Entry> entries) {
@@ -58,9 +63,7 @@ record ClassPath(List<Entry> entries) {
     var out = new DigestOutputStream(OutputStream.nullOutputStream(), sha256());
     for (Entry entry : entries) {
       if (!Files.isDirectory(entry.path)) {
-        try (FileSystem contents = FileSystems.newFileSystem(entry.path)) {
-          writeFolder(contents.getPath("/"), out);
-        }
+        writeJar(entry.path, out);
       } else if (entry.isCode) {
         writeFolder(entry.path, out);
       }
@@ -91,7 +94,7 @@ record ClassPath(List<Entry> entries) {
     if (!Files.isDirectory(original)) {
       return Files.copy(original, place.resolve(original.getFileName()));
     }
-    for (Path file : filesIn(original, new HashSet<>())) {
+    for (Path file : filesIn(original)) {
       Path copy = place.resolve(original.relativize(file));
       Files.createDirectories(copy.getParent());
       Files.copy(file, copy);
@@ -145,8 +148,27 @@ record ClassPath(List<Entry> entries) {
     }
   }
 
+  /** The files go in the order of a folder's. */
+  private static void writeJar(Path jar, OutputStream out) throws IOException {
+    try (var zip = new ZipFile(jar.toFile())) {
+      Comparator<ZipEntry> order =
+          Comparator.comparing(it -> it.getName().split("/", -1), Arrays::compare);
+      for (ZipEntry file : zip.stream().filter(it -> !it.isDirectory()).sorted(order).toList()) {
+        out.write(new Encoder().text(file.getName()).number(file.getSize()).toBytes());
+        try (var in = new CheckedInputStream(zip.getInputStream(file), new CRC32())) {
+          in.transferTo(out);
+          if (in.getChecksum().getValue() != file.getCrc()) {
+            throw new ZipException(file.getName() + " fails its checksum");
+          }
+        }
+      }
+    } catch (ZipException | EOFException e) {
+      throw new IOException(jar.getFileName() + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
   private static void writeFolder(Path root, OutputStream out) throws IOException {
-    for (Path file : filesIn(root, new HashSet<>())) {
+    for (Path file : filesIn(root)) {
       out.write(
           new Encoder().text(root.relativize(file).toString()).number(Files.size(file)).toBytes());
       Files.copy(file, out);
@@ -154,6 +176,10 @@ record ClassPath(List<Entry> entries) {
   }
 
   /** Like the class loader, this follows symbolic links, but not one to an enclosing folder. */
+  static List<Path> filesIn(Path folder) throws IOException {
+    return filesIn(folder, new HashSet<>());
+  }
+
   private static List<Path> filesIn(Path folder, Set<Path> enclosing) throws IOException {
     Path real = folder.toRealPath();
     var files = new ArrayList<Path>();

@@ -53,6 +53,29 @@ public record NodeConfig(
     Settings replication,
     Limits limits,
     Duration rehearsal) {
+  NodeConfig withRehearsal(Duration time) {
+    return new NodeConfig(
+        name,
+        zone,
+        machine,
+        capacity,
+        data,
+        runFolder,
+        coordinator,
+        http,
+        admin,
+        peer,
+        advertisedPeer,
+        security,
+        allowsAnonymous,
+        web,
+        application,
+        settings,
+        replication,
+        limits,
+        time);
+  }
+
   /** Where others are told to reach this node. */
   Addresses addresses() {
     String host = advertisedPeer.getHostString();

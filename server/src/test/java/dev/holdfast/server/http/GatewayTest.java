@@ -313,7 +313,7 @@ class GatewayTest {
               .post("/things/{id}", (_, _) -> Reply.noContent());
         };
     var appDefinition = AppDefinition.of(things, Map.of());
-    var atlas = new Atlas("ours", new ShardMap(1), appDefinition.router(), _ -> null);
+    var atlas = new Atlas("ours", new ShardMap(1), appDefinition::router, _ -> null);
     var friends = WebNames.of(List.of("https://Friend.test:443/"), List.of()).origins();
     var doorstep = new Doorstep("ours", new Origins(encrypted, friends));
     BiFunction<ObjectRequest, Consumer<Response>, Runnable> owner =

@@ -292,13 +292,13 @@ public final class ShardEngine {
     if (!application.hasType(type) && !application.retired().contains(type)) {
       throw new SchemaConflictException("this jar has no type called " + type);
     }
-    FormerNames former = application.formerNamesOf(type);
+    FormerNames former = application.formerNamesOf(type, turn.application());
     var instance = new Instance(former::isRetired);
     var context = new ObjectContext(this, turn, instance);
     instance.constructed(turn.application().construct(type, context));
     var guard = new RenameGuard(context.stateNames(), former, turn.state(), turn.life());
-    // Only this jar has written since the object was loaded, so once is enough.
-    if (!turn.wasEverConstructed()) {
+    // Only this jar has written since its last instance was made, so once is enough.
+    if (!turn.wasConstructedByItsBuild()) {
       turn.uncharged(guard::requireNoRename);
     }
     instance.endsTurnsWith(guard::endTurn);

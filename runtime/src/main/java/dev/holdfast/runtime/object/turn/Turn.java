@@ -33,7 +33,10 @@ public final class Turn {
   private @Nullable Life life;
   private boolean deleting;
   private boolean recordsFeeds;
-  private boolean everConstructed;
+
+  /** The build that made the latest instance, or -1. */
+  private long constructedBy = -1;
+
   private @Nullable ObjectAddress messageFrom;
   private int messagesSent;
   private int messagesToItself;
@@ -108,7 +111,7 @@ public final class Turn {
       allocatedBefore = size.allocatedBytes();
       String ban = state.banWrites("a constructor");
       instance = loader.apply(this);
-      everConstructed = true;
+      constructedBy = application.build();
       state.banWrites(ban);
       instanceBytes =
           size.estimate(
@@ -128,7 +131,12 @@ public final class Turn {
 
   /** Returns whether the object has had an instance since it was loaded. */
   public boolean wasEverConstructed() {
-    return everConstructed;
+    return constructedBy >= 0;
+  }
+
+  /** Returns whether the latest of those instances was of the jar that this turn runs. */
+  public boolean wasConstructedByItsBuild() {
+    return constructedBy == application.build();
   }
 
   /** Makes the turn part of a trace, if its event has one: so are its messages, calls and logs. */
