@@ -101,9 +101,9 @@ final class TargetOptions {
       description =
           "Do this to that cluster, so long after the warm-up: kill-owner, pause-owner,"
               + " kill-follower, pause-follower, wipe-follower, kill-majority, pause-majority,"
-              + " lose-node, rolling-restart, add-nodes=N, provider-down or surge=3x. May be"
-              + " repeated. With a running cluster, you do it after that time, and the benchmark"
-              + " watches.")
+              + " lose-node, rolling-restart, add-nodes=N, deploy, rollback, provider-down or"
+              + " surge=3x. May be repeated. With a running cluster, you do it after that time, and"
+              + " the benchmark watches.")
   @Nullable List<Event> events;
 
   @Option(

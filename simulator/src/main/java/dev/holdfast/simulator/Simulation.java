@@ -9,6 +9,7 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.faults.Deploys;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
@@ -18,6 +19,7 @@ import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster is drawn and started, sells seats through a storm, and is then audited. */
@@ -44,6 +46,7 @@ final class Simulation {
   private final Dice dice;
   private final World world;
   private final Reckoning reckoning;
+  private final Optional<Deploys> deploys;
   private final List<BoxOffice> onSale = new ArrayList<>();
 
   private Simulation(long seed, Options options) {
@@ -53,6 +56,10 @@ final class Simulation {
     world = new World(layout, dice.fork(), options, seed % 4 == 0);
     world.story.tell("seed " + seed, layout::toString);
     reckoning = new Reckoning(world);
+    deploys =
+        seed % 5 == 2
+            ? Optional.of(new Deploys(world.cluster, world::load, new Dice(~seed)))
+            : Optional.empty();
   }
 
   static Outcome run(long seed, Options options) {
@@ -85,8 +92,10 @@ final class Simulation {
     world.scheduler.runFor(dice.chance(0.1) ? dice.between(0, millis(100)) : seconds(1));
     world.internet.setStraggling(dice.pick(List.of(0.0, 0.02, 0.2)));
     storm.begin();
+    deploys.ifPresent(Deploys::begin);
     world.scheduler.runFor(dice.between(seconds(4), seconds(12)));
     storm.end();
+    deploys.ifPresent(Deploys::end);
     world.internet.setStraggling(0);
     world.clocks.agree();
 

@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import dev.holdfast.api.Application;
 import dev.holdfast.larkfield.Larkfield;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.CallTransport;
@@ -30,14 +31,13 @@ import java.util.function.Consumer;
 /** A cluster that runs Larkfield, the people around it, and the checks on both. */
 final class World {
   private static final Map<String, String> SETTINGS = Map.of("payments", "http://provider.invalid");
+  private static final Application CLOAKROOM_TOO =
+      app -> {
+        new Larkfield().define(app);
+        Cloakroom.define(app);
+      };
   private static final AppDefinition LARKFIELD = AppDefinition.of(new Larkfield(), SETTINGS);
-  private static final AppDefinition WITH_CLOAKROOM =
-      AppDefinition.of(
-          app -> {
-            new Larkfield().define(app);
-            Cloakroom.define(app);
-          },
-          SETTINGS);
+  private static final AppDefinition WITH_CLOAKROOM = AppDefinition.of(CLOAKROOM_TOO, SETTINGS);
 
   final Scheduler scheduler = new Scheduler();
   final Story story;
@@ -74,6 +74,11 @@ final class World {
   private void call(CallTransport.Attempt attempt, Consumer<CallTransport.Outcome> done) {
     boolean toDesk = attempt.destination().name().equals(Cloakroom.DESK);
     (toDesk ? guest.orElseThrow() : provider).send(attempt, done);
+  }
+
+  /** Returns a new load of the same code, as if from the jar of that name. */
+  AppDefinition load(String jar) {
+    return AppDefinition.of(guest.isPresent() ? CLOAKROOM_TOO : new Larkfield(), SETTINGS, jar);
   }
 
   /** The show has yet to be created. */

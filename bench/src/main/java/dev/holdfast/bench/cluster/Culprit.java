@@ -59,6 +59,8 @@ final class Culprit implements Cause {
       case ADD_NODES -> {
         for (var node : nodes) cluster.launch(node);
       }
+      case DEPLOY -> cluster.operate("deploy", cluster.variantOfJar().toString());
+      case ROLLBACK -> cluster.operate("deploy", "--rollback");
       case PROVIDER_DOWN, SURGE, TAKE_CORES ->
           throw new IllegalArgumentException(event + " strikes no node");
     }
@@ -88,7 +90,7 @@ final class Culprit implements Cause {
       }
       case ROLLING_RESTART -> living();
       case ADD_NODES -> cluster.newNodes((int) event.amount());
-      case PROVIDER_DOWN, SURGE, TAKE_CORES -> List.of();
+      case DEPLOY, ROLLBACK, PROVIDER_DOWN, SURGE, TAKE_CORES -> List.of();
     };
   }
 

@@ -28,6 +28,8 @@ public record Event(Duration at, Kind kind, double amount, @Nullable Duration le
     LOSE_NODE,
     ROLLING_RESTART,
     ADD_NODES,
+    DEPLOY,
+    ROLLBACK,
     PROVIDER_DOWN,
     SURGE,
     TAKE_CORES;

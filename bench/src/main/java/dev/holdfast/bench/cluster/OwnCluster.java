@@ -3,6 +3,7 @@ package dev.holdfast.bench.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,7 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,6 +32,7 @@ public final class OwnCluster implements Target {
   /** From the first node's port, this and the nodes' own are past the coordinator's. */
   private static final int OTHER_PORTS = 30;
 
+  private final Path script;
   private final Path folder;
   private final Path logs;
   private final Process launcher;
@@ -43,7 +47,7 @@ public final class OwnCluster implements Target {
       throws IOException {
     this.folder = folder;
     this.logs = logs;
-    var script = checkout.resolve("holdfast").toAbsolutePath();
+    script = checkout.resolve("holdfast").toAbsolutePath();
     var command =
         new ArrayList<>(List.of(script.toString(), "cluster", "--dir", folder.toString()));
     command.addAll(options);
@@ -107,6 +111,36 @@ public final class OwnCluster implements Target {
       made.add(new Node(name, 0, URI.create(host + port), URI.create(host + (port + 1)), command));
     }
     return made;
+  }
+
+  /** Returns a copy of the nodes' jar with one more file, which makes it another jar. */
+  Path variantOfJar() throws IOException {
+    var name = "deployed-" + UUID.randomUUID();
+    var copy =
+        Files.copy(Path.of(optionOfNodes("--app").orElseThrow()), folder.resolve(name + ".jar"));
+    try (var contents = FileSystems.newFileSystem(copy)) {
+      Files.writeString(contents.getPath("variant.txt"), name);
+    }
+    return copy;
+  }
+
+  /** Runs an operator's command, which must succeed. */
+  void operate(String... words) throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of(script.toString()));
+    command.addAll(List.of(words));
+    nodes.forEach(
+        it -> command.add("--admin=" + Objects.requireNonNull(it.admin()).getAuthority()));
+    optionOfNodes("--tls").ifPresent(it -> command.add("--tls=" + it));
+    var log = logs.resolve("operator.log");
+    if (spawn(command, log).waitFor() != 0) {
+      throw new IOException("holdfast " + words[0] + " failed:\n" + Files.readString(log));
+    }
+  }
+
+  private Optional<String> optionOfNodes(String name) {
+    var command = nodes.getFirst().command();
+    int place = command.lastIndexOf(name);
+    return place < 0 ? Optional.empty() : Optional.of(command.get(place + 1));
   }
 
   /** Gives a node that is down an empty disk. */

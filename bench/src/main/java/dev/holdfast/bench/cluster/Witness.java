@@ -29,6 +29,9 @@ final class Witness implements Cause {
   @Override
   public Begun begin(Event event) throws IOException, InterruptedException {
     if (event.kind() == Event.Kind.ADD_NODES) return awaitNewcomers(event);
+    if (event.kind() == Event.Kind.DEPLOY || event.kind() == Event.Kind.ROLLBACK) {
+      throw new IOException(event.kind().label() + " needs a cluster of the benchmark's own");
+    }
     var present = new ArrayList<>(cluster.nodes());
     present.removeAll(unready(present));
     var gone = new LinkedHashSet<Node>();

@@ -16,12 +16,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -58,12 +60,17 @@ final class TestCluster implements AutoCloseable {
       TestConfigs.Build build,
       String... flags)
       throws Exception {
-    this(folder, application, build, 0, cluster -> cluster.init(flags));
+    this(folder, application.getName(), build, 0, cluster -> cluster.init(flags));
+  }
+
+  /** The same, for an application whose classes the caller has put in {@code folder/app}. */
+  TestCluster(Path folder, String application, String... flags) throws Exception {
+    this(folder, application, TestConfigs.Build.PLAIN, 0, cluster -> cluster.init(flags));
   }
 
   private TestCluster(
       Path folder,
-      Class<? extends Application> application,
+      String application,
       TestConfigs.Build build,
       int firstNode,
       Consumer<TestCluster> beforeNodes)
@@ -92,7 +99,7 @@ final class TestCluster implements AutoCloseable {
     for (int node = 1; node <= NODES; node++) {
       Files.move(folder.resolve("n" + node), folder.resolve("data" + node));
     }
-    return new TestCluster(folder, application, TestConfigs.Build.PLAIN, 1, _ -> {});
+    return new TestCluster(folder, application.getName(), TestConfigs.Build.PLAIN, 1, _ -> {});
   }
 
   /** Runs {@code holdfast init} with these further flags. */
@@ -136,8 +143,12 @@ final class TestCluster implements AutoCloseable {
 
   /** Stops the last node, and starts it on another jar. */
   void restartLast(Class<? extends Application> application) throws Exception {
-    nodes.getLast().close();
     install(application);
+    restartLast();
+  }
+
+  void restartLast() throws Exception {
+    nodes.getLast().close();
     nodes.set(NODES - 1, NodeServer.start(configs.of(firstNode + NODES - 1, "app")));
   }
 
@@ -187,6 +198,20 @@ final class TestCluster implements AutoCloseable {
     return send(basePort + 3 * (NODES - 1), method, path, "");
   }
 
+  /** Watches a JSON feed through the last node, and adds each message to a list. */
+  WebSocket watch(String path, List<String> messages) {
+    var listener =
+        new WebSocket.Listener() {
+          @Override
+          public CompletionStage<?> onText(WebSocket socket, CharSequence text, boolean last) {
+            messages.add(text.toString());
+            return WebSocket.Listener.super.onText(socket, text, last);
+          }
+        };
+    var address = URI.create("ws://127.0.0.1:" + (basePort + 3 * (NODES - 1)) + path);
+    return client.newWebSocketBuilder().buildAsync(address, listener).join();
+  }
+
   HttpResponse<String> admin(int node, String method, String path, String body) {
     return send(basePort + 3 * node + 1, method, path, body);
   }
@@ -208,7 +233,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Makes this the jar of any node that starts from now on. */
   void install(Class<? extends Application> application) throws IOException {
-    Files.writeString(services.resolve(Application.class.getName()), application.getName());
+    install(application.getName());
+  }
+
+  private void install(String application) throws IOException {
+    Files.writeString(services.resolve(Application.class.getName()), application);
   }
 
   private HttpResponse<String> send(

@@ -189,12 +189,20 @@ public final class Cluster implements AutoCloseable {
 
   /** Takes a backup, and returns whether that succeeded. The command's output is kept beside it. */
   public boolean backUp(Path target) {
-    var words =
-        new ArrayList<>(List.of(logOf(target).toString(), checkout.resolve("holdfast").toString()));
-    words.addAll(List.of("backup", target.toString()));
-    words.add("--admin=" + nodes.getFirst().admin().address().getAuthority());
+    return operate(logOf(target), List.of(nodes.getFirst()), "backup", target.toString());
+  }
+
+  /** Runs an operator's command through any node, and returns whether it succeeded. */
+  public boolean operate(String... command) {
+    return operate(folder.resolve("operator.log"), nodes, command);
+  }
+
+  private boolean operate(Path log, List<Node> through, String... command) {
+    var words = new ArrayList<>(List.of(log.toString(), checkout.resolve("holdfast").toString()));
+    words.addAll(List.of(command));
+    through.forEach(node -> words.add("--admin=" + node.admin().address().getAuthority()));
     credentials.ifPresent(it -> words.add("--tls=" + it));
-    return Shell.succeeds("log=$1; shift; \"$@\" >\"$log\" 2>&1", words.toArray(String[]::new));
+    return Shell.succeeds("log=$1; shift; \"$@\" >>\"$log\" 2>&1", words.toArray(String[]::new));
   }
 
   /** Kills every process, and leaves the folder as it is. */

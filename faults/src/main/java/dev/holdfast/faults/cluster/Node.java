@@ -51,8 +51,13 @@ public final class Node extends Member {
   }
 
   public boolean hasApplication(Path jar) {
+    return application().equals(jar);
+  }
+
+  /** Returns the jar that its command names. */
+  public Path application() {
     List<String> words = command();
-    return words.get(words.lastIndexOf("--app") + 1).equals(jar.toString());
+    return Path.of(words.get(words.lastIndexOf("--app") + 1));
   }
 
   public boolean isReady() {

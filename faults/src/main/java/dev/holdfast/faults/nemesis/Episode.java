@@ -33,7 +33,9 @@ public enum Episode {
   /** An account stands still under a stream of tickets, and must catch up while that goes on. */
   STALLED_RECEIVER(0),
   /** The show's replicas are restarted again and again, at times before they have started. */
-  RESTARTS(0);
+  RESTARTS(0),
+  /** A jar is deployed and rolled back, and a node fails half way through each. */
+  DEPLOY(0);
 
   /** How often it comes up in each round. With 0 it is too long for that, and closes the run. */
   final int weight;

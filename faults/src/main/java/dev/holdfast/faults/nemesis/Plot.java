@@ -74,6 +74,7 @@ final class Plot {
       case DAMAGE -> damage();
       case PROVIDER -> provider();
       case RESTARTS -> restarts();
+      case DEPLOY -> new DeployPlot(cluster, arsenal, ward, dealer).play();
       case OVERDUE, STALLED_RECEIVER ->
           throw new IllegalArgumentException(episode + " needs a rush");
     }

@@ -1,6 +1,9 @@
 package dev.holdfast.server.backup;
 
-/** A step of a backup, a restore or a deploy cannot be done, or not any more. Starting over may succeed. */
+/**
+ * A step of a backup, a restore or a deploy cannot be done, or not any more. Starting over may
+ * succeed.
+ */
 public final class NotNowException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,36 @@ class ClassPathTest {
     Files.writeString(release.resolve("App.class"), "edoc");
 
     assertThat(ClassPath.of(app).digest()).isNotEqualTo(digest);
+  }
+
+  @Test
+  void aJarMayHaveAnEntryForItsOwnRoot() throws IOException {
+    Path jar = folder.resolve("rooted.jar");
+    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
+      out.putNextEntry(new ZipEntry("./"));
+      for (String name : List.of("a.b/c", "a/b")) {
+        out.putNextEntry(new ZipEntry(name));
+        Files.createFile(
+            Files.createDirectories(folder.resolve("same/" + name).getParent())
+                .resolve(name.substring(name.length() - 1)));
+      }
+    }
+
+    assertThat(ClassPath.of(jar).digest()).isEqualTo(ClassPath.of(folder.resolve("same")).digest());
+  }
+
+  @Test
+  void aBundleHoldsTheLibrariesAndFoldersThatManifestsName() throws IOException {
+    Path app = jarNaming("thin.jar", "app.jar more/");
+    digestOf("code", 0);
+    Files.writeString(Files.createDirectory(folder.resolve("more")).resolve("App.class"), "code");
+    Path bundle = folder.resolve("bundle");
+
+    String digest = JarBundle.pack(app, bundle).digest();
+
+    ClassPath unpacked = JarBundle.read(bundle, Files.createDirectory(folder.resolve("out")));
+    assertThat(unpacked.entries()).hasSize(3);
+    assertThat(unpacked.digest()).isEqualTo(digest).isEqualTo(ClassPath.of(app).digest());
   }
 
   private Path jarNaming(String name, String classPath) throws IOException {

@@ -12,6 +12,7 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Ports;
 import dev.holdfast.replication.recovery.FoundDisk;
+import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.node.shard.Shards;
 import dev.holdfast.runtime.port.Clock;
@@ -61,6 +62,7 @@ public final class NodeProcess {
   private final Map<NodeId, Long> heardAt = new HashMap<>();
   private final Map<NodeId, Long> silenceEndedAt = new HashMap<>();
   private final long startedAt;
+  private final SwitchableJar jar;
   private boolean rightlyCutOff;
   private long ticksCutOff;
 
@@ -85,13 +87,14 @@ public final class NodeProcess {
     Ports ports = ports(registration.self());
     store = (FakeStore) ports.store();
     archive = (FakeArchive) ports.archive();
+    jar = new SwitchableJar(cluster.application);
     node =
         new Node(
             registration,
             found,
             ports,
             cluster.layout.settings(),
-            cluster.application,
+            cluster.allowsDeploys ? jar.forNode() : cluster.application,
             runtimePorts(),
             cluster.layout.limits());
     cluster.restore.ifPresent(node.shards()::requireRestore);
@@ -105,6 +108,12 @@ public final class NodeProcess {
       machine.verdictSaved();
     });
     scheduleTick();
+  }
+
+  /** Has another jar serve from this moment on. */
+  public void switchTo(AppDefinition load) {
+    cluster.story.reach(Moment.JAR_SWITCHED, machine.id(), () -> "to build " + load.build());
+    jar.switchTo(load);
   }
 
   /** Runs {@code action} on the loop, as something from a connection of its own would. */

@@ -1,0 +1,290 @@
+package dev.holdfast.server.node;
+
+import static dev.holdfast.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.host.folder.Folders;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
+import javax.management.ObjectName;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whole nodes, which take jars that are compiled here while they serve. */
+@Timeout(400)
+class DeployIT {
+  /** The placeholders are the sum's further components, their values, its step, and more routes. */
+  private static final String SOURCE =
+      """
+      import dev.holdfast.api.*;
+      import java.time.Duration;
+      import java.util.Optional;
+      public class Shop implements Application {
+        public record Sum(long total %s) {}
+        public static final Feed<Long, Long> TOTAL =
+            Feed.json("total", Long.class, Long.class, (_, next) -> next);
+        public static final class Till {
+          final Cell<Sum> sum;
+          final Publisher<Long> watchers;
+          final Timers soon;
+          Till(Context self) {
+            sum = self.cell("sum", Sum.class);
+            watchers = self.publisher(TOTAL, () -> Optional.of(total()));
+            soon = self.timers("soon", _ -> add());
+          }
+          long total() { return sum.get().map(Sum::total).orElse(0L); }
+          long add() {
+            sum.set(new Sum(total() + 1 %s));
+            watchers.publish(total());
+            %s
+            return total();
+          }
+        }
+        public void define(Definition app) {
+          app.type("till", Till::new)
+              .post("/tills/{id}", (till, _) -> Reply.ok(till.add()))
+              .post("/tills/{id}/soon", (till, _) -> {
+                till.soon.set("t", Duration.ofSeconds(1));
+                return Reply.noContent();
+              })
+              .get("/tills/{id}", (till, _) -> Reply.ok(till.total()))
+              .watch("/tills/{id}/total", TOTAL)
+              %s;
+        }
+      }
+      """;
+
+  private static final String NAMED = ".get(\"/tills/{id}/name\", (_, _) -> Reply.ok(\"%s\"))";
+
+  private @TempDir Path folder;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start() throws Exception {
+    Path classes = compile("first", "", "", "", NAMED.formatted("first"));
+    Files.createDirectories(folder.resolve("cluster"));
+    Files.move(classes, folder.resolve("cluster/app"));
+    cluster = new TestCluster(folder.resolve("cluster"), "Shop", "--shards=6");
+    await(() -> cluster.command("status").isEmpty());
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void aNewRouteWorksWhileWritesAndWatchersGoOnAndARollbackTakesItAway() throws Exception {
+    List<String> seen = new CopyOnWriteArrayList<>();
+    var watcher = cluster.watch("/tills/t0/total", seen);
+    Path next = jarOf("next", "", "", "", NAMED.formatted("next") + NAMED.replace("name", "new"));
+
+    try (var buyers = new Buyers()) {
+      assertThat(cluster.output("deploy", next.toString()))
+          .contains("Trying it on", "All 3 running nodes have next.jar")
+          .doesNotContain("rollback");
+      assertThat(namesAtEachNode()).containsOnly("\"next\"");
+      assertThat(cluster.call("GET", "/tills/a/new").statusCode()).isEqualTo(200);
+      assertThat(cluster.output("status")).contains("next.jar");
+      assertThat(cluster.output("deploy", next.toString())).doesNotContain("Trying");
+
+      for (int repeats = 0; repeats < 2; repeats++) {
+        assertThat(cluster.output("deploy", "--rollback")).contains("All 3 running nodes have app");
+        assertThat(namesAtEachNode()).containsOnly("\"first\"");
+      }
+      assertThat(cluster.call("GET", "/tills/a/new").statusCode()).isEqualTo(404);
+      assertThat(buyers.failures).isEmpty();
+    }
+
+    String total = cluster.call("GET", "/tills/t0").body();
+    await(() -> seen.getLast().contains(total));
+    assertThat(watcher.isInputClosed()).isFalse();
+  }
+
+  @Test
+  void aJarWhoseTurnsFailGoesNoFurtherThanTheFirstNode() throws Exception {
+    Path broken =
+        jarOf("broken", "", "", "if (true) throw new Error();", NAMED.formatted("broken"));
+
+    try (var buyers = new Buyers()) {
+      assertThat(cluster.output(1, "deploy", broken.toString()))
+          .contains("turns failed", "All 3 running nodes have app")
+          .doesNotContain("Switching all");
+      assertThat(buyers.failures).isNotEmpty().containsOnly(500);
+    }
+
+    assertThat(namesAtEachNode()).containsOnly("\"first\"");
+    assertThat(cluster.output("status")).contains("The deploy of broken.jar");
+  }
+
+  @Test
+  void aJarThatIsDamagedOrRefusedChangesNothing() throws Exception {
+    String history = cluster.admin(0, "GET", "/schemas", "").body();
+    Path cut = jarOf("cut", "", "", "", "");
+    Files.write(cut, Arrays.copyOf(Files.readAllBytes(cut), 500));
+    Path retyped = jarOf("retyped", "", "", "", "; app.type(\"drawer\", self -> self)");
+    Path throwing = jarOf("throwing", "", "", "", "; if (true) throw new Error(\"no licence\")");
+
+    assertThat(cluster.command("deploy", cut.toString())).startsWith("1 ").contains("whole jar");
+    assertThat(cluster.output(1, "deploy", retyped.toString()))
+        .contains("changes the types of object", "restarted");
+    assertThat(cluster.output(1, "deploy", throwing.toString())).contains("no licence");
+    assertThat(cluster.command("deploy", "--rollback")).contains("no earlier jar");
+
+    assertThat(namesAtEachNode()).containsOnly("\"first\"");
+    assertThat(cluster.admin(0, "GET", "/schemas", "").body()).isEqualTo(history);
+  }
+
+  @Test
+  void anObjectThatARollbackLeavesWaitingWasWarnedOfAndGoesOnUnderTheNextDeploy() throws Exception {
+    Path wider = jarOf("wider", ", String note", ", \"filled\"", "", "");
+    Path renamed = jarOf("renamed", ", String memo", ", null", "", "");
+    String risk = "anything in the cell till/sum fills value.note";
+
+    assertThat(cluster.output("check-app", wider.toString())).contains("admitted", risk);
+    assertThat(cluster.output("deploy", wider.toString())).contains(risk);
+    assertThat(cluster.call("POST", "/tills/a").body()).isEqualTo("1");
+    assertThat(cluster.output(1, "deploy", renamed.toString())).contains("may be a rename");
+
+    assertThat(cluster.output("deploy", "--rollback")).contains("have app");
+    assertThat(cluster.call("POST", "/tills/a/soon").statusCode()).isEqualTo(204);
+    assertThat(cluster.call("GET", "/tills/a").statusCode()).isEqualTo(503);
+
+    assertThat(cluster.output("deploy", wider.toString())).contains("have wider.jar");
+    await(() -> cluster.call("GET", "/tills/a").body().equals("2"));
+  }
+
+  @Test
+  void aNodeRunsWhicheverJarItWasGivenLast() throws Exception {
+    cluster.nodes.getLast().close();
+    cluster.output("deploy", jarOf("next", "", "", "", NAMED.formatted("next")).toString());
+
+    cluster.restartLast();
+    assertThat(namesAtEachNode()).as("after being away").containsOnly("\"next\"");
+
+    cluster.nodes.getLast().close();
+    Folders.deleteTree(folder.resolve("cluster/data2"));
+    cluster.restartLast();
+    assertThat(cluster.output("deploy", "--rollback")).contains("have app");
+    cluster.output("deploy", folder.resolve("next.jar").toString());
+
+    cluster.stopNodes();
+    try (var copies = Files.list(folder.resolve("cluster/data1/jars"))) {
+      for (Path copy : copies.toList()) {
+        Files.writeString(copy, "damaged");
+      }
+    }
+    cluster.awaitStarts(cluster.startNodes());
+    await(() -> namesAtEachNode().stream().allMatch("\"next\""::equals));
+
+    Folders.deleteTree(folder.resolve("cluster/app"));
+    Files.move(compile("own", "", "", "", NAMED.formatted("own")), folder.resolve("cluster/app"));
+    cluster.restartLast();
+    cluster.restartLast();
+    await(() -> jarsInStatus().equals(List.of("next.jar", "next.jar", "app")));
+  }
+
+  @Test
+  void deploysLeaveNoClassesOrFilesBehind() throws Exception {
+    for (int i = 0; i < 6; i++) {
+      cluster.output("deploy", jarOf("v" + i, "", "", "", NAMED.formatted(i)).toString());
+      assertThat(namesAtEachNode()).containsOnly("\"" + i + "\"");
+    }
+
+    await(() -> loadsInMemory() <= 2 * TestCluster.NODES);
+    await(() -> Folders.list(folder.resolve("cluster/data1/jars")).size() == 2);
+  }
+
+  /** Writes to twenty objects in turn, and notes each answer that is not the next total. */
+  private final class Buyers implements AutoCloseable {
+    final List<Integer> failures = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean isOver = new AtomicBoolean();
+    private final Thread thread = Thread.ofPlatform().daemon().start(this::buy);
+
+    private void buy() {
+      long[] totals = new long[20];
+      for (int i = 0; !isOver.get(); i = (i + 1) % totals.length) {
+        HttpResponse<String> answer = cluster.call("POST", "/tills/t" + i);
+        if (answer.statusCode() != 200 || !answer.body().equals(Long.toString(++totals[i]))) {
+          failures.add(answer.statusCode());
+        }
+      }
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+      isOver.set(true);
+      thread.join();
+    }
+  }
+
+  private static long loadsInMemory() throws Exception {
+    String histogram =
+        (String)
+            ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                    new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                    "gcClassHistogram",
+                    new Object[] {new String[0]},
+                    new String[] {String[].class.getName()});
+    return histogram
+        .lines()
+        .filter(it -> it.endsWith("sandbox.ApplicationLoader"))
+        .mapToLong(it -> Long.parseLong(it.strip().split(" +", -1)[1]))
+        .sum();
+  }
+
+  private List<String> jarsInStatus() {
+    return Pattern.compile("\"jar\":\"([^ ]*) ")
+        .matcher(cluster.admin(0, "GET", "/releases", "").body())
+        .results()
+        .map(it -> it.group(1))
+        .toList();
+  }
+
+  /** Between them, these objects have every node for an owner. */
+  private List<String> namesAtEachNode() {
+    return IntStream.range(0, 30)
+        .mapToObj(it -> cluster.callLast("GET", "/tills/t" + it + "/name").body())
+        .toList();
+  }
+
+  private Path jarOf(String name, String components, String values, String step, String routes)
+      throws IOException {
+    Path jar = folder.resolve(name + ".jar");
+    Path classes = compile(name, components, values, step, routes);
+    run("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
+    return jar;
+  }
+
+  private Path compile(String name, String components, String values, String step, String routes)
+      throws IOException {
+    Path root = folder.resolve(name);
+    Path services = Files.createDirectories(root.resolve("META-INF/services"));
+    Files.writeString(services.resolve(Application.class.getName()), "Shop");
+    Path source =
+        Files.writeString(
+            root.resolve("Shop.java"), SOURCE.formatted(components, values, step, routes));
+    run("javac", "-cp", System.getProperty("java.class.path"), source.toString());
+    return root;
+  }
+
+  private static void run(String tool, String... arguments) {
+    assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+}

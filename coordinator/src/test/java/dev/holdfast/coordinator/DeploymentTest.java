@@ -1,0 +1,128 @@
+package dev.holdfast.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.coordinator.Deployment.Jar;
+import dev.holdfast.coordinator.Deployment.Run;
+import dev.holdfast.coordinator.Deployment.Stage;
+import dev.holdfast.coordinator.Deployment.Trial;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DeploymentTest {
+  private static final Jar OLD = new Jar("old.jar", "0".repeat(64));
+  private static final Jar NEW = new Jar("new.jar", "1".repeat(64));
+  private static final Jar OTHER = new Jar("other.jar", "2".repeat(64));
+  private static final Run TOLD = new Run("n7", 1);
+
+  private final List<Run> runs =
+      new ArrayList<>(IntStream.range(0, 30).mapToObj(it -> new Run("n" + it, 1)).toList());
+  private Deployment now = Deployment.NONE.deploy(NEW, OLD, TOLD, reports(0, 0, ""));
+
+  @Test
+  void aFewNodesGoFirstAndNoStageIsLeftBeforeItsNodesHaveFinishedIt() {
+    assertThat(trial().first()).hasSize(3).startsWith(TOLD);
+    for (Stage stage : Stage.values()) {
+      assertThat(trial().stage()).isEqualTo(stage);
+      assertThat(now.advance(reports(trial().id(), stage.ordinal(), ""))).isEqualTo(now);
+      assertThat(now.advance(reports(trial().id() + 1, 4, ""))).isEqualTo(now);
+      assertThat(copyOf(now)).isEqualTo(now);
+      step();
+    }
+
+    assertThat(now.trial()).isNull();
+    assertThat(requireNonNull(copyOf(now).settled()).jar()).isEqualTo(NEW);
+  }
+
+  @Test
+  void anyNodesProblemStopsIt() {
+    now = now.advance(reports(trial().id(), 1, "its turns fail"));
+
+    assertThat(now.trial()).isNull();
+    assertThat(now.settled()).isNull();
+    assertThat(requireNonNull(copyOf(now).stop()).why()).isEqualTo("n0 says: its turns fail");
+  }
+
+  @Test
+  void itStopsIfAFirstNodeIsLostButNotForAnyOther() {
+    runs.removeLast();
+    step();
+    step();
+    assertThat(trial().stage()).isEqualTo(Stage.FIRST);
+
+    runs.set(runs.indexOf(TOLD), new Run(TOLD.node(), 2));
+    step();
+
+    assertThat(requireNonNull(now.stop()).why()).contains("n7 was lost");
+  }
+
+  @Test
+  void aRepeatJoinsItAndAnotherJarMustWait() {
+    assertThat(now.deploy(NEW, OLD, TOLD, reports(0, 0, ""))).isEqualTo(now);
+    assertThatThrownBy(() -> now.deploy(OTHER, OLD, TOLD, reports(0, 0, "")))
+        .hasMessageContaining("new.jar 11111111 is being deployed");
+  }
+
+  @Test
+  void aRollbackSkipsTheFirstNodesAndNeverGoesBackTwice() {
+    finish();
+
+    now = now.rollBack(TOLD, reports(0, 0, ""));
+    assertThat(now.rollBack(TOLD, reports(0, 0, ""))).isEqualTo(now);
+    assertThat(finish()).containsExactly(Stage.CHECK, Stage.WARM, Stage.ALL);
+
+    assertThat(requireNonNull(now.settled()).jar()).isEqualTo(OLD);
+    assertThat(now.rollBack(TOLD, reports(0, 0, ""))).isEqualTo(now);
+  }
+
+  @Test
+  void aRollbackDuringADeployOnlyEndsThatDeploy() {
+    finish();
+    now = now.deploy(OTHER, NEW, TOLD, reports(0, 0, ""));
+
+    now = now.rollBack(TOLD, reports(0, 0, "")).rollBack(TOLD, reports(0, 0, ""));
+
+    assertThat(now.trial()).isNull();
+    assertThat(requireNonNull(now.settled()).jar()).isEqualTo(NEW);
+  }
+
+  private List<Stage> finish() {
+    var stages = new ArrayList<Stage>();
+    while (now.trial() != null) {
+      stages.add(trial().stage());
+      step();
+    }
+    return stages;
+  }
+
+  private void step() {
+    Trial trial = trial();
+    now =
+        now.advance(
+            runs.stream().map(it -> report(it, trial.id(), trial.stagesDueOf(it), "")).toList());
+  }
+
+  private Trial trial() {
+    return requireNonNull(now.trial());
+  }
+
+  private List<JarReport> reports(long deploy, int stagesDone, String problem) {
+    return runs.stream().map(it -> report(it, deploy, stagesDone, problem)).toList();
+  }
+
+  private static JarReport report(Run run, long deploy, int stagesDone, String problem) {
+    return new JarReport(run, "", 0, List.of(), OLD, false, deploy, stagesDone, problem, List.of());
+  }
+
+  private static Deployment copyOf(Deployment original) {
+    var out = new Encoder();
+    original.write(out);
+    return Deployment.read(new Decoder(out.toBytes()));
+  }
+}
