@@ -14,6 +14,8 @@
   <description>A typed client that goes straight to an object's owner, and outlasts its failure.</description>
 
   <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <banned.dependencies>dev.holdfast</banned.dependencies>
   </properties>
 
@@ -21,6 +23,7 @@
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+      <version>${jackson.client.version}</version>
     </dependency>
     <dependency>
       <groupId>dev.holdfast</groupId>

@@ -103,6 +103,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
 - [The testkit and the clients](testkit-and-clients.md): tests on the simulator's world, and a client's three errors.
+- [A client for Java 17](a-client-for-java-17.md): which Jackson it asks for, so that Spring Boot can run it.
 - [A client claims an outcome only when it is certain](certain-outcomes.md): hidden repeats, keys that merged, and framing.
 - [A change keeps its object across upgrades](routes-across-upgrades.md): a moved route defeated the idempotency key.
 - [Proving that a change never left the client](proving-that-a-change-never-left.md): TLS renegotiation, 421, and `key_reused` after an honest repeat.

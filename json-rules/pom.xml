@@ -22,6 +22,7 @@
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+      <version>${jackson.client.version}</version>
     </dependency>
   </dependencies>
 </project>

@@ -14,6 +14,12 @@
   <description>A JUnit extension that runs an application on the real engine, in process and on a virtual clock.</description>
 
   <dependencies>
+    <!-- Exact, so that the client's earlier version cannot make a test read JSON unlike a node. -->
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <version>[${jackson.version}]</version>
+    </dependency>
     <dependency>
       <groupId>dev.holdfast</groupId>
       <artifactId>holdfast-simulator</artifactId>

@@ -36,7 +36,8 @@ final class Greetings {
   /** All who ask meanwhile share one request. It fails if no answer comes. */
   CompletableFuture<Outcome> greet(URI node, Map<String, String> headers, Duration timeout) {
     return byNode.compute(
-        node, (_, last) -> last == null || isSpent(last) ? send(node, headers, timeout) : last);
+        node,
+        (unused, last) -> last == null || isSpent(last) ? send(node, headers, timeout) : last);
   }
 
   private static boolean isSpent(CompletableFuture<Outcome> greeting) {

@@ -66,7 +66,7 @@ final class Handshakes {
   }
 
   private Line lineAt(URI node) {
-    return linesByNode.computeIfAbsent(node, _ -> new Line());
+    return linesByNode.computeIfAbsent(node, unused -> new Line());
   }
 
   private static final class Line {

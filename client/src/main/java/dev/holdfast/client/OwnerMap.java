@@ -35,6 +35,8 @@ record OwnerMap(String cluster, List<String> nodes, int[] owners, Map<String, St
       hash = (hash ^ name.charAt(i)) * 0x100000001b3L;
     }
     hash = (hash ^ (hash >>> 33)) * 0xff51afd7ed558ccdL;
-    return (int) Math.unsignedMultiplyHigh((hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L, shards);
+    hash = (hash ^ (hash >>> 33)) * 0xc4ceb9fe1a85ec53L;
+    // The high half of the product, with the hash taken as unsigned.
+    return (int) Math.multiplyHigh(hash, shards) + (hash < 0 ? shards : 0);
   }
 }

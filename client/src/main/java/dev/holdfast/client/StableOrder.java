@@ -9,9 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
@@ -81,19 +78,19 @@ final class StableOrder extends ValueSerializerModifier {
   }
 
   private static Object sorted(Object value) {
-    return switch (value) {
-      case SequencedSet<?> _, SequencedMap<?, ?> _, EnumSet<?> _, EnumMap<?, ?> _ -> value;
-      case Set<?> set -> new LinkedHashSet<>(byJson(set, element -> element));
-      case Map<?, ?> map -> {
-        var ordered = new LinkedHashMap<Object, Object>();
-        byJson(map.keySet(), key -> Collections.singletonMap(key, 0))
-            .forEach(key -> ordered.put(key, map.get(key)));
-        yield ordered;
-      }
-      case SequencedCollection<?> _ -> value;
-      case Collection<?> bare -> hasOrder(bare) ? bare : byJson(bare, element -> element);
-      default -> value;
-    };
+    if (NewerJava.isSequenced(value) || value instanceof EnumSet || value instanceof EnumMap) {
+      return value;
+    } else if (value instanceof Set<?> set) {
+      return new LinkedHashSet<>(byJson(set, element -> element));
+    } else if (value instanceof Map<?, ?> map) {
+      var ordered = new LinkedHashMap<Object, Object>();
+      byJson(map.keySet(), key -> Collections.singletonMap(key, 0))
+          .forEach(key -> ordered.put(key, map.get(key)));
+      return ordered;
+    } else if (value instanceof Collection<?> bare && !hasOrder(bare)) {
+      return byJson(bare, element -> element);
+    }
+    return value;
   }
 
   /** A view or a wrapper shows what lies behind it only through its spliterator. */
@@ -128,8 +125,11 @@ final class StableOrder extends ValueSerializerModifier {
 
   /** Is set up as Jackson sets up its own writer. */
   private static final class Extras extends AnyGetterWriter {
+    private final AnnotatedMember getter;
+
     Extras(BeanPropertyWriter plain, AnnotatedMember getter) {
       super(plain, propertyOf(getter), getter, null);
+      this.getter = getter;
     }
 
     private static BeanProperty propertyOf(AnnotatedMember getter) {
@@ -145,13 +145,13 @@ final class StableOrder extends ValueSerializerModifier {
     public void resolve(SerializationContext context) {
       TypeSerializer types = context.findTypeSerializer(_property.getType());
       var plain =
-          MapSerializer.construct(_anyGetter.getType(), false, types, null, null, null, null, null);
+          MapSerializer.construct(getter.getType(), false, types, null, null, null, null, null);
       _mapSerializer = (MapSerializer) plain.createContextual(context, _property);
     }
 
     @Override
     public void getAndSerialize(Object bean, JsonGenerator out, SerializationContext context) {
-      if (_anyGetter.getValue(bean) instanceof Map<?, ?> map) {
+      if (getter.getValue(bean) instanceof Map<?, ?> map) {
         _mapSerializer.serializeWithoutTypeInfo((Map<?, ?>) sorted(map), out, context);
       }
     }

@@ -67,7 +67,8 @@ public final class Watch implements AutoCloseable {
     this.guide = guide;
     this.path = path;
     this.listener = listener;
-    thread = Thread.ofVirtual().name("watch " + path).unstarted(this::run);
+    thread = NewerJava.thread("watch " + path, this::run);
+    wire.endAtClose(ended, this::close);
     thread.start();
   }
 
@@ -105,7 +106,7 @@ public final class Watch implements AutoCloseable {
           guide.failed(node);
           ticket = wire.watchHandshakes.newTicket();
         }
-        Thread.sleep(Wire.backOff(failures++));
+        Thread.sleep(Wire.backOff(failures++).toMillis());
       }
       ended.complete(null);
     } catch (InterruptedException closed) {
@@ -118,7 +119,7 @@ public final class Watch implements AutoCloseable {
   /** Returns null if the supplier fails or hangs, which is only one more attempt that failed. */
   private @Nullable Map<String, String> askForCredentials() throws InterruptedException {
     var asking = new FutureTask<>(wire::credentials);
-    Thread.ofVirtual().name("credentials for " + path).start(asking);
+    NewerJava.thread("credentials for " + path, asking).start();
     try {
       return asking.get(credentialsMillis, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException failure) {
@@ -141,12 +142,12 @@ public final class Watch implements AutoCloseable {
     opening
         .copy()
         .orTimeout(TURN_MILLIS_MAX, TimeUnit.MILLISECONDS)
-        .whenComplete((_, _) -> turn.end());
+        .whenComplete((socket, failure) -> turn.end());
     try {
       WebSocket socket = opening.get();
       if (!needsProof || socket.getSubprotocol().equals(Wire.PROTOCOL)) {
         // A handshake shows no headers, and the next connection must be to the same cluster.
-        var _ = guide.greet(node, headers, HANDSHAKE);
+        var unused = guide.greet(node, headers, HANDSHAKE);
         read(socket, connection.events);
       }
     } catch (ExecutionException failure) {

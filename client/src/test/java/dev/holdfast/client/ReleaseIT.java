@@ -23,12 +23,14 @@ class ReleaseIT {
 
   @TempDir static Path folder;
   private static Path release;
+  private static Path repository;
 
   @BeforeAll
   static void unpack() throws Exception {
     release = Files.createDirectory(folder.resolve("release"));
     shell(Documents.ROOT.toAbsolutePath().resolve("holdfast") + " release ..", Map.of());
     shell("tar -xzf ../holdfast-*.tar.gz --strip-components=1", Map.of());
+    repository = repositoryWithoutHoldfast();
   }
 
   @Test
@@ -37,7 +39,6 @@ class ReleaseIT {
         Files.readAllLines(release.resolve("docs/quickstart.md")).stream()
             .filter(line -> line.matches(" {4}(\\./holdfast (install|new)|mvn ).*"))
             .toList();
-    Path repository = repositoryWithoutHoldfast();
 
     String output =
         shell(
@@ -51,6 +52,48 @@ class ReleaseIT {
           .isDirectoryRecursivelyContaining("glob:**-sources.jar")
           .isDirectoryRecursivelyContaining("glob:**-javadoc.jar");
     }
+  }
+
+  /** Each of these sets its own versions of Jackson, whatever the client's pom asks for. */
+  @Test
+  void aSpringBootProjectForJava17CallsACluster() throws Exception {
+    Path jar = Documents.ROOT.toAbsolutePath().resolve("examples/quickstart/target/auctions.jar");
+    var maven = Map.of("MAVEN_OPTS", "-Dmaven.repo.local=" + repository);
+    shell("./holdfast install", maven);
+    try (var cluster = new LocalCluster(folder.resolve("cluster"), jar)) {
+      for (String boot : List.of("3.5.16", "4.0.10", "4.2.0")) {
+        Path project = folder.resolve("backend-" + boot);
+        Path sources = Files.createDirectories(project.resolve("src/main/java/shop"));
+        Files.writeString(sources.resolve("Backend.java"), resource("backend/Backend.txt"));
+        Files.writeString(
+            project.resolve("pom.xml"), resource("backend/pom.txt").replace("BOOT", boot));
+
+        String output =
+            shell(
+                "cd %s && mvn -B -q package && %s -jar target/backend.jar %s lot-%s"
+                    .formatted(project, oldestJava(), cluster.nodes.getFirst().http(), boot),
+                maven);
+
+        assertThat(output).contains("best 30", "refused too_low", "saw 30", "watch ended");
+      }
+    }
+  }
+
+  /** Where the machine has no Java 17, only the compiler checks that the client keeps to it. */
+  private static Path oldestJava() throws IOException {
+    Path jvms = Path.of("/usr/lib/jvm");
+    try (Stream<Path> homes = Files.isDirectory(jvms) ? Files.list(jvms) : Stream.empty()) {
+      return homes
+          .filter(it -> it.getFileName().toString().matches(".*\\b17\\b.*"))
+          .map(it -> it.resolve("bin/java"))
+          .filter(Files::isExecutable)
+          .findFirst()
+          .orElse(Path.of(System.getProperty("java.home"), "bin", "java"));
+    }
+  }
+
+  private static String resource(String name) throws IOException {
+    return Files.readString(Documents.ROOT.resolve("client/src/test/resources").resolve(name));
   }
 
   @Test

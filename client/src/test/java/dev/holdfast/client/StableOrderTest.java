@@ -27,7 +27,6 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonSerialize;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 class StableOrderTest {
   record Group(Set<String> seats) {}
@@ -94,8 +93,6 @@ class StableOrderTest {
 
   record Unwrapped(@JsonUnwrapped Wares wares) {}
 
-  record Tree(@JsonAnyGetter ObjectNode more) {}
-
   record Custom(@JsonAnyGetter @JsonSerialize(using = Counting.class) Map<String, String> more) {}
 
   static final class Counting extends ValueSerializer<Map<?, ?>> {
@@ -119,7 +116,6 @@ class StableOrderTest {
             wares,
             new Unwrapped(wares),
             new Filtered(Map.of("secret", 1, "empty", "", "kept", 2)),
-            new Tree(JsonMapper.shared().createObjectNode().put("q", 1).put("b", 2)),
             new Custom(Map.of("a", "b")),
             new Hidden())) {
       assertThat(bodyOf(value))

@@ -38,8 +38,8 @@ final class JsonParsers {
   private static JsonFactory newFactory(boolean refusesRepeats) {
     return JsonFactory.builder()
         .configure(StreamReadFeature.STRICT_DUPLICATE_DETECTION, refusesRepeats)
-        // It is bounded and has no lock, which a handler's overflowing stack could leave held.
-        .recyclerPool(JsonRecyclerPools.sharedStripedArrayPool())
+        // It has no lock, which a handler's overflowing stack could leave held.
+        .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
         .build();
   }
 }
