@@ -178,6 +178,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Upgrading Holdfast](upgrading-holdfast.md), [the release](the-release.md), [seeing the data](seeing-the-data.md) and [ordinary hosting](ordinary-hosting.md).
 - [An operator's trial](an-operators-trial.md): a project, an incident, an export and an upgrade, by a model that had only the archive.
+- [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
 - [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.
 - [HTTP and the admin port](http-and-admin.md): bounds for a whole server, and a health check that is never stale.

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
@@ -75,7 +76,7 @@ class DeployIT {
 
   @BeforeEach
   void start() throws Exception {
-    Path classes = compile("first", "", "", "", NAMED.formatted("first"));
+    Path classes = classesNamed("first");
     Files.createDirectories(folder.resolve("cluster"));
     Files.move(classes, folder.resolve("cluster/app"));
     cluster = new TestCluster(folder.resolve("cluster"), "Shop", "--shards=6");
@@ -192,10 +193,31 @@ class DeployIT {
     await(() -> namesAtEachNode().stream().allMatch("\"next\""::equals));
 
     Folders.deleteTree(folder.resolve("cluster/app"));
-    Files.move(compile("own", "", "", "", NAMED.formatted("own")), folder.resolve("cluster/app"));
+    Files.move(classesNamed("own"), folder.resolve("cluster/app"));
     cluster.restartLast();
     cluster.restartLast();
     await(() -> jarsInStatus().equals(List.of("next.jar", "next.jar", "app")));
+  }
+
+  @Test
+  void anObjectInMemoryWaitsIfTheNextJarHasMovedWhatItNeverCopied() throws Exception {
+    Path both =
+        jarOf(
+            "both",
+            source -> source.replace("soon = self", "self.cell(\"copy\", Sum.class); soon = self"));
+    Path moved =
+        jarOf(
+            "moved",
+            source ->
+                source
+                    .replace("cell(\"sum\"", "cell(\"copy\"")
+                    .replace("app.type(", "app.moved(\"till/sum\", \"till/copy\"); app.type("));
+    cluster.output("deploy", both.toString());
+    assertThat(cluster.call("POST", "/tills/a").body()).isEqualTo("1");
+
+    assertThat(cluster.output("deploy", moved.toString())).contains("the successor of the cell");
+
+    assertThat(cluster.call("GET", "/tills/a").statusCode()).isEqualTo(503);
   }
 
   @Test
@@ -265,21 +287,29 @@ class DeployIT {
 
   private Path jarOf(String name, String components, String values, String step, String routes)
       throws IOException {
+    return jarOf(name, SOURCE.formatted(components, values, step, routes));
+  }
+
+  private Path jarOf(String name, UnaryOperator<String> edit) throws IOException {
+    return jarOf(name, edit.apply(SOURCE.formatted("", "", "", "")));
+  }
+
+  private Path jarOf(String name, String source) throws IOException {
     Path jar = folder.resolve(name + ".jar");
-    Path classes = compile(name, components, values, step, routes);
-    run("jar", "cf", jar.toString(), "-C", classes.toString(), ".");
+    run("jar", "cf", jar.toString(), "-C", compile(name, source).toString(), ".");
     return jar;
   }
 
-  private Path compile(String name, String components, String values, String step, String routes)
-      throws IOException {
+  private Path classesNamed(String name) throws IOException {
+    return compile(name, SOURCE.formatted("", "", "", NAMED.formatted(name)));
+  }
+
+  private Path compile(String name, String source) throws IOException {
     Path root = folder.resolve(name);
     Path services = Files.createDirectories(root.resolve("META-INF/services"));
     Files.writeString(services.resolve(Application.class.getName()), "Shop");
-    Path source =
-        Files.writeString(
-            root.resolve("Shop.java"), SOURCE.formatted(components, values, step, routes));
-    run("javac", "-cp", System.getProperty("java.class.path"), source.toString());
+    Path file = Files.writeString(root.resolve("Shop.java"), source);
+    run("javac", "-cp", System.getProperty("java.class.path"), file.toString());
     return root;
   }
 

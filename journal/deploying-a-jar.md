@@ -1,0 +1,35 @@
+# Deploying a jar
+
+**The problem.** A new jar meant restarting every node in turn: 6 to 8 s each, so over half an hour for 300, with every socket dropped. A rollback took as long.
+
+## Switching
+
+| option | verdict |
+|---|---|
+| Hand a node's shards over, switch, and take them back | Not built. Each hot object would move twice, with its calls in doubt, and a cluster of one has nobody to hand over to. |
+| Switch class loaders under running objects | **Chosen.** A change of secret already did that, with another build in the same epoch. |
+
+The design had asked for the handover because of `LastWriter`, but its stamps no longer come round within an epoch. Three things did assume one jar for a run:
+
+- An object was checked for renames once for each load into memory. It is now checked once for each build (`Turn.wasConstructedByItsBuild`).
+- The gateway kept the first router, and the names that are retired or moved came from the first load. They now follow the serving one.
+- Pools of calls, the authenticator's threads and the sockets' rows are made from the first load. A jar that changes those is refused (`Fixtures`), and so is one that changes a feed's types, since a relay would close its watchers.
+
+Links need no renewal. They send the history of jars ahead of the next frame whenever it has changed, so a node only has to save it before it switches.
+
+## Who drives
+
+The command could have moved the stages on. An interrupted one would then leave a trial running for good. The rules are a pure function of the record and the nodes' reports, which any node applies after it has reported.
+A first node that dies stops the deploy, and no other takes its place: the jar may be what killed it.
+
+## Carrying the jar
+
+A starting node needs the jar before it can register, and links need a registration. The admin port may be on loopback. So the peer port lends pieces of 256 KiB, one for each connection, to whoever passes TLS and names the digest.
+
+## `--app` or the deployed jar
+
+| option | verdict |
+|---|---|
+| The deployed jar always wins | A restart on a new jar, which some changes need, would silently do nothing. |
+| An `--app` that the cluster has never seen wins | A rollback by restarts would do nothing, and a new node with an old image would run that. |
+| Whichever the node was given last | **Chosen.** It notes its `--app`'s digest at each start and each deploy, so copying a deployed jar over that file is no order. |
