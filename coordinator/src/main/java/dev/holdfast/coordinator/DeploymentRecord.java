@@ -34,13 +34,16 @@ public final class DeploymentRecord {
     /** Returns what an operator should know of it, in sentences. */
     public List<String> remarks() {
       var remarks = new ArrayList<String>();
-      if (deployment.trial() instanceof Deployment.Trial trial) {
+      Deployment.Trial trial = deployment.trial();
+      if (trial != null) {
         remarks.add(trial.jar().label() + " is being deployed.");
       }
-      if (deployment.stop() instanceof Deployment.Stop stop && !stop.isRollback()) {
+      Deployment.Stop stop = deployment.stop();
+      if (stop != null && !stop.isRollback()) {
         remarks.add("The deploy of %s stopped: %s".formatted(stop.jar().label(), stop.why()));
       }
-      if (deployment.settled() instanceof Deployment.Settled settled) {
+      Deployment.Settled settled = deployment.settled();
+      if (settled != null) {
         for (JarReport node : nodes) {
           if (node.deploy() == settled.id() && !node.problem().isEmpty()) {
             remarks.add(

@@ -49,7 +49,11 @@ final class DeployProgress {
    */
   boolean follow(Survey first, long id) throws IOException, InterruptedException {
     Survey now = first;
-    while (now.deployment().trial() instanceof Trial trial && trial.id() == id) {
+    while (true) {
+      Trial trial = now.deployment().trial();
+      if (trial == null || trial.id() != id) {
+        break;
+      }
       warn(now, trial);
       say(stageOf(trial, now.nodes().size()));
       now = next(now, now.nodes().stream().filter(it -> !it.hasKeptUpWith(trial)).toList());
@@ -59,13 +63,15 @@ final class DeployProgress {
       now = next(now, lagging(now));
     }
     Deployment end = now.deployment();
-    if (end.stop() instanceof Deployment.Stop stop && (id == 0 || stop.id() == id)) {
+    Deployment.Stop stop = end.stop();
+    if (stop != null && (id == 0 || stop.id() == id)) {
       return end(
           id == 0,
           "The deploy of %s stopped: %s\n%s"
               .formatted(stop.jar().label(), stop.why(), whoRuns(now)));
     }
-    if (end.settled() instanceof Deployment.Settled settled && (id == 0 || settled.id() == id)) {
+    Deployment.Settled settled = end.settled();
+    if (settled != null && (id == 0 || settled.id() == id)) {
       List<String> remarks = now.remarks();
       return end(remarks.isEmpty(), (whoRuns(now) + "\n" + String.join("\n", remarks)).strip());
     }
