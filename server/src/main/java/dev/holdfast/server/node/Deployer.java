@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ final class Deployer implements AutoCloseable {
   private final ServingJar serving;
   private final Schemas schemas;
   private final Supplier<Turns> turns;
+  private final IntSupplier format;
   private final Semaphore news = new Semaphore(0);
   private final Thread thread;
   private volatile Deployment heard = Deployment.NONE;
@@ -83,7 +85,9 @@ final class Deployer implements AutoCloseable {
       DeployedJars jars,
       ServingJar serving,
       Schemas schemas,
-      Supplier<Turns> turns) {
+      Supplier<Turns> turns,
+      IntSupplier format) {
+    this.format = format;
     this.config = config;
     this.self = self;
     this.record = record;
@@ -240,7 +244,7 @@ final class Deployer implements AutoCloseable {
             config.withRehearsal(usual.compareTo(REHEARSAL_MAX) < 0 ? usual : REHEARSAL_MAX));
     rehearsal = runner;
     try {
-      runner.rehearse(next.classes().appDefinition());
+      runner.rehearse(next.classes().appDefinition(), format.getAsInt());
     } finally {
       rehearsal = null;
     }
