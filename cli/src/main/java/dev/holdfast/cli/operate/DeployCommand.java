@@ -87,8 +87,8 @@ public final class DeployCommand implements Callable<Integer> {
         "Sending %s (%s) to %s."
             .formatted(packed.label(), Progress.size(Files.size(bundle)), node.name()));
     try (InputStream in = Files.newInputStream(bundle)) {
-      long offset = 0;
-      for (byte[] piece; (piece = in.readNBytes(PIECE_BYTES)).length > 0; offset += piece.length) {
+      for (long offset = 0; offset < Files.size(bundle); offset += PIECE_BYTES) {
+        byte[] piece = in.readNBytes(PIECE_BYTES);
         admin.askAt(node, "PUT", "/jars/" + packed.digest() + "/at/" + offset, piece);
       }
     }

@@ -21,6 +21,7 @@ public final class JarBundle {
   /** For the file, and for what it holds. */
   public static final long BYTES_MAX = 1L << 30;
 
+  private static final int PIECE_BYTES = 1 << 16;
   private static final String HOLDS_JAR = ".jar";
 
   private JarBundle() {}
@@ -97,7 +98,7 @@ public final class JarBundle {
     try (contents;
         OutputStream out = Files.newOutputStream(place)) {
       long copied = 0;
-      for (byte[] piece; (piece = contents.readNBytes(1 << 16)).length > 0; ) {
+      for (byte[] piece = contents.readNBytes(PIECE_BYTES); piece.length > 0; piece = contents.readNBytes(PIECE_BYTES)) {
         copied += piece.length;
         if (copied > room) {
           throw tooLarge();

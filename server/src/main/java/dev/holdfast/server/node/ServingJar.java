@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -175,7 +176,7 @@ final class ServingJar implements AutoCloseable {
     } catch (TimeoutException _) {
       throw new IOException("it took over %d s to declare itself".formatted(LOAD_SECONDS_MAX));
     } catch (ExecutionException failure) {
-      Throwable cause = failure.getCause();
+      Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
       log.warn("A jar is refused", cause);
       boolean explains = cause instanceof IOException || cause instanceof IllegalArgumentException;
       throw new IOException(explains ? cause.getMessage() : "it threw " + cause, cause);
