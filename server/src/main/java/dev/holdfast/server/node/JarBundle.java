@@ -98,7 +98,9 @@ public final class JarBundle {
     try (contents;
         OutputStream out = Files.newOutputStream(place)) {
       long copied = 0;
-      for (byte[] piece = contents.readNBytes(PIECE_BYTES); piece.length > 0; piece = contents.readNBytes(PIECE_BYTES)) {
+      for (byte[] piece = contents.readNBytes(PIECE_BYTES);
+          piece.length > 0;
+          piece = contents.readNBytes(PIECE_BYTES)) {
         copied += piece.length;
         if (copied > room) {
           throw tooLarge();
