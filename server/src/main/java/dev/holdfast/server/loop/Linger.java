@@ -18,9 +18,7 @@ public final class Linger {
 
   private static final int REQUESTS_FOR_ALL = 8;
 
-  /**
-   * So many more requests stretch the time by its own length. Only a host that is full has them.
-   */
+  /** So many more requests stretch the time by its own length. */
   private static final int REQUESTS_PER_STRETCH = 32;
 
   private static final int BURSTS_AVERAGED = 32;
@@ -56,12 +54,12 @@ public final class Linger {
   }
 
   /** Returns the present time. Any thread may ask. */
-  long nanos() {
+  public long nanos() {
     return nanos;
   }
 
   /** Sleeps for what is left of the time, after a burst that took {@code burstNanos}. */
-  void after(long burstNanos) {
+  public void after(long burstNanos) {
     long nanosMax = longestNanos.getAsLong();
     if (nanosMax > 0) {
       int requests =

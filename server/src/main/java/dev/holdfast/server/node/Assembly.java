@@ -39,7 +39,6 @@ import dev.holdfast.server.http.Origins;
 import dev.holdfast.server.http.Service;
 import dev.holdfast.server.http.SideDoor;
 import dev.holdfast.server.link.Jars;
-import dev.holdfast.server.loop.Linger;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.metrics.Metrics;
@@ -78,18 +77,7 @@ final class Assembly {
   private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
   private static final int TURNS_MAX = HeapBudget.ofThisProcess().turnsMax();
   private static final int TURN_THREADS = Math.min(Math.clamp(CORES / 2, 2, 8), TURNS_MAX);
-
-  /**
-   * A request meets a lingering loop about six times. Where cores are few, wake-ups are dearer than
-   * that delay. See journal/an-ordinary-second.md.
-   */
-  private static final long LINGER_NANOS_MAX = Duration.ofMillis(1).toNanos() / Math.min(CORES, 8);
-
-  /**
-   * A crowded host of one or two cores lingers for up to 2 ms. With less, wake-ups and packets
-   * leave it no CPU for a sale's buyers. See journal/a-write-in-the-fleet.md.
-   */
-  private static final int LINGER_STRETCH = CORES <= 2 ? 2 * CORES : 1;
+  private static final Lingers LINGERS = new Lingers(CORES);
 
   private static final Duration TURN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -196,8 +184,7 @@ final class Assembly {
     InetSocketAddress address = engine.links().listen(config.peer());
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
-    loop.linger(
-        new Linger(LINGER_NANOS_MAX, engine.node()::requestsInHand).stretched(LINGER_STRETCH));
+    loop.linger(LINGERS.ofLoop(engine.node()::requestsInHand));
     instruments.watch(engine.links());
     return address;
   }
@@ -240,7 +227,7 @@ final class Assembly {
                   twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {
-            thread.linger(new Linger(LINGER_NANOS_MAX, gateway::requestsInHand));
+            thread.linger(LINGERS.ofHttpThread(loop::lingerNanos, gateway::requestsInHand));
           }
           return gateway;
         };

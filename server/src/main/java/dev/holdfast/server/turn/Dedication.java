@@ -9,19 +9,8 @@ import java.util.function.BooleanSupplier;
  * One worker's promise to run one {@linkplain HotTasks hot task} and no other, until that cools.
  */
 final class Dedication {
-  /**
-   * Longer than the gap between a busy loop's bursts. A thread that sleeps often wakes on another
-   * core, and a virtual core that sleeps on another real one.
-   */
-  private static final long SPIN_NANOS = 600_000;
-
   private static final long REVIEW_NANOS = Duration.ofMillis(500).toNanos();
   private static final int COOL_PARTS_OF_A_CORE = 20;
-
-  /** A wait that is too long to spin through counts against this many that were not. */
-  private static final int COST_OF_A_LONG_WAIT = 2;
-
-  private static final int SPIN_CREDIT_MAX = 16;
 
   private enum State {
     WAITING,
@@ -32,14 +21,12 @@ final class Dedication {
   private final Thread thread = Thread.currentThread();
   private final Runnable task;
   private final boolean spins;
+  private final Spin spin = new Spin();
   private final AtomicReference<State> state = new AtomicReference<>(State.WAITING);
   private volatile boolean asleep;
   private long reviewedAtNanos = System.nanoTime();
   private long ranFromNanos = reviewedAtNanos;
   private long busyNanos;
-
-  /** Positive while most waits are short. Otherwise spinning would end in a sleep all the same. */
-  private int spinCredit = SPIN_CREDIT_MAX;
 
   /** Make it on the worker's thread. */
   Dedication(Runnable task, boolean spins) {
@@ -77,11 +64,10 @@ final class Dedication {
       if (state.get() == State.OFFERED) {
         state.set(State.WAITING);
         ranFromNanos = now;
-        int earned = now - since < SPIN_NANOS ? 1 : -COST_OF_A_LONG_WAIT;
-        spinCredit = Math.clamp(spinCredit + earned, -SPIN_CREDIT_MAX, SPIN_CREDIT_MAX);
+        spin.onWaitEnded(now - since);
         return true;
       }
-      if (spins && spinCredit > 0 && now - since < SPIN_NANOS) {
+      if (spins && spin.goesOnAfter(now - since)) {
         Thread.onSpinWait();
       } else {
         sleep();
@@ -109,6 +95,7 @@ final class Dedication {
       return false;
     }
     boolean cool = busyNanos < elapsedNanos / COOL_PARTS_OF_A_CORE;
+    spin.onReviewed((double) busyNanos / elapsedNanos);
     reviewedAtNanos = nowNanos;
     busyNanos = 0;
     return cool;
