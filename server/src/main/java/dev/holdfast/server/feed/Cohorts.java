@@ -81,7 +81,7 @@ final class Cohorts<W> {
   }
 
   private long nearestStep(long wantedNanos) {
-    double step = intervalNanosMax;
+    double step = intervalNanosMax * dev.holdfast.server.loop.Knobs.feed / 500;
     while (step > wantedNanos * Math.sqrt(STEP) && step > GAP_NANOS_MIN) {
       step /= STEP;
     }

@@ -67,10 +67,10 @@ final class LoopRoom implements LoadGauge {
     lateReports = ranOutOfTime ? lateReports + 1 : 0;
     ranOutOfTime = false;
     long sinceChangeNanos = nowNanos - changedAtNanos;
-    if (full && sinceChangeNanos >= awayNanos && wouldFit(load)) {
+    if (full && dev.holdfast.server.loop.Knobs.away != 1 && (dev.holdfast.server.loop.Knobs.away == 2 || sinceChangeNanos >= awayNanos && wouldFit(load))) {
       full = false;
       changedAtNanos = nowNanos;
-    } else if (!full && fills(load)) {
+    } else if (!full && dev.holdfast.server.loop.Knobs.away != 2 && fills(load)) {
       long wanted = sinceChangeNanos < AWAY_NANOS_MIN ? 2 * awayNanos : 0;
       awayNanos = Math.clamp(wanted, AWAY_NANOS_MIN, AWAY_NANOS_MAX);
       full = true;
@@ -85,9 +85,9 @@ final class LoopRoom implements LoadGauge {
   }
 
   private boolean fills(Load load) {
-    return load.outOfMemory()
+    return dev.holdfast.server.loop.Knobs.away == 1 || load.outOfMemory()
         || lateReports >= 2
         || refusals > REFUSALS_MAX
-        || (load.share() > FULL_SHARE && load.cpuNanos() > load.bursts() * FULL_BURST_NANOS);
+        || (load.share() > FULL_SHARE && load.cpuNanos() > load.bursts() * dev.holdfast.server.loop.Knobs.full * 1000);
   }
 }

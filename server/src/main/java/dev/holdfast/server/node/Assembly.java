@@ -197,7 +197,7 @@ final class Assembly {
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
     loop.linger(
-        new Linger(LINGER_NANOS_MAX, engine.node()::requestsInHand).stretched(LINGER_STRETCH));
+        new Linger(() -> dev.holdfast.server.loop.Knobs.linger < 0 ? LINGER_NANOS_MAX : dev.holdfast.server.loop.Knobs.linger * 1000, engine.node()::requestsInHand).stretched(LINGER_STRETCH));
     instruments.watch(engine.links());
     return address;
   }
@@ -240,7 +240,7 @@ final class Assembly {
                   twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {
-            thread.linger(new Linger(LINGER_NANOS_MAX, gateway::requestsInHand));
+            thread.linger(new Linger(() -> dev.holdfast.server.loop.Knobs.hlinger < 0 ? LINGER_NANOS_MAX : dev.holdfast.server.loop.Knobs.hlinger * 1000, gateway::requestsInHand));
           }
           return gateway;
         };

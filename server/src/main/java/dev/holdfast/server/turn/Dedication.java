@@ -81,7 +81,7 @@ final class Dedication {
         spinCredit = Math.clamp(spinCredit + earned, -SPIN_CREDIT_MAX, SPIN_CREDIT_MAX);
         return true;
       }
-      if (spins && spinCredit > 0 && now - since < SPIN_NANOS) {
+      if (spins && spinCredit > 0 && now - since < dev.holdfast.server.loop.Knobs.spin * 1000) {
         Thread.onSpinWait();
       } else {
         sleep();
