@@ -33,7 +33,7 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env={**os.envi
         if not pids:
             for process in sorted(Path("/proc").glob("[0-9]*"), key=lambda p: int(p.name)):
                 try:
-                    if b"\0node\0" in (process / "cmdline").read_bytes() and T.descends_from(int(process.name), run.pid):
+                    if (process / "comm").read_text() == "java\n" and b"\0node\0" in (process / "cmdline").read_bytes() and T.descends_from(int(process.name), run.pid):
                         pids.append(int(process.name))
                 except OSError:
                     pass

@@ -57,7 +57,7 @@ final class Cohorts<W> {
   /** Adds a watcher to the next turn of its cohort, which its {@code number} chooses. */
   void add(W watcher, int number, long wantedIntervalNanos, long nowNanos) {
     long interval = nearestStep(wantedIntervalNanos);
-    int cohorts = Math.clamp(interval / cohortGapNanosMin, 1, cohortsMax);
+    int cohorts = Math.clamp(interval / cohortGapNanosMin, 1, dev.holdfast.server.loop.Knobs.c == 1 ? 1 : cohortsMax);
     long offset = interval * Math.floorMod(number, cohorts) / cohorts;
     long elapsed = nowNanos - originNanos;
     long turn = elapsed + interval - Math.floorMod(elapsed - offset, interval);

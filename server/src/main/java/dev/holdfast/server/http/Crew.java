@@ -58,7 +58,7 @@ final class Crew implements LoadGauge {
   @Override
   public synchronized void report(Load load, long nowNanos) {
     busyNanos += load.cpuNanos();
-    if (load.share() > PRESSED || load.outOfMemory()) {
+    if (load.share() > (dev.holdfast.server.loop.Knobs.c == 2 ? 0.9 : PRESSED) || load.outOfMemory()) {
       pressed = true;
       atWork = threads;
     }
@@ -67,7 +67,7 @@ final class Crew implements LoadGauge {
       atWork =
           pressed || cores < IDLE
               ? threads
-              : Math.clamp((long) Math.ceil(cores / EASY), 1, threads);
+              : Math.clamp((long) Math.ceil(cores / (dev.holdfast.server.loop.Knobs.c == 2 ? 0.65 : EASY)), 1, threads);
       inSurge = refusals.sumThenReset() > REFUSALS_MAX;
       reviewedAtNanos = nowNanos;
       busyNanos = 0;

@@ -197,7 +197,7 @@ final class Assembly {
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
     loop.linger(
-        new Linger(() -> dev.holdfast.server.loop.Knobs.linger < 0 ? LINGER_NANOS_MAX : dev.holdfast.server.loop.Knobs.linger * 1000, engine.node()::requestsInHand).stretched(LINGER_STRETCH));
+        new Linger(() -> dev.holdfast.server.loop.Knobs.linger < 0 ? LINGER_NANOS_MAX : dev.holdfast.server.loop.Knobs.linger * 1000, () -> { int n = engine.node().requestsInHand(); return dev.holdfast.server.loop.Knobs.b == 0 ? Math.min(n, 8) : (int) Math.min(n, 8 + Math.max(0, n - dev.holdfast.server.loop.Knobs.b)); }).stretched(3));
     instruments.watch(engine.links());
     return address;
   }
@@ -240,7 +240,7 @@ final class Assembly {
                   twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {
-            thread.linger(new Linger(() -> dev.holdfast.server.loop.Knobs.hlinger < 0 ? LINGER_NANOS_MAX : dev.holdfast.server.loop.Knobs.hlinger * 1000, gateway::requestsInHand));
+            thread.linger(new Linger(() -> dev.holdfast.server.loop.Knobs.hlinger < 0 ? Math.max(LINGER_NANOS_MAX, loop.lingerNanos()) : dev.holdfast.server.loop.Knobs.hlinger * 1000, gateway::requestsInHand));
           }
           return gateway;
         };

@@ -37,6 +37,7 @@ final class Dedication {
   private long reviewedAtNanos = System.nanoTime();
   private long ranFromNanos = reviewedAtNanos;
   private long busyNanos;
+  private boolean busy = true;
 
   /** Positive while most waits are short. Otherwise spinning would end in a sleep all the same. */
   private int spinCredit = SPIN_CREDIT_MAX;
@@ -81,7 +82,7 @@ final class Dedication {
         spinCredit = Math.clamp(spinCredit + earned, -SPIN_CREDIT_MAX, SPIN_CREDIT_MAX);
         return true;
       }
-      if (spins && spinCredit > 0 && now - since < dev.holdfast.server.loop.Knobs.spin * 1000) {
+      if (spins && (dev.holdfast.server.loop.Knobs.a == 0 || busy) && spinCredit > 0 && now - since < dev.holdfast.server.loop.Knobs.spin * 1000) {
         Thread.onSpinWait();
       } else {
         sleep();
@@ -109,6 +110,7 @@ final class Dedication {
       return false;
     }
     boolean cool = busyNanos < elapsedNanos / COOL_PARTS_OF_A_CORE;
+    busy = busyNanos >= elapsedNanos / 5;
     reviewedAtNanos = nowNanos;
     busyNanos = 0;
     return cool;
