@@ -41,6 +41,9 @@ public record Limits(
   /** How many turns a node runs at once, if that many block or spin. Each needs a thread. */
   public static final int TURNS_AT_ONCE_MAX = 5000;
 
+  /** See {@link #busyRows}. */
+  public static final int BUSY_ROWS_MAX = 256;
+
   /** Keys are promised for an hour; the rest is slack for the wait at the gate and clock drift. */
   public static final Limits DEFAULTS =
       new Limits(
@@ -66,6 +69,19 @@ public record Limits(
   /** Returns what one object's filters may take. With its cache, that leaves others a fifth. */
   public long objectFilterBytes() {
     return Math.max(nodeCacheBytes / 5 * 4 - objectCacheBytes, nodeCacheBytes / 2);
+  }
+
+  /** Returns what one object may keep of timers that it is likely to cancel soon. */
+  public long objectYoungTimerBytes() {
+    return objectCacheBytes / 2;
+  }
+
+  /**
+   * Returns after how many writes a table counts as busy, and is given memory to make them cheap.
+   * It follows the cache, so that small limits reach what only large loads do otherwise.
+   */
+  public int busyRows() {
+    return Math.clamp(objectCacheBytes >> 15, 1, BUSY_ROWS_MAX);
   }
 
   /** Returns the size of all alarms of objects that are not in memory. */

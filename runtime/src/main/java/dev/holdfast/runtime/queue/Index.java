@@ -57,6 +57,8 @@ public final class Index {
   private long committedSize;
   private Key committedCursor = START;
   private Key committedFloor = START;
+  private long committedYoung;
+  private long committedYoungMillis;
 
   /** The number that {@link #cursorNumber} last read, and the key that it read it from. */
   private long number;
@@ -192,6 +194,19 @@ public final class Index {
     return first;
   }
 
+  Key prefix() {
+    return prefix;
+  }
+
+  /** Returns the object's key for one of this table's. */
+  Key keyOf(Key key) {
+    return prefix.then(key);
+  }
+
+  Key keyOf(long number, Key rest) {
+    return prefix.number(number, rest);
+  }
+
   /** Returns a key that no untaken row is below. */
   Key cursor() {
     return cursor;
@@ -293,18 +308,33 @@ public final class Index {
     committedFloor = floor();
   }
 
+  /**
+   * Has the wake row count the {@link YoungEntries} too, which nothing else here does.
+   *
+   * @param millis is not after the time that any of their keys begins with, if they do
+   */
+  void commitYoung(long rows, long millis) {
+    committedYoung = rows;
+    committedYoungMillis = millis;
+  }
+
   void undo() {
     size = committedSize;
     cursor = committedCursor;
   }
 
   boolean hasCommittedRows() {
-    return committedSize > 0;
+    return committedSize + committedYoung > 0;
   }
 
   void encodeCommitted(Encoder out) {
-    byte[] floor = committedFloor.bytes();
-    out.number(committedSize)
+    Key least = committedFloor;
+    if (committedYoung > 0) {
+      Key young = committedYoungMillis == Lane.NEVER ? START : START.number(committedYoungMillis);
+      least = committedSize == 0 ? young : least.min(young);
+    }
+    byte[] floor = least.bytes();
+    out.number(committedSize + committedYoung)
         .bytes(floor.length > FLOOR_BYTES_MAX ? Arrays.copyOf(floor, FLOOR_BYTES_MAX) : floor);
   }
 

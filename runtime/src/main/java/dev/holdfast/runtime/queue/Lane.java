@@ -4,6 +4,7 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ObjectState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,7 @@ public final class Lane {
 
   private int encodedBytesMax;
   private boolean inherited;
+  private @Nullable YoungEntries young;
 
   /** The {@code id} stands for the name in keys, and no other lane of the kind has it. */
   Lane(QueueSet queueSet, Kind kind, String name, long id) {
@@ -178,11 +180,22 @@ public final class Lane {
 
   /** Returns whether it has no rows. */
   public boolean isEmpty() {
-    return items() == 0 && sizeOf(Table.ENTRIES) == 0;
+    return items() == 0 && sizeOf(Table.ENTRIES) == 0 && (young == null || !young.hasTimers());
+  }
+
+  /** For the lane of timers, once: returns where it may keep its newest, in so much memory. */
+  public YoungEntries keepYoung(ObjectState state, long bytesMax) {
+    var entries = new YoungEntries(state, this, bytesMax);
+    state.hide(entries);
+    young = entries;
+    return entries;
   }
 
   /** Deletes all its rows. */
   public void clear() {
+    if (young != null) {
+      young.clear();
+    }
     for (Index table : tables) {
       if (table != null && !table.isEmpty()) {
         table.clear();
@@ -237,6 +250,9 @@ public final class Lane {
 
   /** Lets the turn's changes stand, and returns whether it had any. */
   boolean commit() {
+    if (young != null) {
+      young.commit();
+    }
     if (touched == 0) {
       return false;
     }
@@ -251,6 +267,9 @@ public final class Lane {
   }
 
   void undo() {
+    if (young != null) {
+      young.undo();
+    }
     for (Index table : tables) {
       if (table != null) {
         table.undo();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * state.
  */
 public final class Schedule {
-  private static final byte[] NOTHING = {};
+  static final byte[] NOTHING = {};
   private static final Lane.Table[] TABLES = Lane.Table.values();
 
   private final Lane lane;
@@ -50,6 +50,23 @@ public final class Schedule {
       return state == Lane.Table.PARKED;
     }
 
+    static Entry decode(Key name, byte[] stored) {
+      var in = new Decoder(stored);
+      return new Entry(
+          name, in.choice(TABLES), new Key(in.bytes()), in.number(), in.count(), in.bytes());
+    }
+
+    static long dueMillisIn(Decoder stored) {
+      stored.skip(1);
+      stored.skip(stored.length());
+      return stored.number();
+    }
+
+    byte[] encode() {
+      var out = new Encoder(32 + detail.length).choice(state);
+      return out.bytes(blocker.bytes()).number(dueMillis).number(failures).bytes(detail).toBytes();
+    }
+
     private Key place() {
       return blocker.number(dueMillis, name);
     }
@@ -70,26 +87,22 @@ public final class Schedule {
   /** Returns the entry of this name, or null. */
   public @Nullable Entry find(Key name) {
     byte[] stored = entries.get(name);
-    if (stored == null) {
-      return null;
-    }
-    var in = new Decoder(stored);
-    return new Entry(
-        name, in.choice(TABLES), new Key(in.bytes()), in.number(), in.count(), in.bytes());
+    return stored == null ? null : Entry.decode(name, stored);
   }
 
   /** Returns the entry that has a place, given a decoder that has passed any blocker in it. */
   public Entry at(Decoder place) {
+    return Objects.requireNonNull(find(nameIn(place)), "a place in a schedule has no entry");
+  }
+
+  static Key nameIn(Decoder place) {
     Key.readNumber(place);
-    var name = new Key(place.raw(place.remaining()));
-    return Objects.requireNonNull(find(name), "a place in a schedule has no entry");
+    return new Key(place.raw(place.remaining()));
   }
 
   /** Adds an entry whose name has none. */
   public void add(Entry entry) {
-    var out = new Encoder(32 + entry.detail.length).choice(entry.state);
-    out.bytes(entry.blocker.bytes()).number(entry.dueMillis).number(entry.failures);
-    entries.add(entry.name, out.bytes(entry.detail).toBytes());
+    entries.add(entry.name, entry.encode());
     lane.table(entry.state).add(entry.place(), NOTHING);
   }
 

@@ -13,6 +13,9 @@ final class Directory {
   private static final List<Key> LISTED = List.of(Layout.CELLS, Layout.MAPS, Layout.TIMER_NAMES);
   private static final byte[] NOTHING = {};
 
+  /** Stands for the timers that no scan finds. No row has this key. */
+  private static final Key YOUNG_TIMERS = Layout.TIMER_NAMES;
+
   /** A node of an earlier format takes a feed's rows for proof that the object is listed. */
   private static final int FIRST_FORMAT_WITHOUT_FEEDS = 7;
 
@@ -49,11 +52,12 @@ final class Directory {
   /** Ends a turn that wrote. */
   void prepare() {
     nextListing = listing;
-    if (keepsItsReason() || !isTouched()) {
+    if (keepsItsReason() || !(isTouched() || isForYoungTimers())) {
       return;
     }
     Key before = listing == null ? reasonIn(tables::scan) : listing.reason;
     Key after = isKept(before) ? before : reasonIn(written::scan);
+    after = after == null && tables.young.hasTimers() ? YOUNG_TIMERS : after;
     nextListing = new Listing(after);
     // An earlier release may have left the row of an object that is empty.
     if (after == null ? before != null || listing == null : before == null) {
@@ -70,11 +74,23 @@ final class Directory {
     listing = nextListing;
   }
 
+  /** Returns whether the last commit is known to have left the object listed. */
+  boolean isListed() {
+    return listing != null && listing.reason != null;
+  }
+
+  private boolean isForYoungTimers() {
+    return listing != null && YOUNG_TIMERS.equals(listing.reason);
+  }
+
   private boolean keepsItsReason() {
     return listing != null && isKept(listing.reason);
   }
 
   private boolean isKept(@Nullable Key key) {
+    if (YOUNG_TIMERS.equals(key)) {
+      return tables.young.hasTimers();
+    }
     return key != null && (!written.has(key) || written.get(key) != null);
   }
 

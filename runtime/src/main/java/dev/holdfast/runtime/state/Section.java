@@ -2,7 +2,9 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +28,11 @@ final class Section {
   private static final int[] NO_SLOTS = {};
   private static final byte[] NO_LABEL = {};
 
-  /** Stands for the deletion of all under a prefix. It is compared by identity. */
-  private static final byte[] CLEARED = {};
-
   private final byte[] label;
+
+  /** What comes before all the rows, already encoded. Each list begins and ends under the label. */
+  private final List<Changes> front = new ArrayList<>(0);
+
   private Key[] keys = NO_KEYS;
   private byte[] @Nullable [] values = NO_VALUES;
 
@@ -52,11 +55,6 @@ final class Section {
   private int sparseSections;
 
   private int count;
-
-  /**
-   * The writes before this place precede a range deletion, so no later one may take their place.
-   */
-  private int replacedFrom;
 
   private long sealed;
   private int bytes;
@@ -83,7 +81,7 @@ final class Section {
 
   /** Returns the most that {@link #seal} would. */
   int sizeBytes() {
-    return count == 0 ? 0 : headerBytes() + bytes;
+    return bytes == 0 ? 0 : headerBytes() + bytes;
   }
 
   /**
@@ -103,7 +101,7 @@ final class Section {
     int slot = slotOf(key);
     int place = slots[slot] - base;
     bytes += (int) sizeOf(key, value);
-    if (place >= replacedFrom) {
+    if (place >= 0) {
       bytes -= (int) sizeOf(key, values[place]);
       values[place] = value;
     } else {
@@ -112,19 +110,40 @@ final class Section {
     }
   }
 
+  /** Adds writes that any {@link #put} since the last range deletion is to come after. */
+  void log(Changes writes) {
+    front.add(writes);
+    bytes += writes.sizeBytes();
+  }
+
+  /** No later write may take the place of one that precedes this, so those are encoded now. */
   void clear(Key prefix) {
-    reserve();
-    bytes += (int) sizeOf(prefix, prefix.end().bytes());
-    add(prefix, CLEARED);
-    replacedFrom = count;
+    byte[] end = prefix.end().bytes();
+    Changes earlier = encodeRows(new Changes(), label, true);
+    front.add(earlier.deleteRange(prefix.bytes(), end));
+    forgetRows();
+    bytes += (int) sizeOf(prefix, end);
   }
 
   /** Returns the writes as encoded {@link Changes}, or null if there are none, and begins anew. */
   byte @Nullable [] seal() {
-    if (count == 0) {
+    if (bytes == 0) {
       return null;
     }
-    byte[] changes = encode();
+    var changes = new Changes(sizeBytes());
+    if (!front.isEmpty()) {
+      changes.section(label);
+      front.forEach(changes::add);
+    }
+    byte[] encoded = encodeRows(changes, front.isEmpty() ? null : label, false).toBytes();
+    front.clear();
+    forgetRows();
+    bytes = 0;
+    sealed++;
+    return encoded;
+  }
+
+  private void forgetRows() {
     mostRows = Math.max(mostRows, count);
     if (keys.length > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
       keys = NO_KEYS;
@@ -143,10 +162,6 @@ final class Section {
       }
     }
     count = 0;
-    replacedFrom = 0;
-    bytes = 0;
-    sealed++;
-    return changes;
   }
 
   private void add(Key key, byte @Nullable [] value) {
@@ -163,7 +178,7 @@ final class Section {
       slotCount = Math.max(2 * ROWS_MIN, 2 * slotCount);
       slots = slotCount > slots.length ? new int[slotCount] : slots;
       base += count;
-      for (int place = replacedFrom; place < count; place++) {
+      for (int place = 0; place < count; place++) {
         slots[slotOf(keys[place])] = base + place;
       }
     }
@@ -183,9 +198,8 @@ final class Section {
     return slot;
   }
 
-  private byte[] encode() {
-    var changes = new Changes(sizeBytes());
-    byte[] present = null;
+  private Changes encodeRows(Changes changes, byte @Nullable [] labelSoFar, boolean endsLabelled) {
+    byte[] present = labelSoFar;
     for (int i = 0; i < count; i++) {
       Key key = keys[i];
       byte[] value = values[i];
@@ -196,12 +210,10 @@ final class Section {
       }
       if (value == null) {
         changes.delete(key.bytes());
-      } else if (value == CLEARED) {
-        changes.deleteRange(key.bytes(), key.end().bytes());
       } else {
         changes.put(key.bytes(), value);
       }
     }
-    return changes.toBytes();
+    return endsLabelled && present != label ? changes.section(label) : changes;
   }
 }

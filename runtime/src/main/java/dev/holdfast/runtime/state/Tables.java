@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.runtime.port.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,6 +46,12 @@ final class Tables {
   private final List<TableFilter> filters = new ArrayList<>();
 
   private final TableList tables = new TableList();
+
+  /** Its rows in the store are none of these tables'. */
+  YoungRows young = YoungRows.EMPTY;
+
+  int busyRows = Limits.BUSY_ROWS_MAX;
+
   private long rowBytes;
   private long rowBytesMax = Long.MAX_VALUE;
   private long filterBytesMax = Long.MAX_VALUE;
@@ -109,18 +116,36 @@ final class Tables {
     }
   }
 
+  RowRing newRing() {
+    return new RowRing(hash);
+  }
+
   byte @Nullable [] get(Key key) {
     Table table = tables.find(key);
     if (table == null) {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
     byte[] value = table.get(key);
-    if (value != RowSet.UNKNOWN) {
-      if (table.readAhead != null) {
-        scanAhead(table, table.readAhead, table.readAhead.afterHit(key));
-      }
-      return value;
+    if (value == RowSet.UNKNOWN) {
+      return getUnknown(table, key);
     }
+    if (table.readAhead != null) {
+      scanAhead(table, table.readAhead, table.readAhead.afterHit(key));
+    }
+    return value;
+  }
+
+  /**
+   * Returns whether a key has no value, and no write that the store may lack.
+   *
+   * @param mayBeStored false spares any look at the store
+   */
+  boolean isBlank(Key key, boolean mayBeStored) {
+    Table table = tableOf(key);
+    return table.get(key) == RowSet.UNKNOWN && (!mayBeStored || getUnknown(table, key) == null);
+  }
+
+  private byte @Nullable [] getUnknown(Table table, Key key) {
     if ((table.filter != null && table.filter.rulesOut(key)) || known.contains(key)) {
       table.misses++;
       return null;
@@ -159,7 +184,7 @@ final class Tables {
       if (known.contains(next)) {
         next = scanKnown(next, bound, rows);
       } else if (passesBy(next, to)) {
-        store.scan(next, bound, rows::add);
+        scanStore(next, bound, rows::add);
         next = bound;
       } else {
         boolean goesOn = known.isBound(next);
@@ -224,7 +249,7 @@ final class Tables {
   }
 
   long weightBytes() {
-    return rowBytes + filterBytes();
+    return rowBytes + filterBytes() + young.weightBytes();
   }
 
   /**
@@ -287,7 +312,7 @@ final class Tables {
   }
 
   private byte @Nullable [] read(Table table, Key key) {
-    byte[] stored = store.get(key);
+    byte[] stored = young.hides(key) ? null : store.get(key);
     if (stored == null && ++table.misses >= MISSES_UNTIL_FILTER && Layout.isLabelled(key)) {
       if (table.filter == null) {
         addFilter(table, table.prefix);
@@ -328,7 +353,7 @@ final class Tables {
     if (from.isBelow(to)) {
       var read = new Rows(window.rows());
       long bytesMax = Math.min(rowBytesMax / WINDOW_PART, WINDOW_BYTES_MAX);
-      store.scan(
+      scanStore(
           from, to, (key, value) -> read.add(key, value) && !read.endIf(read.bytes() >= bytesMax));
       read.list().forEach(row -> cache(table, row.getKey(), row.getValue()));
       onScanned.accept(read.reached(to), read.list().size());
@@ -340,7 +365,7 @@ final class Tables {
    * Reads from the store until it has enough, and knows that range. Returns whether it had rows.
    */
   private boolean read(Key from, Key to, Predicate<Rows> isEnough) {
-    return read(visitor -> store.scan(from, to, visitor), from, to, isEnough);
+    return read(visitor -> scanStore(from, to, visitor), from, to, isEnough);
   }
 
   private boolean read(
@@ -352,6 +377,10 @@ final class Tables {
     }
     known.add(from, read.reached(to));
     return !read.list().isEmpty();
+  }
+
+  private void scanStore(Key from, Key to, BiPredicate<Key, byte[]> visitor) {
+    store.scan(from, to, (key, value) -> young.hides(key) || visitor.test(key, value));
   }
 
   private static boolean isAmple(Rows read) {

@@ -19,12 +19,14 @@ final class Writes {
   /** The rest of their entry is for what feeds note of any write. */
   private static final int COPIES_BYTES_MAX = Ownership.ENTRY_BYTES_MAX - (64 << 10);
 
+  private static final int LOGGED_BYTES_USUAL = 256;
+
   private final Tables tables;
   private final Section section;
   private final TurnRows rows = new TurnRows();
 
   /** The writes that only the log gets. */
-  private final TurnRows logged = new TurnRows();
+  private @Nullable Changes logged;
 
   /** The prefixes under which all committed rows are deleted. The {@link #rows} came later. */
   private List<Key> cleared = List.of();
@@ -60,7 +62,7 @@ final class Writes {
   }
 
   boolean isEmpty() {
-    return rows.isEmpty() && logged.isEmpty() && cleared.isEmpty();
+    return rows.isEmpty() && logged == null && cleared.isEmpty();
   }
 
   long sizeBytes() {
@@ -136,13 +138,22 @@ final class Writes {
     endChange();
   }
 
-  boolean hasLogged(Key key) {
-    return logged.get(key) != RowSet.UNKNOWN;
+  boolean hasLogged() {
+    return logged != null;
+  }
+
+  /** As {@link Tables#isBlank}, of the turn too. */
+  boolean isBlank(Key key, boolean mayBeStored) {
+    return !has(key) && tables.isBlank(key, mayBeStored);
   }
 
   void log(Key key, byte @Nullable [] value) {
-    bytes += section.sizeOf(key, value);
-    var _ = logged.put(key, value);
+    beginChange();
+    Changes changes = logged == null ? new Changes(LOGGED_BYTES_USUAL) : logged;
+    int before = changes.sizeBytes();
+    logged = value == null ? changes.delete(key.bytes()) : changes.put(key.bytes(), value);
+    bytes += changes.sizeBytes() - before;
+    endChange();
   }
 
   /** See {@link ObjectState#writeCopy}. */
@@ -202,7 +213,9 @@ final class Writes {
 
   /** Puts the writes into the tables and the open section. */
   void commit() {
-    logged.forEach(section::put);
+    if (logged != null) {
+      section.log(logged);
+    }
     for (Key prefix : cleared) {
       tables.clear(prefix, section.stamp());
       section.clear(prefix);
@@ -213,7 +226,7 @@ final class Writes {
   /** Forgets the writes. */
   void reset() {
     rows.clear();
-    logged.clear();
+    logged = null;
     cleared = List.of();
     unfinished = 0;
     bytes = 0;

@@ -110,7 +110,7 @@ public final class ShardEngine {
     confirmations = new Confirmations(ownership);
     queues = new ShardQueues(objects, origin.ordinalOf(ownership), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
-    timers = new ShardTimers(parked, node.ports().clock());
+    timers = new ShardTimers(parked, node.ports().clock(), objects.limits());
     messages = new ShardMessages(objects, queues, node.forwarder(), node.messages());
   }
 

@@ -13,6 +13,7 @@ import dev.holdfast.runtime.queue.QueueConsumer;
 import dev.holdfast.runtime.queue.QueueSet;
 import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.queue.SystemEvent;
+import dev.holdfast.runtime.queue.YoungEntries;
 import dev.holdfast.runtime.queue.parking.Keepers;
 import dev.holdfast.runtime.queue.parking.Notice;
 import dev.holdfast.runtime.state.Key;
@@ -40,6 +41,11 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
   private boolean awaitsWatermark;
   private boolean isDeleted;
   private @Nullable FiringWindow window;
+
+  /** Null until the object has cancelled enough timers to be worth their memory. */
+  private @Nullable YoungEntries young;
+
+  private int cancelled;
 
   /** How many to read next. It follows the number that were due, so that few are read in vain. */
   private int pageRows = 2;
@@ -69,6 +75,11 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
     awaitsWatermark = false;
     long nowMillis = turn.wallMillis();
     long byMillis = Math.min(dueByMillis, nowMillis);
+    YoungEntries newest = young;
+    if (newest != null && newest.needsListing(nowMillis)) {
+      // Before any timer fires, since these may be earlier.
+      return (SystemEvent) _ -> newest.listSome(turn.wallMillis());
+    }
     if (firstDueMillis() > byMillis || dueMillis(nowMillis) > nowMillis) {
       return null;
     } else if (blocked.hasFreed()) {
@@ -93,9 +104,9 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
 
   @Override
   public long dueMillis(long nowMillis) {
-    return awaitsWatermark || isHeld() || (window != null && window.isFull())
-        ? Lane.NEVER
-        : Math.max(firstDueMillis(), restsUntil(nowMillis));
+    boolean waits = awaitsWatermark || isHeld() || (window != null && window.isFull());
+    return Math.min(
+        youngMillis(), waits ? Lane.NEVER : Math.max(firstDueMillis(), restsUntil(nowMillis)));
   }
 
   @Override
@@ -108,7 +119,7 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
     if (isHeld() && !lane.table(Lane.Table.PARKED).isEmpty()) {
       return 0;
     }
-    long promisedMillis = retries.firstPromisedMillis(firstDueMillis());
+    long promisedMillis = retries.firstPromisedMillis(Math.min(firstDueMillis(), youngMillis()));
     return Math.min(promisedMillis, Lane.NEVER - SLACK_MILLIS) + SLACK_MILLIS;
   }
 
@@ -141,7 +152,8 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
 
   /** Without {@code named} calls, a timer keeps any that the one which it replaces had. */
   void set(Key name, long dueMillis, Guards.@Nullable Named named) {
-    Schedule.Entry old = schedule.find(name);
+    YoungEntries admitting = young != null && young.admits(name, dueMillis) ? young : null;
+    Schedule.Entry old = admitting == null ? schedule.find(name) : null;
     Guards guards = named != null ? named : guardsAfter(old, dueMillis);
     queues.setCleaningUp(false);
     if (named != null && !named.calls().isEmpty()) {
@@ -150,13 +162,24 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
     if (old != null) {
       remove(old);
     }
-    schedule.add(new Schedule.Entry(name, dueMillis, 0, guards.encode()));
+    var timer = new Schedule.Entry(name, dueMillis, 0, guards.encode());
+    if (admitting != null) {
+      admitting.add(timer, turn.wallMillis());
+    } else {
+      schedule.add(timer);
+    }
   }
 
   void cancel(Key name) {
-    Schedule.Entry timer = schedule.find(name);
-    if (timer != null) {
-      remove(timer);
+    Schedule.Entry timer = young != null && young.remove(name) ? null : schedule.find(name);
+    if (timer == null) {
+      return;
+    }
+    remove(timer);
+    if (young != null) {
+      young.onCancelled();
+    } else if (++cancelled >= turn.state().busyRows()) {
+      young = lane.keepYoung(turn.state(), shard.youngBytesMax());
     }
   }
 
@@ -203,6 +226,11 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
   /** It may be too early, since cancelling a timer does not look for the next. */
   private long firstDueMillis() {
     return blocked.hasFreed() ? 0 : Math.min(schedule.nextDueMillis(), schedule.firstTakenMillis());
+  }
+
+  /** No young timer is due before this. */
+  private long youngMillis() {
+    return young == null ? Lane.NEVER : young.listByMillis();
   }
 
   /** A rest that ends too far ahead was begun before the clock was set back. */
