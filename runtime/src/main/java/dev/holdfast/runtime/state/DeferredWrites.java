@@ -25,7 +25,6 @@ final class DeferredWrites {
   private final int[] scratch = new int[COUNT_MAX];
   private int count;
   private int done;
-  private long lastStamp;
   private long applied;
 
   static boolean takes(byte @Nullable [] value) {
@@ -38,11 +37,6 @@ final class DeferredWrites {
 
   boolean isEmpty() {
     return count == 0;
-  }
-
-  /** Returns whether the store has all of these writes. */
-  boolean areStored(long applied) {
-    return lastStamp < applied;
   }
 
   /** Does what {@link RowSet#get} does. */
@@ -67,7 +61,6 @@ final class DeferredWrites {
     fingerprints[count] = fingerprint;
     values[count] = value;
     stamps[count] = stamp;
-    lastStamp = stamp;
     count++;
   }
 

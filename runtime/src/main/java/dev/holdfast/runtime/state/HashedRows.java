@@ -117,11 +117,18 @@ final class HashedRows implements RowSet {
     return applied == stuckAtApplied && chunksThroughStored == 0 ? -1 : 0;
   }
 
-  /** That is the oldest chunk, once the store has the first row of the next. */
   @Override
-  public int fullPartOf(Key key, long applied) {
-    int second = log.firstOfSecondChunk();
-    return second != NONE && log.stamp(second) < applied ? 0 : -1;
+  public boolean isEmpty() {
+    return log.chunkCount() == 0;
+  }
+
+  @Override
+  public void addAll(TableFilter filter) {
+    for (int record = log.first(); record != NONE; record = log.next(record)) {
+      if (log.hasValue(record)) {
+        filter.add(log.hash(record));
+      }
+    }
   }
 
   @Override

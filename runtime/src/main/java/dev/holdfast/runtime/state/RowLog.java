@@ -107,11 +107,6 @@ final class RowLog {
     return chunkCount == 0 ? NONE : firstFrom(firstChunk);
   }
 
-  /** Returns the oldest record that is not in the oldest chunk, or {@link #NONE}. */
-  int firstOfSecondChunk() {
-    return chunkCount < 2 ? NONE : firstFrom(firstChunk + 1);
-  }
-
   /** Returns the record that was written next, or {@link #NONE}. */
   int next(int record) {
     int length = length(record);

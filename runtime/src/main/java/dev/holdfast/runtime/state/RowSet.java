@@ -50,15 +50,18 @@ sealed interface RowSet permits SortedRows, HashedRows {
   /** Puts every row into an empty set. */
   void copyTo(RowSet other);
 
+  /** Adds the keys of all values to a filter, and perhaps of some former ones. */
+  void addAll(TableFilter filter);
+
+  /** Returns true only if it has no row. */
+  boolean isEmpty();
+
   long weightBytes();
 
   int partCount();
 
   /** Goes on round the parts. Returns the next to be evicted, or -1 if that is spared this time. */
   int nextToEvict(long applied);
-
-  /** Returns a part that is full, to be evicted before a key is put, or else -1. */
-  int fullPartOf(Key key, long applied);
 
   /** Returns where the values lie that {@link #evict} may leave to the store, or null for none. */
   @Nullable Span evictable(int index, long applied);

@@ -148,9 +148,15 @@ final class SortedRows implements RowSet {
   }
 
   @Override
-  public int fullPartOf(Key key, long applied) {
-    int index = pageOf(key);
-    return pages[index].count() == Page.ROWS_MAX ? index : -1;
+  public boolean isEmpty() {
+    return pageCount == 1 && pages[0].count() == 0;
+  }
+
+  @Override
+  public void addAll(TableFilter filter) {
+    for (int index = 0; index < pageCount; index++) {
+      addEvictable(index, Long.MAX_VALUE, filter);
+    }
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.state;
 
-import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * hashed once the table is written all over and not scanned, and sorted for good if it is after
  * all.
  *
- * <p>A table that is long written and never read is not worth keeping. Its writes are then set
- * aside until the store has them, and a read finds only those that it has not.
+ * <p>A table that is much written and seldom read is not worth keeping. Its writes then only
+ * <em>pass</em> through a {@link RowRing}, until the store has them.
  */
 final class Table {
   private static final int SCATTERED_PUTS_UNTIL_HASHED = 1024;
@@ -22,10 +22,11 @@ final class Table {
   /** A table that has had fewer is in the processor's cache, or too small to pay for the room. */
   private static final int PUTS_UNTIL_DEFERRED = 256;
 
-  private static final int UNREAD_PUTS_MAX = 1 << 15;
+  /** Writes begin to pass once the unread ones are so many times what makes a table busy. */
+  private static final int UNREAD_UNTIL_PASSING = 64;
 
-  /** The next read pays for these batches, which takes about a millisecond. */
-  private static final int SET_ASIDE_MAX = 128;
+  /** Reading a row from the store costs about what passing saves so many writes. */
+  private static final int PUTS_PER_READ = 16;
 
   private static final int EMPTY_BYTES = 176;
   private static final int BOUNDS_BYTES = 144;
@@ -49,16 +50,21 @@ final class Table {
   @Nullable ReadAhead readAhead;
   @Nullable ReadAround readAround;
 
+  /** While writes pass: no value in memory is below this, so a queue's empty front stays known. */
+  Key passingFrom = Layout.END;
+
   private final KeyHash hash;
   private RowSet rows;
   private @Nullable DeferredWrites deferred;
 
-  /** Batches of writes that came after all the rows and before the deferred ones, oldest first. */
-  private @Nullable ArrayDeque<DeferredWrites> setAside;
+  /** While writes pass: those that came after all the rows. None is deferred then. */
+  private @Nullable RowRing passing;
 
-  /** Since the last read. */
-  private long unreadPuts;
+  /** The writes since the last scan, less those that its reads would have made up for. */
+  private int unreadPuts;
 
+  private final int busyRows;
+  private final boolean hasRequestKeys;
   private int puts;
   private boolean needsOrder;
   private long weighedBytes;
@@ -69,7 +75,9 @@ final class Table {
     }
   }
 
-  Table(Key prefix, KeyHash hash) {
+  Table(Key prefix, KeyHash hash, int busyRows) {
+    this.busyRows = busyRows;
+    hasRequestKeys = Layout.isRequestKey(prefix);
     this.hash = hash;
     Bounds bounds =
         isCommon(prefix) ? COMMON.computeIfAbsent(prefix, Bounds::new) : new Bounds(prefix);
@@ -78,53 +86,81 @@ final class Table {
     rows = new SortedRows(bounds.stem);
   }
 
-  /** Returns the rows, once the deferred writes are among them. */
+  /** Returns the rows, once all writes are among them. It takes the table to be read in earnest. */
   RowSet rows() {
-    if (deferred != null && hasDeferredWrites()) {
-      applySetAside(0);
-      hashIfScattered();
-      deferred.applyTo(rows);
+    unreadPuts = 0;
+    RowRing ring = passing;
+    if (ring != null) {
+      for (long record = ring.first(); record != RowRing.NONE; record = ring.next(record)) {
+        hashIfScattered();
+        rows.put(ring.key(record), ring.value(record), ring.mark(record), Section.STORED);
+      }
+      passing = null;
     }
-    return rows;
+    return settledRows();
   }
 
-  /** Returns whether asking for the {@link #rows} now would cut no batch of writes short. */
-  boolean isBetweenBatches() {
-    return deferred == null || deferred.isEmpty() || deferred.isFull();
+  boolean hasWritesBesideRows() {
+    return passing != null || (deferred != null && !deferred.isEmpty());
   }
 
-  boolean hasDeferredWrites() {
-    return deferred != null && (!deferred.isEmpty() || setAside != null);
+  boolean isPassing() {
+    return passing != null;
   }
 
   /** Does what {@link RowSet#get} does. */
   byte @Nullable [] get(Key key) {
-    noteRead();
-    applySetAside(0);
-    byte[] value = deferred == null ? RowSet.UNKNOWN : deferred.get(key);
+    byte[] value = RowSet.UNKNOWN;
+    if (passing != null) {
+      long record = passing.find(key);
+      if (record != RowRing.NONE) {
+        return passing.value(record);
+      }
+    } else if (deferred != null) {
+      value = deferred.get(key);
+    }
     return value == RowSet.UNKNOWN ? rows.get(key) : value;
   }
 
-  void noteRead() {
-    unreadPuts = 0;
+  /**
+   * Notes a read that needs the store while writes pass, and returns whether there have been too
+   * many for that. A request key is left to the store however often it is read.
+   */
+  boolean noteRead() {
+    unreadPuts = hasRequestKeys ? unreadPuts : Math.max(0, unreadPuts - PUTS_PER_READ);
+    return unreadPuts == 0;
   }
 
-  /** Returns whether the store has a batch that was set aside, and so all the rows too. */
-  boolean hasStoredUnread(long applied) {
-    return setAside != null && setAside.element().areStored(applied);
+  /** Returns whether the store has the oldest passing writes, and so all the rows too. */
+  boolean hasPassed(long applied, boolean evenTheLatest) {
+    return passing != null
+        && (evenTheLatest || passing.hasFullChunk())
+        && passing.firstChunkStamp() < applied;
   }
 
-  /** Drops that batch, and the rows, which it may have put out of date. */
-  void dropUnread() {
-    rows = new SortedRows(Stem.of(prefix));
-    removeSetAside();
+  /** Returns false if what {@link #dropPassed} will drop is too much for one turn to add. */
+  boolean addPassedTo(TableFilter into) {
+    if (rows.weightBytes() > CONVERTED_BYTES_MAX) {
+      return false;
+    }
+    rows.addAll(into);
+    Objects.requireNonNull(passing).addFirstChunkTo(into);
+    return true;
+  }
+
+  /** Drops those writes, and the rows, which they may have put out of date. */
+  void dropPassed() {
+    if (!rows.isEmpty()) {
+      rows = new SortedRows(Stem.of(prefix));
+    }
+    Objects.requireNonNull(passing).dropFirstChunk();
   }
 
   long weightBytes() {
     return EMPTY_BYTES
         + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
         + (deferred == null ? 0 : DeferredWrites.WEIGHT_BYTES)
-        + (setAside == null ? 0 : setAside.size() * DeferredWrites.WEIGHT_BYTES)
+        + (passing == null ? 0 : passing.weightBytes())
         + rows.weightBytes();
   }
 
@@ -141,31 +177,41 @@ final class Table {
 
   /** Does what {@link RowSet#put} does, now or later. Returns what {@link #reweigh} does, or 0. */
   long put(Key key, byte @Nullable [] value, long stamp, long applied) {
+    if (stamp != Section.STORED && ++unreadPuts >= putsUntilPassing()) {
+      unreadPuts = putsUntilPassing();
+      // Deferred writes of one cell replace each other, which is cheaper still.
+      if (passing == null && !prefix.equals(Layout.CELLS)) {
+        var _ = settledRows();
+        deferred = null;
+        puts = 0;
+        passingFrom = leastKey();
+        passing = new RowRing(hash);
+      }
+    }
+    if (passing != null) {
+      if (stamp != Section.STORED || get(key) == RowSet.UNKNOWN) {
+        if (value != null && key.isBelow(passingFrom)) {
+          passingFrom = key;
+        }
+        // Any rows must be stored by the time that the first chunk leaves.
+        passing.keepUntil(passing.add(key, value, stamp), lastWrite);
+      }
+      return reweigh();
+    }
     if (deferred == null && ++puts == PUTS_UNTIL_DEFERRED) {
       deferred = new DeferredWrites();
     }
-    unreadPuts++;
     if (deferred == null || stamp == Section.STORED || !DeferredWrites.takes(value)) {
       hashIfScattered();
-      rows().put(key, value, stamp, applied);
+      settledRows().put(key, value, stamp, applied);
       return reweigh();
     }
-    if (!deferred.isFull()) {
-      deferred.add(key, value, stamp, applied);
-      return 0;
-    }
-    if (unreadPuts <= UNREAD_PUTS_MAX) {
-      var _ = rows();
-    } else {
-      var batches = setAside == null ? new ArrayDeque<DeferredWrites>(SET_ASIDE_MAX + 1) : setAside;
-      var next = new DeferredWrites();
-      batches.add(deferred);
-      setAside = batches;
-      deferred = next;
-      applySetAside(SET_ASIDE_MAX);
+    boolean wasFull = deferred.isFull();
+    if (wasFull) {
+      var _ = settledRows();
     }
     deferred.add(key, value, stamp, applied);
-    return reweigh();
+    return wasFull ? reweigh() : 0;
   }
 
   void sort() {
@@ -187,20 +233,27 @@ final class Table {
     return prefix.length() <= 2;
   }
 
-  private void applySetAside(int left) {
-    while (setAside != null && setAside.size() > left) {
-      hashIfScattered();
-      setAside.element().applyTo(rows);
-      removeSetAside();
+  private Key leastKey() {
+    if (!(rows instanceof SortedRows sorted)) {
+      return prefix;
     }
+    var first = new Rows(1);
+    sorted.scan(prefix, end, first);
+    return first.isFull() ? first.list().getFirst().getKey() : end;
   }
 
-  private void removeSetAside() {
-    if (setAside != null && setAside.size() > 1) {
-      setAside.remove();
-    } else {
-      setAside = null;
+  /** A request key is seldom read again, so it is worth no room once the store has it. */
+  private int putsUntilPassing() {
+    return hasRequestKeys ? busyRows : UNREAD_UNTIL_PASSING * busyRows;
+  }
+
+  /** Returns the rows with any deferred writes, but none that passes. This counts as no read. */
+  RowSet settledRows() {
+    if (deferred != null && !deferred.isEmpty()) {
+      hashIfScattered();
+      deferred.applyTo(rows);
     }
+    return rows;
   }
 
   private void hashIfScattered() {

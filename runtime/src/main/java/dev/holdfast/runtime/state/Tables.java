@@ -129,6 +129,9 @@ final class Tables {
     if (value == RowSet.UNKNOWN) {
       return getUnknown(table, key);
     }
+    if (!table.isPassing()) {
+      var _ = table.noteRead();
+    }
     if (table.readAhead != null) {
       scanAhead(table, table.readAhead, table.readAhead.afterHit(key));
     }
@@ -217,19 +220,7 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     table.lastWrite = Math.max(table.lastWrite, stamp);
-    while (table.hasStoredUnread(applied)) {
-      // The rows go last, as they do in an eviction.
-      known.remove(table.prefix, table.end);
-      filters.remove(table.filter);
-      table.filter = null;
-      table.hasEvicted = true;
-      table.dropUnread();
-      rowBytes += table.reweigh();
-    }
-    // A request key is seldom read again, so it is worth no room once the store has it.
-    if (Layout.isRequestKey(key) && table.isBetweenBatches()) {
-      evictFullParts(table, key);
-    }
+    dropPassed(table, false);
     put(table, key, value, stamp);
   }
 
@@ -295,12 +286,10 @@ final class Tables {
   }
 
   private RowSet rowsOf(Table table) {
-    table.noteRead();
-    if (table.hasDeferredWrites()) {
-      var _ = table.rows();
-      rowBytes += table.reweigh();
-    }
-    return table.rows();
+    boolean grows = table.hasWritesBesideRows();
+    RowSet rows = table.rows();
+    rowBytes += grows ? table.reweigh() : 0;
+    return rows;
   }
 
   private long filterBytes() {
@@ -321,6 +310,9 @@ final class Tables {
       }
     }
     if (stored != null || !Layout.isRequestKey(key)) {
+      if (table.noteRead() && table.isPassing()) {
+        var _ = rowsOf(table);
+      }
       cache(table, key, stored);
       trim();
     }
@@ -407,51 +399,66 @@ final class Tables {
     var bySize = new ArrayList<>(tables.all());
     bySize.sort(Comparator.comparingLong(Table::weightBytes).reversed());
     for (Table table : bySize) {
-      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
+      dropPassed(table, true);
+      int parts = table.isPassing() ? 0 : table.settledRows().partCount();
+      rowBytes += table.reweigh();
+      for (int left = 2 * parts; left > 0 && rowBytes > rowBytesMax; left--) {
         evictNext(table);
-        if (rowBytes <= rowBytesMax) {
-          return;
-        }
+      }
+      if (rowBytes <= rowBytesMax) {
+        return;
       }
     }
     retryAtApplied = applied + Math.max(1, (lastWrite - applied) / 8);
     retryAtBytes = rowBytes + rowBytes / 8;
   }
 
-  /** A batch of deferred writes may have filled two. */
-  private void evictFullParts(Table table, Key key) {
-    for (int left = 2; left > 0; left--) {
-      int full = rowsOf(table).fullPartOf(key, applied);
-      if (full >= 0) {
-        evict(table, full);
+  /** The rows go last, as they do in an eviction. */
+  private void dropPassed(Table table, boolean evenTheLatest) {
+    while (table.hasPassed(applied, evenTheLatest)) {
+      addFilterIfMissed(table);
+      if (table.filter != null && !table.addPassedTo(table.filter)) {
+        filters.remove(table.filter);
+        table.filter = null;
       }
+      table.hasEvicted = true;
+      if (table.passingFrom.isBelow(table.end)) {
+        known.remove(table.passingFrom, table.end);
+      }
+      table.dropPassed();
+      rowBytes += table.reweigh();
     }
   }
 
   private void evictNext(Table table) {
-    int part = rowsOf(table).nextToEvict(applied);
+    int part = table.settledRows().nextToEvict(applied);
     if (part >= 0) {
-      evict(table, part);
+      evict(table, table.settledRows(), part);
     }
   }
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
-  private void evict(Table table, int part) {
-    RowSet.Span span = rowsOf(table).evictable(part, applied);
+  private void evict(Table table, RowSet rows, int part) {
+    RowSet.Span span = rows.evictable(part, applied);
     if (span != null) {
-      if (table.filter == null
-          && table.misses >= MISSES_UNTIL_FILTER
-          && known.containsAll(table.prefix, table.end)) {
-        addFilter(table, null);
-      }
+      addFilterIfMissed(table);
       if (table.filter != null) {
-        rowsOf(table).addEvictable(part, applied, table.filter);
+        rows.addEvictable(part, applied, table.filter);
       }
       table.hasEvicted = true;
       forget(table, span.from(), span.to());
     }
-    rowsOf(table).evict(part, applied);
+    rows.evict(part, applied);
     rowBytes += table.reweigh();
+  }
+
+  /** Comes before any row is left to the store, while that takes no read. */
+  private void addFilterIfMissed(Table table) {
+    if (table.filter == null
+        && table.misses >= MISSES_UNTIL_FILTER
+        && known.containsAll(table.prefix, table.end)) {
+      addFilter(table, null);
+    }
   }
 
   /** Takes a range out of the known ones, without leaving a sliver after the last that was. */
@@ -491,7 +498,7 @@ final class Tables {
     if (Layout.isRequestKey(key)) {
       dropRequestKeysBefore(Layout.generationOf(key) - 1);
     }
-    var table = new Table(Layout.tableOf(key), hash);
+    var table = new Table(Layout.tableOf(key), hash, busyRows);
     rowBytes += table.reweigh();
     tables.add(table);
     return table;

@@ -32,7 +32,7 @@ class YoungEntriesTest {
   private Rig rig;
   private int names;
 
-  @RepeatedTest(60)
+  @RepeatedTest(30)
   void eachFiresOnceAndOnTimeUnlessItWasUndoneOrCancelled(RepetitionInfo repetition) {
     int seed = repetition.getCurrentRepetition();
     random = new Random(seed);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.guard.Initializers;
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.MemoryStore;
 import java.lang.ref.WeakReference;
@@ -35,15 +36,18 @@ class TablesTest {
   private final MemoryStore store = new MemoryStore();
   private final ArrayDeque<byte[]> unapplied = new ArrayDeque<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private int busyRows = Limits.BUSY_ROWS_MAX;
   private ObjectState state = newState();
   private long applied;
   private long cacheBytes = 64 << 10;
 
-  @RepeatedTest(30)
+  @RepeatedTest(54)
   void readsMatchATreeMapThroughUndosEvictionsAndReloads(RepetitionInfo repetition) {
     var random = new Random(repetition.getCurrentRepetition());
     cacheBytes = List.of(0, 20_000, 200_000, 1 << 30).get(repetition.getCurrentRepetition() % 4);
     int keys = List.of(30, 300, 5_000).get(repetition.getCurrentRepetition() % 3);
+    busyRows = repetition.getCurrentRepetition() > 30 ? 1 + random.nextInt(3) : busyRows;
+    state = newState();
     int turnsWithoutScans = random.nextBoolean() ? 0 : 1_200;
     var committed = new TreeMap<Key, byte[]>();
     for (int turn = 0; turn < 1_500; turn++) {
@@ -233,6 +237,63 @@ class TablesTest {
       }
       turn(() -> scan(LANES, LANES.end(), 3_000, model));
     }
+  }
+
+  @RepeatedTest(24)
+  void writesThatPassMatchAMapThroughRareReadsAndScans(RepetitionInfo repetition) {
+    var random = new Random(repetition.getCurrentRepetition());
+    cacheBytes = List.of(0, 20_000, 1 << 30).get(repetition.getCurrentRepetition() % 3);
+    int keys = List.of(50, 5_000).get(repetition.getCurrentRepetition() % 2);
+    busyRows = 1;
+    state = newState();
+    var model = new TreeMap<Key, byte[]>();
+    for (int n = 0; n < 20_000; n++) {
+      Key prefix = random.nextBoolean() ? NAMES : KEYS;
+      Key key = prefix.number(random.nextInt(keys));
+      var value = new byte[random.nextInt(random.nextInt(500) == 0 ? 40_000 : 60)];
+      random.nextBytes(value);
+      int choice = random.nextInt(2_000);
+      turn(() -> {
+        if (choice == 0) {
+          state.deleteAll(prefix);
+          model.subMap(prefix, prefix.end()).clear();
+        } else if (choice < 5) {
+          scan(key, prefix.end(), 30, model);
+        } else if (choice < (prefix.equals(KEYS) ? 800 : 80)) {
+          assertThat(state.get(key)).isEqualTo(model.get(key));
+        } else {
+          state.write(key, model.compute(key, (_, _) -> choice > 1_800 ? null : value));
+        }
+      });
+      if (random.nextInt(10) == 0) {
+        disturb(random);
+      }
+    }
+  }
+
+  @Test
+  void aTableThatIsSeldomReadLeavesMemoryAndComesBackOnceItIsReadOften() {
+    cacheBytes = 1 << 30;
+    var random = new Random(1);
+    for (int n = 0; n < 100_000; n++) {
+      boolean reads = n % 100 == 0;
+      turn(() -> {
+        state.write(NAMES.number(random.nextInt(50_000)), new byte[20]);
+        var _ = reads ? state.get(NAMES.number(random.nextInt(50_000))) : null;
+      });
+      applyAll();
+    }
+    assertThat(state.weightBytes()).isLessThan(1 << 20);
+
+    for (int n = 0; n < 100_000; n++) {
+      store.gets = n == 50_000 ? 0 : store.gets;
+      turn(() -> {
+        state.write(NAMES.number(random.nextInt(2_000)), new byte[20]);
+        var _ = state.get(NAMES.number(random.nextInt(2_000)));
+      });
+      applyAll();
+    }
+    assertThat(store.gets).isZero();
   }
 
   @Test
@@ -538,12 +599,14 @@ class TablesTest {
   }
 
   private ObjectState newState() {
-    return new ObjectState(
+    var made = new ObjectState(
         X,
         new ShardStore(store, 0),
         () -> false,
         new KeyHash(1),
         tasks::add,
         () -> Integer.MAX_VALUE);
+    made.setBusyRows(busyRows);
+    return made;
   }
 }
