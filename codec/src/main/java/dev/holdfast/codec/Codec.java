@@ -28,6 +28,7 @@ public final class Codec<V> {
   private final Schema schema;
   private final boolean isBuiltIn;
   private final boolean mayReadBackChanged;
+  private final boolean hasMaps;
 
   /** The other schema that was last found readable, so that it is not parsed for every value. */
   private volatile @Nullable Schema lastReadable;
@@ -41,6 +42,7 @@ public final class Codec<V> {
     type = derivation.derive(javaClass);
     derivation.compile();
     mayReadBackChanged = type instanceof RecordType && !derivation.isPlainData();
+    hasMaps = derivation.hasMaps();
     schema = Schema.of(type);
     isBuiltIn = Schema.BUILT_IN.contains(schema);
   }
@@ -107,8 +109,8 @@ public final class Codec<V> {
     var out = new Encoder(usualBytes);
     header.write(schema, out);
     int headerBytes = out.size();
-    Lookups lookups = null;
-    if (mayReadBackChanged) {
+    Lookups lookups = Lookups.NONE;
+    if (mayReadBackChanged && hasMaps) {
       lookups = Lookups.metBy(() -> type.write(value, out, 0), format >= LOOSE_MAPS_FORMAT);
     } else {
       type.write(value, out, 0);
@@ -117,7 +119,7 @@ public final class Codec<V> {
     if (encoded.length > usualBytes && encoded.length <= USUAL_BYTES_MAX) {
       usualBytes = encoded.length;
     }
-    if (lookups != null) {
+    if (mayReadBackChanged) {
       requireReadsBack(Arrays.copyOfRange(encoded, headerBytes, encoded.length), lookups);
     }
     return encoded;
@@ -179,7 +181,7 @@ public final class Codec<V> {
 
   /** Each read runs the records' constructors again, and finds a map's keys by their equality. */
   private void requireReadsBack(byte[] body, Lookups lookups) {
-    var out = new Encoder(usualBytes);
+    var out = new Encoder(body.length);
     try {
       Object reread = read(type, new Decoder(body));
       lookups.requireKeptBy(() -> type.write(reread, out, 0), name);

@@ -55,6 +55,10 @@ final class Derivation {
     return !metMap && records.keySet().stream().allMatch(PlainRecords::isPlain);
   }
 
+  boolean hasMaps() {
+    return metMap;
+  }
+
   private ValueType argument(ParameterizedType type, int index) {
     return derive(type.getActualTypeArguments()[index]);
   }

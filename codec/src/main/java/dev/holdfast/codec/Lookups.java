@@ -23,6 +23,9 @@ final class Lookups {
 
   private static final ClassCache<Boolean> HAS_OWN_LOOKUP = new ClassCache<>(Lookups::hasOwnLookup);
 
+  /** Those of a value whose type has no map. */
+  static final Lookups NONE = new Lookups(false);
+
   private final boolean marks;
 
   /** By the class whose code finds the keys. */

@@ -16,14 +16,17 @@ final class CallPaths {
   /** Returns a target that stays under its destination's URL. No error quotes it, for the log. */
   static String require(String target) {
     boolean isValid = target.startsWith("/");
+    boolean mayHaveDot = false;
     for (int i = 0; i < target.length(); i++) {
-      isValid &= target.charAt(i) > ' ' && target.charAt(i) <= '~';
+      char next = target.charAt(i);
+      isValid &= next > ' ' && next <= '~';
+      mayHaveDot |= next == '.' || next == '%';
     }
     if (!isValid) {
       throw new IllegalArgumentException("a path starts with / and is percent-encoded");
     }
     int query = target.indexOf('?');
-    if (DOT_SEGMENT.matcher(target).region(0, query < 0 ? target.length() : query).find()) {
+    if (mayHaveDot && DOT_SEGMENT.matcher(target).region(0, query < 0 ? target.length() : query).find()) {
       throw new IllegalArgumentException(
           "a path has no segment . or .., encoded or not: it could leave its destination's URL");
     }
