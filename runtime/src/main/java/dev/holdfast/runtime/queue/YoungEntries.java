@@ -42,7 +42,8 @@ public final class YoungEntries implements YoungRows {
   private static final int SINGLE_DELETIONS_MAX = 32;
 
   // A young timer's mark is the complement of the time by which it must be listed, which is not
-  // after its own, nor before that of an earlier record. Any other mark is a stamp, or one of these.
+  // after its own, nor before that of an earlier record. Any other mark is a stamp, or one of
+  // these.
   private static final long ENDING = Long.MAX_VALUE;
   private static final long UNDONE = 0;
 

@@ -599,13 +599,14 @@ class TablesTest {
   }
 
   private ObjectState newState() {
-    var made = new ObjectState(
-        X,
-        new ShardStore(store, 0),
-        () -> false,
-        new KeyHash(1),
-        tasks::add,
-        () -> Integer.MAX_VALUE);
+    var made =
+        new ObjectState(
+            X,
+            new ShardStore(store, 0),
+            () -> false,
+            new KeyHash(1),
+            tasks::add,
+            () -> Integer.MAX_VALUE);
     made.setBusyRows(busyRows);
     return made;
   }

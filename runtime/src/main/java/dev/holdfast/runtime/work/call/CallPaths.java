@@ -26,7 +26,8 @@ final class CallPaths {
       throw new IllegalArgumentException("a path starts with / and is percent-encoded");
     }
     int query = target.indexOf('?');
-    if (mayHaveDot && DOT_SEGMENT.matcher(target).region(0, query < 0 ? target.length() : query).find()) {
+    if (mayHaveDot
+        && DOT_SEGMENT.matcher(target).region(0, query < 0 ? target.length() : query).find()) {
       throw new IllegalArgumentException(
           "a path has no segment . or .., encoded or not: it could leave its destination's URL");
     }
