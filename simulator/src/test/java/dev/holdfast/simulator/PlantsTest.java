@@ -52,6 +52,16 @@ class PlantsTest {
     assertThat(with("shared-doubt", "huntLateExpiry", true)).startsWith("seed ");
   }
 
+  @Test
+  void randomSeedsCatchAYoungTimerThatOnlyItsOwnerHas() throws Exception {
+    assertThat(with("young-unlogged", "huntLateExpiry", true)).startsWith("seed ");
+  }
+
+  @Test
+  void buyersNoticeAKeyThatLeftMemoryBeforeTheStoreHadIt() throws Exception {
+    assertThat(with("passed-too-soon", "huntIdempotency", false)).startsWith("seed ");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "unconfirmed-attempt, known to be cancelled",
