@@ -68,7 +68,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
 - [Garbage in the hot turn](garbage-in-the-hot-turn.md): why trimming it gained nothing.
-- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md).
+- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md).
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.

@@ -80,7 +80,7 @@ final class Directory {
   }
 
   private boolean isForYoungTimers() {
-    return listing != null && YOUNG_TIMERS.equals(listing.reason);
+    return listing != null && listing.reason != null && listing.reason.equals(YOUNG_TIMERS);
   }
 
   private boolean keepsItsReason() {
@@ -88,7 +88,7 @@ final class Directory {
   }
 
   private boolean isKept(@Nullable Key key) {
-    if (YOUNG_TIMERS.equals(key)) {
+    if (key != null && key.equals(YOUNG_TIMERS)) {
       return tables.young.hasTimers();
     }
     return key != null && (!written.has(key) || written.get(key) != null);
