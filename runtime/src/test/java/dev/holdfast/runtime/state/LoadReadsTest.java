@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
@@ -72,7 +73,7 @@ class LoadReadsTest {
   void aBusyObjectSoonStopsAskingTheStoreAboutNewRequestKeys() {
     IntStream.range(0, 500).forEach(_ -> rig.turn("x", x -> x.count.next()));
     load();
-    IntStream.range(0, 20).forEach(_ -> rig.turn("x", x -> x.count.next()));
+    IntStream.range(0, Limits.BUSY_ROWS_MAX + 20).forEach(_ -> rig.turn("x", x -> x.count.next()));
     rig.store.scannedFrom.clear();
     gets.clear();
 
