@@ -194,4 +194,14 @@ public interface Context {
    * @param view makes the view, and runs only if there is one
    */
   <V, C> Publisher<C> publisher(Feed<V, C> feed, BooleanSupplier exists, Supplier<V> view);
+
+  /**
+   * Declares a second view of a publisher's changes, for routes to be {@linkplain
+   * ObjectType#fromView answered from}. It has that publisher's versions, exists while that one's
+   * view does, and costs a turn nothing more. It cannot be watched.
+   *
+   * @param feed a {@linkplain Feed#json JSON feed} with a name of its own
+   * @param view must only read, and depend only on stored state
+   */
+  <V, C> void view(Feed<V, C> feed, Publisher<C> changes, Supplier<V> view);
 }

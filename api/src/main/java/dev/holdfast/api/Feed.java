@@ -1,6 +1,7 @@
 package dev.holdfast.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -85,6 +86,16 @@ public sealed interface Feed<V, C> {
      *     the same objects, so only read them.
      */
     byte[] encodeChanges(long from, long version, List<C> changes);
+  }
+
+  /** Answers a {@code GET} from a view: see {@link ObjectType#fromView}. */
+  @FunctionalInterface
+  interface Reader<V> {
+    /**
+     * Returns the reply that the route's own handler would give at {@code version}, or nothing to
+     * leave the request to that handler. It must not change {@code view}, which other reads share.
+     */
+    Optional<Reply> read(V view, long version, Request request);
   }
 
   /** See {@link Feed#json}. */

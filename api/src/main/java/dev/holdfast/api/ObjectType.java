@@ -51,6 +51,24 @@ public interface ObjectType<T> {
   ObjectType<T> withClientAddress();
 
   /**
+   * Lets a crowd's requests for the {@link #get} route declared just before be answered from a
+   * feed's view, on whichever node took them. One question to the owner then serves all the reads
+   * that a node had when it asked.
+   *
+   * <p>Such an answer is as good as a turn's: it shows every write that was answered before the
+   * request was sent, and none that may yet be lost. It waits for late timers, and is refused
+   * without a majority. That holds only if the feed's changes say all that happens to the view.
+   *
+   * <p>The route's own handler still answers a lone read, and any read while there is no view, no
+   * room for one, or another jar on the owner. So it does if {@code reader} passes, throws or takes
+   * two seconds.
+   *
+   * @param feed a {@linkplain Feed#json JSON feed} that this type {@linkplain Context#publisher
+   *     publishes}, or has as a {@linkplain Context#view second view}
+   */
+  <V> ObjectType<T> fromView(Feed<V, ?> feed, Feed.Reader<V> reader);
+
+  /**
    * Declares a {@code GET} route that upgrades to a WebSocket, on which the client watches a feed
    * that this type {@linkplain Context#publisher publishes}.
    */

@@ -13,11 +13,13 @@ import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
 import dev.holdfast.simulator.users.Guest;
+import dev.holdfast.simulator.users.Onlookers;
 import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster is drawn and started, sells seats through a storm, and is then audited. */
@@ -44,6 +46,7 @@ final class Simulation {
   private final Dice dice;
   private final World world;
   private final Reckoning reckoning;
+  private final boolean hasOnlookers;
   private final List<BoxOffice> onSale = new ArrayList<>();
 
   private Simulation(long seed, Options options) {
@@ -53,6 +56,7 @@ final class Simulation {
     world = new World(layout, dice.fork(), options, seed % 4 == 0);
     world.story.tell("seed " + seed, layout::toString);
     reckoning = new Reckoning(world);
+    hasOnlookers = seed % 3 == 1;
   }
 
   static Outcome run(long seed, Options options) {
@@ -78,7 +82,11 @@ final class Simulation {
     }
     var crowd = new Crowd(world.internet, onSale, world.accounts, dice.fork());
     var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());
+    var onlookers =
+        Optional.ofNullable(
+            hasOnlookers ? new Onlookers(world.internet, onSale, dice.fork()) : null);
     crowd.arrive();
+    onlookers.ifPresent(Onlookers::arrive);
     world.guest.ifPresent(Guest::arrive);
 
     // Now and then the storm catches the cluster while it is still forming.
@@ -92,6 +100,7 @@ final class Simulation {
 
     world.scheduler.runFor(dice.between(0, seconds(1)));
     crowd.leave();
+    onlookers.ifPresent(Onlookers::leave);
     world.guest.ifPresent(Guest::leave);
     world.scheduler.runFor(STRAGGLERS);
     reckoning.awaitFullStrength();

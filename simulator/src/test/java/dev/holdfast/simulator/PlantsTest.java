@@ -38,6 +38,11 @@ class PlantsTest {
   }
 
   @Test
+  void onlookersNoticeAViewThatAnEarlierProbeSpokeFor() throws Exception {
+    assertThat(with("reused-probe", "hunt", false)).contains("yet a request sent then got version");
+  }
+
+  @Test
   void buyersNoticeARefusalThatWasNotKept() throws Exception {
     assertThat(with("forgotten-refusal", "huntIdempotency", false)).startsWith("seed ");
   }

@@ -25,12 +25,15 @@ public final class Exchange {
   private final String method;
   private final String path;
   private final byte[] body;
+  private final int others;
   private final Map<String, String> headers;
   private @Nullable ObjectAddress object;
   private @Nullable Answer answer;
   private boolean needsAnotherJar;
 
-  Exchange(Stage stage, String method, String path, Object body) {
+  /** So many {@code others} send the same to the same node, just ahead of each attempt. */
+  Exchange(Stage stage, String method, String path, Object body, int others) {
+    this.others = others;
     this.stage = stage;
     this.method = method;
     this.path = path;
@@ -88,7 +91,12 @@ public final class Exchange {
     switch (stage.route(isHead() ? "GET" : method, path, body, headers)) {
       case Routed.ToObject(var request) -> {
         object = request.isListing() ? null : request.object();
-        stage.anyNode().post(node -> node.submit(request, this::onResponse));
+        stage.anyNode().post(node -> {
+  for (int i = 0; i < others; i++) {
+    node.submit(request, _ -> {});
+  }
+  node.submit(request, this::onResponse);
+});
         stage.after(REPEAT_AFTER, this::attempt);
       }
       case Routed.Asset asset -> onResponse(new Response(200, asset.content()));

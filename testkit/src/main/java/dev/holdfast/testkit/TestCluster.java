@@ -3,6 +3,7 @@ package dev.holdfast.testkit;
 import dev.holdfast.api.Application;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.serving.feed.ViewReads;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import java.io.IOException;
@@ -81,6 +82,14 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return start("GET", path, "").await();
   }
 
+  /**
+   * Like {@link #get}, as the last of a crowd that sends the same request. So a route that can be
+   * {@linkplain dev.holdfast.api.ObjectType#fromView answered from a view} is.
+   */
+  public Answer getInCrowd(String path) {
+    return begin(new Exchange(stage(), "GET", path, "", ViewReads.CROWD_OVERLAPS)).await();
+  }
+
   /** Sends {@code POST}, and waits for the answer. */
   public Answer post(String path, Object body) {
     return start("POST", path, body).await();
@@ -98,7 +107,10 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   /** Sends a request and lets no time pass, so that the test can strike while it is under way. */
   public Exchange start(String method, String path, Object body) {
-    var exchange = new Exchange(stage(), method, path, body);
+    return begin(new Exchange(stage(), method, path, body, 0));
+  }
+
+  private Exchange begin(Exchange exchange) {
     exchange.object().ifPresent(object -> lastAddressed = object);
     return exchange;
   }

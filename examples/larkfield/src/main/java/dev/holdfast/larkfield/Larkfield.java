@@ -25,11 +25,13 @@ public final class Larkfield implements Application {
     app.type("show", self -> new Show(self, provider))
         .put("/shows/{show}", Requests.NewShow.class, Show::create)
         .get("/shows/{show}", Show::summary)
+        .fromView(Availability.FEED, Availability::summary)
         .post("/shows/{show}/holds", Requests.NewHold.class, Show::hold)
         .get("/shows/{show}/holds", Show::listHolds)
         .get("/shows/{show}/holds/{hold}", Show::readHold)
         .delete("/shows/{show}/holds/{hold}", Show::release)
         .get("/shows/{show}/seats/{seat}", Show::readSeat)
+        .fromView(Availability.FEED, Availability::freeSeat)
         .watch("/shows/{show}/watch", SeatFeed.FEED);
 
     app.type("account", Account::new).get("/accounts/{account}", Account::tickets);

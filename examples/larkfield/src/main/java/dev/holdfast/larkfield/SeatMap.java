@@ -17,6 +17,13 @@ final class SeatMap {
     count(packed);
   }
 
+  /** The same for bytes that have been counted. */
+  SeatMap(byte[] packed, int held, int sold) {
+    this.packed = packed;
+    this.held = held;
+    this.sold = sold;
+  }
+
   SeatState get(int seat) {
     return SeatState.ofBits((packed[seat / SEATS_PER_BYTE] >> shift(seat)) & 0b11);
   }

@@ -115,6 +115,10 @@ final class Seats {
     return packed;
   }
 
+  Availability availability() {
+    return new Availability(size, held, sold, packed());
+  }
+
   private SeatMap blockOf(int page) {
     SeatMap block = blocks[page / PAGES_PER_BLOCK];
     if (block == null) {

@@ -11,7 +11,9 @@ sealed interface Endpoint {
   /** Returns what routing needs of it, which keeps none of the application's classes in memory. */
   default Endpoint withoutCode() {
     return switch (this) {
-      case Route it -> new Route(it.type, null, it.wanted, it.opensSocket);
+      case Route it -> 
+          new Route(
+              it.type, null, it.wanted, it.opensSocket, it.view == null ? null : it.view.nameOnly());
       case Watch it -> new Watch(it.type, it.name, null);
       default -> this;
     };
@@ -22,8 +24,16 @@ sealed interface Endpoint {
       String type,
       @Nullable BiFunction<Object, Request, Reply> handler,
       WantedDetails wanted,
-      boolean opensSocket)
+      boolean opensSocket,
+      @Nullable FromView view)
       implements Endpoint {}
+
+  /** How a route is answered without a turn. The reader is given a view of the feed. */
+  record FromView(String name, @Nullable Feed<?, ?> feed, Feed.@Nullable Reader<Object> reader) {
+    FromView nameOnly() {
+      return new FromView(name, null, null);
+    }
+  }
 
   /** A feed of an object of a type. */
   record Watch(String type, String name, @Nullable Feed<?, ?> feed) implements Endpoint {}

@@ -26,6 +26,7 @@ import dev.holdfast.runtime.routing.Forwarder;
 import dev.holdfast.runtime.routing.Reachability;
 import dev.holdfast.runtime.serving.feed.Feeds;
 import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.feed.ViewReads;
 import dev.holdfast.runtime.serving.listing.Lister;
 import dev.holdfast.runtime.serving.reply.ReplyNotifier;
 import dev.holdfast.runtime.serving.reply.WaitingPlaces;
@@ -53,6 +54,7 @@ public final class Node {
   private final Shards shards;
   private final Ingress ingress;
   private final Feeds feeds;
+  private final ViewReads viewReads;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
   public Node(
@@ -99,6 +101,7 @@ public final class Node {
             limits);
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
     ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
+    viewReads = new ViewReads(application, runtimePorts, limits, feeds, ingress::submit);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -120,7 +123,10 @@ public final class Node {
       new Lister(replicator.map(), ingress::submit, done).fill(PageQuery.read(request));
       return () -> {};
     }
-    return ingress.submit(request, places, done);
+    String view = application.router().viewOf(request);
+    return view == null
+        ? ingress.submit(request, places, done)
+        : viewReads.submit(request, view, done);
   }
 
   /** For any thread: returns a 429 if the request is part of a crowd that is shed, or else null. */
@@ -174,7 +180,7 @@ public final class Node {
    * most of what that costs, so ask again after each {@link #flush}.
    */
   public long nanosUntilTick() {
-    boolean awaited = shards.isWaiting() || feeds.hasWatchers();
+    boolean awaited = shards.isWaiting() || feeds.hasWatchers() || !viewReads.isAtRest();
     return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, replicator.restNanos());
   }
 
@@ -188,6 +194,7 @@ public final class Node {
       feeds.dismissAll();
     }
     feeds.tick();
+    viewReads.tick();
     feeds.dismissStranded(reachability::isCutOffFrom);
     shards.socketSessions().awaitOwners(reachability::lacksOnlyAnOwner);
   }
@@ -220,7 +227,7 @@ public final class Node {
 
   /** Returns how many requests and messages it is carrying, or running for other nodes. */
   public int requestsInHand() {
-    return shards.forwarder().inHandCount();
+    return shards.forwarder().inHandCount() + viewReads.waitingReads();
   }
 
   /** Returns how much the runtime holds now. */

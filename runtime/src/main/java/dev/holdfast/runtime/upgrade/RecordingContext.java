@@ -213,6 +213,10 @@ final class RecordingContext implements Context {
     return (_, _) -> refuse();
   }
 
+  /** Nothing of it is stored, and only nodes of one jar exchange it. */
+  @Override
+  public <V, C> void view(Feed<V, C> feed, Publisher<C> changes, Supplier<V> view) {}
+
   @Override
   public <V, C> Publisher<C> publisher(Feed<V, C> feed, BooleanSupplier exists, Supplier<V> view) {
     return publisher(feed, Optional::empty);

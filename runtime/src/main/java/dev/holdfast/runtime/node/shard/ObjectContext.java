@@ -27,6 +27,7 @@ import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.serving.feed.LastWriter;
 import dev.holdfast.runtime.serving.feed.ObjectFeed;
+import dev.holdfast.runtime.serving.feed.ReadSource;
 import dev.holdfast.runtime.serving.feed.RecentChanges;
 import dev.holdfast.runtime.serving.feed.ViewSource;
 import dev.holdfast.runtime.state.Key;
@@ -201,6 +202,14 @@ final class ObjectContext implements Context {
     return publisherOf(feed, ViewSource.of(exists, view));
   }
 
+  @Override
+  public <V, C> void view(Feed<V, C> feed, Publisher<C> changes, Supplier<V> view) {
+    if (!(changes instanceof ObjectFeed<?, C> published)) {
+      throw new IllegalArgumentException(feed.name() + " must follow a publisher of this object");
+    }
+    instance.register(ReadSource.class, feed.name(), published.readSource(feed, view));
+  }
+
   private <V, C> Publisher<C> publisherOf(Feed<V, C> feed, ViewSource<V> view) {
     Key versionKey = Layout.FEED_VERSIONS.name(ObjectAddress.requireName(feed.name()));
     instance.register(Key.class, feed.name(), versionKey);
@@ -232,6 +241,9 @@ final class ObjectContext implements Context {
             shard.subscribers(),
             shard.objects().ports().clock());
     instance.publishes(publisher);
+    if (feed instanceof Feed.Json) {
+      instance.register(ReadSource.class, feed.name(), publisher.readSource(feed));
+    }
     return instance.register(ObjectFeed.class, feed.name(), publisher);
   }
 

@@ -95,6 +95,11 @@ public final class Feeds {
     return !subscriptions.isEmpty();
   }
 
+  /** Returns roughly how much memory the watchers' views take. */
+  long viewBytes() {
+    return viewBytes;
+  }
+
   /** Sends every watcher and joiner away, to look for a node that can keep them up to date. */
   public void dismissAll() {
     subscriptions.values().forEach(Subscription::dismiss);

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A feed as its object's turns see it. It reaches the relays only by way of the gate (G1). */
@@ -27,7 +28,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
       Problems.of(404, "not_found", "There is nothing to watch here.");
 
   private static final int CHANGE_BYTES_MAX = 1 << 20;
-  private static final int VIEW_BYTES_MAX = 8 << 20;
+  static final int VIEW_BYTES_MAX = 8 << 20;
 
   /** They count among the turn's writes, and a watcher must not make a long turn too large. */
   static final int RECORDED_PER_TURN_MAX = 1024;
@@ -62,6 +63,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
   private final IntSupplier format;
   private final ViewBudget budget;
   private @Nullable Stamp stamp; // the last one made, which most turns can share
+  private @Nullable ChangeTail tail; // while reads are answered from a view
   private int publishedInTurn;
   private boolean watchedInTurn; // as of the turn's first change
   private long existedAt = NEVER; // the version at which the view was last found
@@ -109,6 +111,10 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     var published = new Published(stamp(), version.next(), bytes);
     if (publishedInTurn++ == 0) {
       watchedInTurn = mayBeWatched(published.made - 1);
+      tail = tail != null && tail.isWanted(clock.nanos()) ? tail : null;
+    }
+    if (tail != null) {
+      tail.add(bytes);
     }
     if (watchedInTurn) {
       if (publishedInTurn <= RECORDED_PER_TURN_MAX) {
@@ -121,7 +127,8 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
 
   /** Ends a turn that wrote. If it did more to the view than it published, the stamp changes. */
   public void endTurn(BooleanSupplier changedState) {
-    if (publishedInTurn > 0 ? watchedInTurn && isFoundWithdrawn() : changedState.getAsBoolean()) {
+    boolean mayBeFolded = watchedInTurn || tail != null;
+    if (publishedInTurn > 0 ? mayBeFolded && isFoundWithdrawn() : changedState.getAsBoolean()) {
       revision.next();
     }
     publishedInTurn = 0;
@@ -155,27 +162,22 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     long startNanos = clock.nanos();
     Optional<V> found = needsView ? makeView() : Optional.empty();
     // A turn that nobody watched may have withdrawn the view, and left the stamp as it was.
-    if (needsView ? found.isEmpty() : existedAt != version() && !viewExists()) {
+    if (needsView ? found.isEmpty() : !stillHasView()) {
       return NOTHING_TO_WATCH;
     }
     long viewNanos = clock.nanos() - startNanos;
     byte[] whole =
         found
-            .map(view ->
-                within(
-                    VIEW_BYTES_MAX,
-                    "the view",
-                    viewCodec.encode(view, Header.INLINE, format.getAsInt())))
+            .map(view -> within(VIEW_BYTES_MAX, "the view", encodeView(viewCodec, view)))
             .orElse(null);
     if (whole != null && whole.length > VIEW_BYTES_MAX / 2) {
       changes = null; // One reply may not have room for both.
     }
     recent.watched(version(), whole == null ? 0 : whole.length);
-    long now = clock.nanos();
-    watchedUntilNanos = now + Subscribers.LEASE_NANOS;
+    watchedUntilNanos = clock.nanos() + Subscribers.LEASE_NANOS;
     // A relay that asked for the view has none to show, and will not ask again.
     boolean isPaced = probe.wanted() == Extra.NOTHING;
-    long pauseNanos = whole != null && isPaced ? budget.bookFetch(whole.length, viewNanos, now) : 0;
+    long pauseNanos = whole != null && isPaced ? bookFetch(whole.length, viewNanos) : 0;
     // The gate keeps the order of turns, so the relay will be pushed all the later changes.
     gate.accept(() -> subscribers.probed(topic, probe));
     long decodedBytes = found.map(viewCodec::weightBytes).orElse(0L);
@@ -184,7 +186,38 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
         .toResponse();
   }
 
-  private Stamp stamp() {
+  /** Returns what answers reads from this feed's own view. */
+  public ReadSource<V> readSource(Feed<V, C> feed) {
+    return new ReadSource<>(feed, this, this::makeView, clock);
+  }
+
+  /** The same for another view of its changes, which exists while its own does. */
+  public <W> ReadSource<W> readSource(Feed<W, ?> feed, Supplier<W> view) {
+    return new ReadSource<>(feed, this, ViewSource.of(this::viewExists, view).view(), clock);
+  }
+
+  /** Keeps the changes from now on, for a while, and returns those that it has. */
+  ChangeTail keepTail(long viewBytes) {
+    ChangeTail kept = tail != null ? tail : new ChangeTail();
+    kept.onProbe(viewBytes, clock.nanos());
+    tail = kept;
+    return kept;
+  }
+
+  <W> byte[] encodeView(Codec<W> codec, W view) {
+    return codec.encode(view, Header.INLINE, format.getAsInt());
+  }
+
+  long bookFetch(int viewBytes, long viewNanos) {
+    return budget.bookFetch(viewBytes, viewNanos, clock.nanos());
+  }
+
+  /** For a node whose copy has the present stamp. */
+  boolean stillHasView() {
+    return existedAt == version() || viewExists();
+  }
+
+  Stamp stamp() {
     long now = revision.get();
     if (stamp == null || stamp.revision() != now) {
       stamp = new Stamp(lineage, now);

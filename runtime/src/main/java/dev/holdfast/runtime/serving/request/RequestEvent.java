@@ -5,6 +5,7 @@ import dev.holdfast.runtime.app.BadRequest;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Router;
 import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.object.turn.Instance;
 import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.object.turn.Output;
 import dev.holdfast.runtime.object.turn.Turn;
@@ -16,6 +17,7 @@ import dev.holdfast.runtime.routing.InvocationEvent;
 import dev.holdfast.runtime.routing.Outcome;
 import dev.holdfast.runtime.routing.Sender;
 import dev.holdfast.runtime.serving.feed.ObjectFeed;
+import dev.holdfast.runtime.serving.feed.ReadSource;
 import dev.holdfast.runtime.serving.reply.Interim;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
@@ -136,11 +138,7 @@ public record RequestEvent(
       turn.state().banWrites("the handler of a GET");
     }
     if (request.isProbe()) {
-      return turn.instance().declares(ObjectFeed.class, request.target())
-          ? turn.instance()
-              .handler(ObjectFeed.class, request.target())
-              .answer(request, behindNanos(turn))
-          : ObjectFeed.NOTHING_TO_WATCH;
+      return answerProbe(turn);
     }
     try {
       return turn.application().router().invoke(object, request);
@@ -148,6 +146,17 @@ public record RequestEvent(
       turn.undo();
       return Problems.badRequest(e.detail());
     }
+  }
+
+  private Response answerProbe(Turn turn) {
+    Instance instance = turn.instance();
+    String read = ReadSource.feedOf(request);
+    if (read != null && instance.declares(ReadSource.class, read)) {
+      return instance.handler(ReadSource.class, read).answer(request, behindNanos(turn));
+    }
+    return instance.declares(ObjectFeed.class, request.target())
+        ? instance.handler(ObjectFeed.class, request.target()).answer(request, behindNanos(turn))
+        : ObjectFeed.NOTHING_TO_WATCH;
   }
 
   private static long behindNanos(Turn turn) {
