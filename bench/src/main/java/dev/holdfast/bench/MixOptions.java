@@ -74,6 +74,13 @@ final class MixOptions {
 
   @Option(
       order = Workloads.FIRST,
+      names = "--crowd",
+      paramLabel = "N",
+      description = "Further reads a second, timed apart: 90%% of the counts, 10%% of any seat.")
+  int crowd;
+
+  @Option(
+      order = Workloads.FIRST,
       names = "--account-reads",
       paramLabel = "SHARE",
       description = "Of the reads, those of accounts.")
@@ -163,7 +170,7 @@ final class MixOptions {
             .allMatch(share -> share >= 0 && share <= 1),
         "a share is from 0 to 1; only --losers and --reads may be more");
     workload.require(
-        DoubleStream.of(declined, abandoned, losers, reads, accountZipf, pages, churn)
+        DoubleStream.of(declined, abandoned, losers, reads, accountZipf, pages, churn, crowd)
             .allMatch(value -> value >= 0),
         "no figure of a sale can be negative");
     workload.require(
@@ -191,6 +198,7 @@ final class MixOptions {
         new Mix.Customers(withAccount, accounts, accountZipf),
         new Mix.Office(pages, smallestPage, largestPage),
         new Mix.Audience(churn, slowWatchers),
-        new Mix.Bursts(burst, (int) burstPeriod.toSeconds()));
+        new Mix.Bursts(burst, (int) burstPeriod.toSeconds()),
+        crowd);
   }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.bench;
 
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Traffic;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,11 +34,12 @@ enum Role {
   /** Enough heap for the run's garbage and its facts, so that none is first touched under load. */
   long heapBytes(Plan plan) {
     long rate = (long) plan.traffic().stream().mapToDouble(plan::peakRate).sum() / plan.workers();
+    long crowd = (long) plan.peakRate(Traffic.CROWD) / plan.workers();
     long preloaded = plan.others().shows() * (plan.others().objectKb() * 200L) / plan.workers();
     long needed =
         switch (this) {
           case BUYERS -> rate * (12_000 + 50L * plan.totalSeconds()) + preloaded;
-          case PROVIDER -> rate * (12_000 + 90L * plan.totalSeconds()) + preloaded;
+          case PROVIDER -> (rate - crowd) * (12_000 + 90L * plan.totalSeconds()) + preloaded;
           case WATCHERS ->
               Math.min(plan.hot().watchers(), 12_500) * (30_000 + 80L * plan.totalSeconds());
         };

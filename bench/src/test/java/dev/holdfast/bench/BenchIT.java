@@ -75,6 +75,18 @@ class BenchIT {
   }
 
   @Test
+  void aCrowdsReadsAreRightThroughTheDeathOfTheOwner() throws Exception {
+    var result =
+        run(
+            "sale --rate 200 --crowd 2000 --seats 20001 --watchers 0 --other-rate 0 --accounts 200"
+                + " --duration 5s --outage 1s --at 1s:kill-owner");
+
+    long reads = result.at("/measured/crowd/waitMs/count").asLong();
+    assertThat(reads).isGreaterThan(9000);
+    assertThat(result.at("/counts/facts audited").asLong()).isGreaterThan(reads);
+  }
+
+  @Test
   void aRushIsRight() throws Exception {
     var result =
         run("rush --rate 500 --seats 600 --watchers 5 --duration 4s --provider-protocol http");

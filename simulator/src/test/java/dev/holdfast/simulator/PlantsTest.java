@@ -43,6 +43,11 @@ class PlantsTest {
   }
 
   @Test
+  void onlookersNoticeAViewThatPassesALateTimer() throws Exception {
+    assertThat(with("early-view", "huntLateExpiry", true)).startsWith("seed ");
+  }
+
+  @Test
   void buyersNoticeARefusalThatWasNotKept() throws Exception {
     assertThat(with("forgotten-refusal", "huntIdempotency", false)).startsWith("seed ");
   }

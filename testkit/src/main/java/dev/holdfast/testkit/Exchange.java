@@ -91,12 +91,14 @@ public final class Exchange {
     switch (stage.route(isHead() ? "GET" : method, path, body, headers)) {
       case Routed.ToObject(var request) -> {
         object = request.isListing() ? null : request.object();
-        stage.anyNode().post(node -> {
-  for (int i = 0; i < others; i++) {
-    node.submit(request, _ -> {});
-  }
-  node.submit(request, this::onResponse);
-});
+        stage
+            .anyNode()
+            .post(node -> {
+              for (int i = 0; i < others; i++) {
+                node.submit(request, _ -> {});
+              }
+              node.submit(request, this::onResponse);
+            });
         stage.after(REPEAT_AFTER, this::attempt);
       }
       case Routed.Asset asset -> onResponse(new Response(200, asset.content()));

@@ -87,7 +87,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
    * {@linkplain dev.holdfast.api.ObjectType#fromView answered from a view} is.
    */
   public Answer getInCrowd(String path) {
-    return begin(new Exchange(stage(), "GET", path, "", ViewReads.CROWD_OVERLAPS)).await();
+    return begin(new Exchange(stage(), "GET", path, "", ViewReads.CROWD_READS)).await();
   }
 
   /** Sends {@code POST}, and waits for the answer. */

@@ -32,12 +32,12 @@ public record ClientSettings(
    */
   int connectionsPerLane(Plan plan, Traffic traffic) {
     boolean holds = traffic == Traffic.HOT || traffic == Traffic.OTHERS;
+    int most = holds ? 8000 : traffic == Traffic.CROWD ? 4000 : 1000;
     double seconds = traffic != Traffic.HOT && plan.payments() ? 0.5 : browsers ? 0.16 : 0.05;
     int perWorker =
         connections > 0 && holds
             ? connections
-            : Math.clamp(
-                (long) (plan.rate(traffic) / plan.workers() * seconds), 64, holds ? 8000 : 1000);
+            : Math.clamp((long) (plan.rate(traffic) / plan.workers() * seconds), 64, most);
     return Math.ceilDiv(perWorker, plan.lanesPerWorker(traffic));
   }
 

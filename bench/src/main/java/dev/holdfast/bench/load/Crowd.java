@@ -19,11 +19,15 @@ interface Crowd extends Judge.Listener {
           : new OrderlyCrowd(venue, traffic, lane, random);
     }
     if (traffic == Traffic.HOT) return new SaleCrowd(venue, mix, lane, random);
+    if (traffic == Traffic.CROWD) return new Onlookers(venue, random);
     if (traffic == Traffic.OFFICE) return new BackOffice(venue.dates(), mix.office(), random);
     return _ -> new Request.ReadAccount(venue.accounts().drawReader(random));
   }
 
+  /** The crowd's lie apart, so that the other traffic is the same with it and without. */
   static long seed(Traffic traffic, int lane) {
-    return (long) lane * Traffic.values().length + traffic.ordinal();
+    return traffic == Traffic.CROWD
+        ? -1L - lane
+        : (long) lane * Traffic.CROWD.ordinal() + traffic.ordinal();
   }
 }

@@ -12,6 +12,7 @@ import dev.holdfast.bench.wire.Body;
 import dev.holdfast.bench.wire.BodyBuffer;
 import dev.holdfast.bench.wire.HoldState;
 import dev.holdfast.bench.wire.SeatMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Checks one lane's final answers for all that can be seen at once: the status, the fields, and
@@ -33,21 +34,22 @@ final class Judge {
   private final Setup setup;
   private final Recorder recorder;
   private final Listener listener;
-  private final long[] newestVersions;
+  private final AtomicLongArray newestVersions;
   private long nextMomentMicros;
 
-  Judge(Setup setup, int objects, Recorder recorder, Listener listener) {
+  /** Lanes that share {@code newestVersions} are held to what any of them has seen. */
+  Judge(Setup setup, AtomicLongArray newestVersions, Recorder recorder, Listener listener) {
     this.setup = setup;
     this.recorder = recorder;
     this.listener = listener;
-    this.newestVersions = new long[objects];
+    this.newestVersions = newestVersions;
   }
 
   Call begin(Request request, long dueMicros, boolean timed) {
     if (request instanceof Request.Release release) {
       recorder.note(request.show(), new Fact.ReleaseSent(release.grant().heldAt()));
     }
-    return new Call(request, dueMicros, timed, newestVersions[request.object()]);
+    return new Call(request, dueMicros, timed, newestVersions.get(request.object()));
   }
 
   /** Returns what kind of answer it was. */
@@ -69,7 +71,8 @@ final class Judge {
               Check.STALE_ANSWER,
               request + " was sent after version " + call.versionBefore + " but got " + buffer);
     } else {
-      newestVersions[request.object()] = Math.max(newestVersions[request.object()], version);
+      if (version > newestVersions.get(request.object()))
+        newestVersions.accumulateAndGet(request.object(), version, Math::max);
       noteMoment(call, body.version);
     }
     if (call.twin != null)

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's share of one traffic: its own schedule, buyers and connections. */
@@ -39,7 +40,8 @@ final class Lane {
       int index,
       Loop loop,
       @Nullable Owners owners,
-      HealthChecks checks) {
+      HealthChecks checks,
+      AtomicLongArray newestVersions) {
     var plan = setup.plan();
     this.setup = setup;
     this.traffic = traffic;
@@ -48,7 +50,7 @@ final class Lane {
     double rate = plan.rate(traffic) / plan.lanes(traffic);
     this.arrivals = new Arrivals(rate, new Demand(plan, traffic), Crowd.seed(traffic, index));
     int objects = venue.objects(traffic);
-    var judge = new Judge(setup, objects, loop.recorder(), crowd);
+    var judge = new Judge(setup, newestVersions, loop.recorder(), crowd);
     var rations = new Rations(objects, setup.client().callsPerShow(plan, traffic));
     this.dispatcher =
         new Dispatcher(loop, setup, traffic, judge, rations, owners, checks, this::advance);

@@ -21,6 +21,7 @@ public final class Rehearsal {
   /** More would only swamp the stand-in's one thread. */
   private static final int SALE_RATE_MAX = 15_000;
 
+  private static final int CROWD_MAX = 5_000;
   private static final int CONNECTIONS = 200;
 
   private Rehearsal() {}
@@ -33,7 +34,8 @@ public final class Rehearsal {
             ? hot.rate()
             : Math.min(
                 hot.rate(), (int) (SALE_RATE_MAX / hot.mix().showRequests() * whole.workers()));
-    var calm = new Plan.Hot(rate, hot.seats(), hot.contested(), 0, hot.mix(), List.of());
+    var mix = hot.mix() == null ? null : hot.mix().withCrowdOfAtMost(CROWD_MAX * whole.workers());
+    var calm = new Plan.Hot(rate, hot.seats(), hot.contested(), 0, mix, List.of());
     var plan =
         new Plan(
             whole.workload(), 0, SECONDS, whole.workers(), calm, whole.others(), whole.backend());

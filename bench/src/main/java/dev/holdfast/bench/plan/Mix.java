@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
  * @param reads reads of all kinds, of which {@code accountReads} is the share that read an account
  * @param doubleClicks the share of all holds, the losers' included, that go to two nodes at once
  * @param abandoned buyers who never confirm their payment, so that their holds expire
+ * @param crowd reads a second by people who only look. It does not grow with the buyers' rate.
  */
 public record Mix(
     Parties parties,
@@ -24,7 +25,8 @@ public record Mix(
     Customers customers,
     Office office,
     Audience audience,
-    Bursts bursts) {
+    Bursts bursts,
+    int crowd) {
 
   /** A share of the buyers want from 2 to {@code largest} seats, evenly, and the rest want one. */
   public record Parties(double share, int largest) {
@@ -57,6 +59,25 @@ public record Mix(
       boolean bursting = second % periodSeconds == periodSeconds - 1;
       return bursting ? factor : (periodSeconds - factor) / (periodSeconds - 1);
     }
+  }
+
+  /** Returns the same with a crowd of no more than so many reads a second. */
+  public Mix withCrowdOfAtMost(int reads) {
+    return new Mix(
+        parties,
+        declined,
+        abandoned,
+        holdMillis,
+        losers,
+        releases,
+        doubleClicks,
+        this.reads,
+        accountReads,
+        customers,
+        office,
+        audience,
+        bursts,
+        Math.min(crowd, reads));
   }
 
   /** Requests to the show itself, for each granted hold. A double click counts once. */

@@ -97,6 +97,7 @@ public record Plan(
       case OTHERS -> others.rate();
       case ACCOUNTS -> mix == null ? 0 : hot.rate() * mix.reads() * mix.accountReads();
       case OFFICE -> mix == null ? 0 : mix.office().pagesPerSecond();
+      case CROWD -> mix == null ? 0 : mix.crowd();
     };
   }
 

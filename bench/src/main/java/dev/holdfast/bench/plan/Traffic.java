@@ -11,7 +11,9 @@ public enum Traffic {
   /** Reads of accounts. Their answers can be long, and parsing one must not delay a hold. */
   ACCOUNTS,
   /** The back office's listings of the hot show, which are apart for the same reason. */
-  OFFICE;
+  OFFICE,
+  /** Reads of the hot show by people who only look. */
+  CROWD;
 
   /** The traffic that holds a show's seats. */
   public static Traffic of(int show) {

@@ -17,7 +17,7 @@ public record Venue(
   /** One more than the highest number among the objects that a traffic speaks to. */
   public int objects(Traffic traffic) {
     return switch (traffic) {
-      case HOT, OFFICE -> dates.count();
+      case HOT, OFFICE, CROWD -> dates.count();
       case OTHERS -> plan.others().shows() + 1;
       case ACCOUNTS -> accounts.last() + 1;
     };

@@ -8,6 +8,7 @@ import dev.holdfast.bench.plan.Block;
 import dev.holdfast.bench.record.Recorder;
 import dev.holdfast.bench.wire.BodyBuffer;
 import io.netty.buffer.Unpooled;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.junit.jupiter.api.Test;
 
 class JudgeTest {
@@ -18,7 +19,8 @@ class JudgeTest {
 
   private final Recorder recorder = new Recorder(Plans.small());
   private final Judge judge =
-      new Judge(Plans.setup(Plans.small()), 2, recorder, new Judge.Listener() {});
+      new Judge(
+          Plans.setup(Plans.small()), new AtomicLongArray(2), recorder, new Judge.Listener() {});
 
   @Test
   void rightAnswersPassWhateverFieldsAreAdded() {

@@ -7,6 +7,7 @@ import dev.holdfast.api.Definition;
 import dev.holdfast.api.Feed;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Reply;
+import dev.holdfast.api.Request;
 import java.util.Optional;
 
 /**
@@ -24,7 +25,17 @@ public final class Signs implements Application {
         .post("/signs/{id}/add/{word}", (sign, request) -> sign.add(request.path("word")))
         .post("/signs/{id}/set/{word}", (sign, request) -> sign.set(request.path("word")))
         .post("/signs/{id}/delete", (sign, _) -> sign.delete())
+        .get("/signs/{id}", (sign, _) -> Reply.ok("by a turn " + sign.text.get().orElse("")))
+        .fromView(FEED, Signs::read)
         .watch("/signs/{id}/watch", FEED);
+  }
+
+  private static Optional<Reply> read(String view, long version, Request request) {
+    long endNanos = System.nanoTime() + request.query("spin", 0, 0, 60) * 1_000_000_000;
+    while (System.nanoTime() - endNanos < 0) {
+      Thread.onSpinWait();
+    }
+    return Optional.of(Reply.ok("by a view " + view));
   }
 
   private static final class Sign {

@@ -1,6 +1,7 @@
 package dev.holdfast.server.node;
 
 import static dev.holdfast.server.node.TestCluster.await;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,8 @@ import dev.holdfast.coordinator.Founding;
 import dev.holdfast.coordinator.ensemble.TestEnsemble;
 import dev.holdfast.faults.cluster.FreePorts;
 import dev.holdfast.host.security.Security;
+import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -112,6 +115,31 @@ class StaleViewsIT {
 
       assertNothingToWatch("c");
       await(() -> stayer.closed);
+    }
+  }
+
+  @Test
+  void aReaderThatSpinsLeavesItsCrowdToTurnsAndOtherViewsAlone() throws Exception {
+    post("d/add/x");
+    post("e/add/y");
+    await(() -> readInCrowd("d").contains("by a view old:x"));
+
+    assertThat(readInCrowd("d?spin=6")).contains("by a turn x").doesNotContain("by a view");
+
+    assertThat(readInCrowd("d")).contains("by a turn x").doesNotContain("by a view");
+    await(() -> readInCrowd("e").contains("by a view old:y"));
+  }
+
+  /** Returns the answers to many pipelined reads, which must all succeed. */
+  private static String readInCrowd(String path) throws IOException {
+    URI uri = uri("http", path);
+    String head = "GET /signs/" + path + " HTTP/1.1\r\nHost: " + uri.getAuthority() + "\r\n";
+    try (var socket = new Socket(uri.getHost(), uri.getPort())) {
+      String all = (head + "\r\n").repeat(99) + head + "Connection: close\r\n\r\n";
+      socket.getOutputStream().write(all.getBytes(US_ASCII));
+      String answers = new String(socket.getInputStream().readAllBytes(), US_ASCII);
+      assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(101);
+      return answers;
     }
   }
 

@@ -35,6 +35,11 @@ public final class Door {
     return name;
   }
 
+  /** Returns a way to the same node that shares no connection or count with this one. */
+  Door another() {
+    return new Door(name, client.address(), client.trust());
+  }
+
   Watcher watch(String show, Consumer<byte[]> listener) {
     return new Watcher(client, show, listener);
   }

@@ -56,6 +56,7 @@ public final class Workload implements Load {
   private final Map<String, Show> showsByName = new ConcurrentHashMap<>();
   private final AtomicLong answered = new AtomicLong();
   private final Pacer pacer;
+  private final Onlookers onlookers;
   private volatile Show aim;
 
   /** Creates the first shows, and starts the load. */
@@ -70,6 +71,7 @@ public final class Workload implements Load {
     aim = openSeason().hot();
     audience.admit(size.watchers());
     pacer = new Pacer(size.rate(), OPERATIONS_IN_FLIGHT_MAX, this::operate);
+    onlookers = new Onlookers(doors, recorder, this::someShow);
   }
 
   @Override
@@ -136,8 +138,11 @@ public final class Workload implements Load {
   @Override
   public void finish() {
     pacer.stop();
+    onlookers.leave();
     audience.keep();
-    Time.await(RECOVERY_LIMIT.multipliedBy(2), () -> pacer.isIdle() && doors.areIdle());
+    Time.await(
+        RECOVERY_LIMIT.multipliedBy(2),
+        () -> pacer.isIdle() && doors.areIdle() && onlookers.areIdle());
     var versions = new ConcurrentHashMap<Show, Integer>();
     try (var auditors = Executors.newFixedThreadPool(AUDITORS)) {
       seasons.stream()
@@ -152,6 +157,7 @@ public final class Workload implements Load {
   @Override
   public void close() {
     pacer.stop();
+    onlookers.close();
     audience.dismiss(Map.of());
     doors.all().forEach(Door::close);
   }

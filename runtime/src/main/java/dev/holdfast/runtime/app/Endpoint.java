@@ -11,9 +11,13 @@ sealed interface Endpoint {
   /** Returns what routing needs of it, which keeps none of the application's classes in memory. */
   default Endpoint withoutCode() {
     return switch (this) {
-      case Route it -> 
+      case Route it ->
           new Route(
-              it.type, null, it.wanted, it.opensSocket, it.view == null ? null : it.view.nameOnly());
+              it.type,
+              null,
+              it.wanted,
+              it.opensSocket,
+              it.view == null ? null : it.view.nameOnly());
       case Watch it -> new Watch(it.type, it.name, null);
       default -> this;
     };

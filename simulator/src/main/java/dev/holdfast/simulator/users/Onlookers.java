@@ -42,7 +42,7 @@ public final class Onlookers {
   }
 
   private void throng(BoxOffice office, Machine door, int waves) {
-    for (int i = 0; i < ViewReads.CROWD_OVERLAPS + 4; i++) {
+    for (int i = 0; i < ViewReads.CROWD_READS + 4; i++) {
       look(office, door);
     }
     for (int i = 0; i < 8; i++) {

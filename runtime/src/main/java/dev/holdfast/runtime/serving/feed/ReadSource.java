@@ -82,7 +82,13 @@ public final class ReadSource<V> {
 
   private Response response(long behindNanos, Content content, byte[] bytes, long pauseNanos) {
     return new ReadProbe.Answer(
-            changes.stamp(), changes.version(), behindNanos, content, bytes, weightBytes, pauseNanos)
+            changes.stamp(),
+            changes.version(),
+            behindNanos,
+            content,
+            bytes,
+            weightBytes,
+            pauseNanos)
         .toResponse();
   }
 }

@@ -223,7 +223,8 @@ final class Readers {
       }
     }
     ports.metrics().count(Count.VIEW_READS, answered);
-    while (!batch.reads.isEmpty() && batch.reads.element().cameAtNanos() - node.overdueNanos() < 0) {
+    while (!batch.reads.isEmpty()
+        && batch.reads.element().cameAtNanos() - node.overdueNanos() < 0) {
       batch.reads.remove().refuse(Problems.OVERLOADED); // Its handlers are too slow for the crowd.
     }
     if (batch.reads.isEmpty()) {

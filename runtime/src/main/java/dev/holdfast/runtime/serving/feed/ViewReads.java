@@ -23,8 +23,14 @@ import org.jspecify.annotations.Nullable;
  * again and again is no crowd.
  */
 public final class ViewReads {
+  /** A read that finds so many others in hand is an overlap. Fewer would share too little. */
+  private static final int OTHERS_MIN = 4;
+
   /** So many overlaps between two sweeps begin a crowd, and as many each second keep it. */
-  public static final int CROWD_OVERLAPS = 16;
+  private static final int CROWD_OVERLAPS = 16;
+
+  /** So many reads that come at once are a crowd. */
+  public static final int CROWD_READS = OTHERS_MIN + CROWD_OVERLAPS;
 
   private static final long SWEEP_NANOS = 100_000_000;
   private static final long CROWD_NANOS = 1_000_000_000;
@@ -70,7 +76,7 @@ public final class ViewReads {
     long now = ports.clock().nanos();
     var topic = new Topic(request.object(), feed);
     Interest interest = interests.computeIfAbsent(topic, _ -> new Interest());
-    if (interest.inHand++ > 0 && ++interest.overlaps >= CROWD_OVERLAPS) {
+    if (interest.inHand++ >= OTHERS_MIN && ++interest.overlaps >= CROWD_OVERLAPS) {
       interest.overlaps = 0;
       interest.crowdedAtNanos = now;
       if (interest.readers == null) {

@@ -20,6 +20,13 @@
  * <p>A version does not identify a view, since code is upgraded, writes are given up and authors
  * change state without publishing. A version and a {@code Stamp} together do, and each probe
  * compares both.
+ *
+ * <p>Reads that are answered from a view take no pushes. They fetch the changes with each probe:
+ *
+ * <pre>
+ *   ChangeTail ─► ReadSource ◄── ReadProbe ── Readers ◄─ ViewReads ◄─ GET, GET, …
+ *                                                └─► ReadCopy, on a worker
+ * </pre>
  */
 @NullMarked
 package dev.holdfast.runtime.serving.feed;
