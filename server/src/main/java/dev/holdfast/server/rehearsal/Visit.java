@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.api.Rehearsal;
+import dev.holdfast.runtime.serving.feed.ViewReads;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -26,6 +28,12 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
 
   /** One request in so many that have a key is also sent to another node, as by a double click. */
   private static final int REPEAT_ONE_IN = 64;
+
+  /** One read in so many that have a short answer is then made by a crowd, which may use a view. */
+  private static final int THRONG_ONE_IN = 64;
+
+  private static final int THRONG_READS = 2 * ViewReads.CROWD_READS;
+  private static final int SHORT_BODY_CHARS = 256;
 
   /** Watchers who share a message take other paths than one who is alone. */
   private static final int WATCHERS_MAX = 4;
@@ -74,6 +82,11 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
       Rehearsal.Response response =
           keyed && random().nextInt(REPEAT_ONE_IN) == 0 ? askTwice(request) : ask(request);
       crowd.onResponse(response);
+      if (method.equals("GET")
+          && response.body().length() <= SHORT_BODY_CHARS
+          && random().nextInt(THRONG_ONE_IN) == 0) {
+        throng(path);
+      }
       if (random().nextInt(READ_FEEDS_ONE_IN) == 0) {
         readFeeds();
       }
@@ -127,6 +140,15 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
       Rehearsal.Response response = ask(request);
       read(twin);
       return response;
+    }
+  }
+
+  private void throng(String path) throws IOException {
+    String head = begin("GET", path).toString();
+    var requests = new StringBuilder((head + BLANK_LINE).repeat(THRONG_READS));
+    try (Socket all = sockets.createSocket()) {
+      write(all, requests.append(head).append("\r\nConnection: close").append(BLANK_LINE));
+      all.getInputStream().transferTo(OutputStream.nullOutputStream());
     }
   }
 
