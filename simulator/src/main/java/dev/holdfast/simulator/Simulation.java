@@ -9,6 +9,7 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.faults.Deploys;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
@@ -47,6 +48,7 @@ final class Simulation {
   private final World world;
   private final Reckoning reckoning;
   private final boolean hasOnlookers;
+  private final Optional<Deploys> deploys;
   private final List<BoxOffice> onSale = new ArrayList<>();
 
   private Simulation(long seed, Options options) {
@@ -57,6 +59,10 @@ final class Simulation {
     world.story.tell("seed " + seed, layout::toString);
     reckoning = new Reckoning(world);
     hasOnlookers = seed % 3 == 1;
+    deploys =
+        seed % 5 == 2
+            ? Optional.of(new Deploys(world.cluster, world::load, new Dice(~seed)))
+            : Optional.empty();
   }
 
   static Outcome run(long seed, Options options) {
@@ -93,8 +99,10 @@ final class Simulation {
     world.scheduler.runFor(dice.chance(0.1) ? dice.between(0, millis(100)) : seconds(1));
     world.internet.setStraggling(dice.pick(List.of(0.0, 0.02, 0.2)));
     storm.begin();
+    deploys.ifPresent(Deploys::begin);
     world.scheduler.runFor(dice.between(seconds(4), seconds(12)));
     storm.end();
+    deploys.ifPresent(Deploys::end);
     world.internet.setStraggling(0);
     world.clocks.agree();
 

@@ -91,7 +91,7 @@ final class ReadCopy {
   @SuppressWarnings("ReferenceEquality") // Each load, and each answer, is one of its own.
   private Outcome runInLoad(ReadProbe.Answer answer, List<ObjectRequest> reads) {
     AppDefinition newest = application.newest();
-    if (load != null && load != newest) {
+    if ((load != null && load != newest) || newest.build() != answer.stamp().lineage().build()) {
       return Spoiled.BY_A_RELOAD;
     }
     load = newest;
@@ -104,7 +104,7 @@ final class ReadCopy {
     if (before != null && !Arrays.equals(before, encodeView())) {
       throw new IllegalStateException("a handler has changed the view that it was given to read");
     }
-    return application.newest() == newest && application.build() == answer.stamp().lineage().build()
+    return application.newest() == newest
         ? new Answered(responses, weightBytes)
         : Spoiled.BY_A_RELOAD;
   }
