@@ -46,13 +46,15 @@ class WireVersionTest {
           "cf563ee8",
           "a3770f02",
           "a3770f02",
-          "84fd123a");
+          "8cec73e6");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
           "runtime.serving.feed.Hop",
           "runtime.serving.feed.Probe",
           "runtime.serving.feed.Probe$Answer",
+          "runtime.serving.feed.ReadProbe",
+          "runtime.serving.feed.ReadProbe$Answer",
           "runtime.routing.Channel$Header",
           "runtime.routing.Envelope",
           "runtime.routing.Gathered",
