@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.runtime.port.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -45,6 +46,12 @@ final class Tables {
   private final List<TableFilter> filters = new ArrayList<>();
 
   private final TableList tables = new TableList();
+
+  /** Its rows in the store are none of these tables'. */
+  YoungRows young = YoungRows.EMPTY;
+
+  int busyRows = Limits.BUSY_ROWS_MAX;
+
   private long rowBytes;
   private long rowBytesMax = Long.MAX_VALUE;
   private long filterBytesMax = Long.MAX_VALUE;
@@ -109,18 +116,39 @@ final class Tables {
     }
   }
 
+  RowRing newRing() {
+    return new RowRing(hash);
+  }
+
   byte @Nullable [] get(Key key) {
     Table table = tables.find(key);
     if (table == null) {
       return known.contains(key) ? null : read(tableOf(key), key);
     }
     byte[] value = table.get(key);
-    if (value != RowSet.UNKNOWN) {
-      if (table.readAhead != null) {
-        scanAhead(table, table.readAhead, table.readAhead.afterHit(key));
-      }
-      return value;
+    if (value == RowSet.UNKNOWN) {
+      return getUnknown(table, key);
     }
+    if (!table.isPassing()) {
+      var _ = table.noteRead();
+    }
+    if (table.readAhead != null) {
+      scanAhead(table, table.readAhead, table.readAhead.afterHit(key));
+    }
+    return value;
+  }
+
+  /**
+   * Returns whether a key has no value, and no write that the store may lack.
+   *
+   * @param mayBeStored false spares any look at the store
+   */
+  boolean isBlank(Key key, boolean mayBeStored) {
+    Table table = tableOf(key);
+    return table.get(key) == RowSet.UNKNOWN && (!mayBeStored || getUnknown(table, key) == null);
+  }
+
+  private byte @Nullable [] getUnknown(Table table, Key key) {
     if ((table.filter != null && table.filter.rulesOut(key)) || known.contains(key)) {
       table.misses++;
       return null;
@@ -159,7 +187,7 @@ final class Tables {
       if (known.contains(next)) {
         next = scanKnown(next, bound, rows);
       } else if (passesBy(next, to)) {
-        store.scan(next, bound, rows::add);
+        scanStore(next, bound, rows::add);
         next = bound;
       } else {
         boolean goesOn = known.isBound(next);
@@ -192,19 +220,7 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     table.lastWrite = Math.max(table.lastWrite, stamp);
-    while (table.hasStoredUnread(applied)) {
-      // The rows go last, as they do in an eviction.
-      known.remove(table.prefix, table.end);
-      filters.remove(table.filter);
-      table.filter = null;
-      table.hasEvicted = true;
-      table.dropUnread();
-      rowBytes += table.reweigh();
-    }
-    // A request key is seldom read again, so it is worth no room once the store has it.
-    if (Layout.isRequestKey(key) && table.isBetweenBatches()) {
-      evictFullParts(table, key);
-    }
+    dropPassed(table, false);
     put(table, key, value, stamp);
   }
 
@@ -224,7 +240,7 @@ final class Tables {
   }
 
   long weightBytes() {
-    return rowBytes + filterBytes();
+    return rowBytes + filterBytes() + young.weightBytes();
   }
 
   /**
@@ -270,12 +286,10 @@ final class Tables {
   }
 
   private RowSet rowsOf(Table table) {
-    table.noteRead();
-    if (table.hasDeferredWrites()) {
-      var _ = table.rows();
-      rowBytes += table.reweigh();
-    }
-    return table.rows();
+    boolean grows = table.hasWritesBesideRows();
+    RowSet rows = table.rows();
+    rowBytes += grows ? table.reweigh() : 0;
+    return rows;
   }
 
   private long filterBytes() {
@@ -287,7 +301,7 @@ final class Tables {
   }
 
   private byte @Nullable [] read(Table table, Key key) {
-    byte[] stored = store.get(key);
+    byte[] stored = young.hides(key) ? null : store.get(key);
     if (stored == null && ++table.misses >= MISSES_UNTIL_FILTER && Layout.isLabelled(key)) {
       if (table.filter == null) {
         addFilter(table, table.prefix);
@@ -296,6 +310,9 @@ final class Tables {
       }
     }
     if (stored != null || !Layout.isRequestKey(key)) {
+      if (table.noteRead() && table.isPassing()) {
+        var _ = rowsOf(table);
+      }
       cache(table, key, stored);
       trim();
     }
@@ -328,7 +345,7 @@ final class Tables {
     if (from.isBelow(to)) {
       var read = new Rows(window.rows());
       long bytesMax = Math.min(rowBytesMax / WINDOW_PART, WINDOW_BYTES_MAX);
-      store.scan(
+      scanStore(
           from, to, (key, value) -> read.add(key, value) && !read.endIf(read.bytes() >= bytesMax));
       read.list().forEach(row -> cache(table, row.getKey(), row.getValue()));
       onScanned.accept(read.reached(to), read.list().size());
@@ -340,7 +357,7 @@ final class Tables {
    * Reads from the store until it has enough, and knows that range. Returns whether it had rows.
    */
   private boolean read(Key from, Key to, Predicate<Rows> isEnough) {
-    return read(visitor -> store.scan(from, to, visitor), from, to, isEnough);
+    return read(visitor -> scanStore(from, to, visitor), from, to, isEnough);
   }
 
   private boolean read(
@@ -352,6 +369,10 @@ final class Tables {
     }
     known.add(from, read.reached(to));
     return !read.list().isEmpty();
+  }
+
+  private void scanStore(Key from, Key to, BiPredicate<Key, byte[]> visitor) {
+    store.scan(from, to, (key, value) -> young.hides(key) || visitor.test(key, value));
   }
 
   private static boolean isAmple(Rows read) {
@@ -378,51 +399,66 @@ final class Tables {
     var bySize = new ArrayList<>(tables.all());
     bySize.sort(Comparator.comparingLong(Table::weightBytes).reversed());
     for (Table table : bySize) {
-      for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
+      dropPassed(table, true);
+      int parts = table.isPassing() ? 0 : table.settledRows().partCount();
+      rowBytes += table.reweigh();
+      for (int left = 2 * parts; left > 0 && rowBytes > rowBytesMax; left--) {
         evictNext(table);
-        if (rowBytes <= rowBytesMax) {
-          return;
-        }
+      }
+      if (rowBytes <= rowBytesMax) {
+        return;
       }
     }
     retryAtApplied = applied + Math.max(1, (lastWrite - applied) / 8);
     retryAtBytes = rowBytes + rowBytes / 8;
   }
 
-  /** A batch of deferred writes may have filled two. */
-  private void evictFullParts(Table table, Key key) {
-    for (int left = 2; left > 0; left--) {
-      int full = rowsOf(table).fullPartOf(key, applied);
-      if (full >= 0) {
-        evict(table, full);
+  /** The rows go last, as they do in an eviction. */
+  private void dropPassed(Table table, boolean evenTheLatest) {
+    while (table.hasPassed(applied, evenTheLatest)) {
+      addFilterIfMissed(table);
+      if (table.filter != null && !table.addPassedTo(table.filter)) {
+        filters.remove(table.filter);
+        table.filter = null;
       }
+      table.hasEvicted = true;
+      if (table.passingFrom.isBelow(table.end)) {
+        known.remove(table.passingFrom, table.end);
+      }
+      table.dropPassed();
+      rowBytes += table.reweigh();
     }
   }
 
   private void evictNext(Table table) {
-    int part = rowsOf(table).nextToEvict(applied);
+    int part = table.settledRows().nextToEvict(applied);
     if (part >= 0) {
-      evict(table, part);
+      evict(table, table.settledRows(), part);
     }
   }
 
   /** The rows go last, so that an overflow of the stack cannot leave them taken for absent. */
-  private void evict(Table table, int part) {
-    RowSet.Span span = rowsOf(table).evictable(part, applied);
+  private void evict(Table table, RowSet rows, int part) {
+    RowSet.Span span = rows.evictable(part, applied);
     if (span != null) {
-      if (table.filter == null
-          && table.misses >= MISSES_UNTIL_FILTER
-          && known.containsAll(table.prefix, table.end)) {
-        addFilter(table, null);
-      }
+      addFilterIfMissed(table);
       if (table.filter != null) {
-        rowsOf(table).addEvictable(part, applied, table.filter);
+        rows.addEvictable(part, applied, table.filter);
       }
       table.hasEvicted = true;
       forget(table, span.from(), span.to());
     }
-    rowsOf(table).evict(part, applied);
+    rows.evict(part, applied);
     rowBytes += table.reweigh();
+  }
+
+  /** Comes before any row is left to the store, while that takes no read. */
+  private void addFilterIfMissed(Table table) {
+    if (table.filter == null
+        && table.misses >= MISSES_UNTIL_FILTER
+        && known.containsAll(table.prefix, table.end)) {
+      addFilter(table, null);
+    }
   }
 
   /** Takes a range out of the known ones, without leaving a sliver after the last that was. */
@@ -462,7 +498,7 @@ final class Tables {
     if (Layout.isRequestKey(key)) {
       dropRequestKeysBefore(Layout.generationOf(key) - 1);
     }
-    var table = new Table(Layout.tableOf(key), hash);
+    var table = new Table(Layout.tableOf(key), hash, busyRows);
     rowBytes += table.reweigh();
     tables.add(table);
     return table;
