@@ -46,6 +46,9 @@ final class TurnRunner implements TurnTask {
   private boolean loaded;
   private long turns;
 
+  /** The event source has had nothing in this batch, so its other arrivals need not ask again. */
+  private boolean sourceIsQuiet;
+
   /** When the batch began, or else when its last turn ended. */
   private long nowNanos;
 
@@ -178,6 +181,7 @@ final class TurnRunner implements TurnTask {
     Refusal noRoom = admission.whyNoRoomForResults();
     long beganAtNanos = clock.nanos();
     nowNanos = beganAtNanos;
+    sourceIsQuiet = false;
     Next next = Next.GO_ON;
     while (next == Next.GO_ON) {
       turn.state().begin(appliedSections, cacheBytesMax);
@@ -220,6 +224,9 @@ final class TurnRunner implements TurnTask {
     if (entry != null && entry.queues) {
       long cameAtMillis =
           turn.wallMillis() - TimeUnit.NANOSECONDS.toMillis(nowNanos - entry.postedAtNanos);
+      if (sourceIsQuiet && !isHeldBack(entry, cameAtMillis)) {
+        return entry;
+      }
       Event due =
           eventSource.next(
               mailbox.favoursInternal()
@@ -230,10 +237,8 @@ final class TurnRunner implements TurnTask {
               ? eventSource.nextTimer(turn.wallMillis())
               : null;
       due = due == null ? timer : due;
-      // The clock may have been set back since it came.
-      if (due == null
-          && Math.min(cameAtMillis, turn.wallMillis()) < eventSource.holdsBackFromMillis()
-          && !(entry.mayWrite() && eventSource.holdsBackWrites())) {
+      sourceIsQuiet = due == null;
+      if (due == null && !isHeldBack(entry, cameAtMillis)) {
         return entry;
       }
       mailbox.putBack(entry);
@@ -245,6 +250,13 @@ final class TurnRunner implements TurnTask {
     }
     Event due = eventSource.next(turn.wallMillis());
     return due == null ? null : mailbox.takeOwn(due, false, nowNanos);
+  }
+
+  private boolean isHeldBack(MailboxEntry arrival, long cameAtMillis) {
+    InternalEventSource eventSource = turn.eventSource();
+    // The clock may have been set back since it came.
+    return Math.min(cameAtMillis, turn.wallMillis()) >= eventSource.holdsBackFromMillis()
+        || (arrival.mayWrite() && eventSource.holdsBackWrites());
   }
 
   /** The turns ahead of an arrival may have used up the room that there was when it came. */

@@ -60,10 +60,15 @@ public sealed interface Guards {
 
   /** Returns whether one of these calls may be among a lane's attempts. */
   default boolean mayAwait(Guarded lane) {
-    return switch (this) {
-      case MadeBy _ -> true;
-      case Named(List<ItemNumber> calls) -> calls.stream().anyMatch(lane::mayBeUnderWay);
-    };
+    if (!(this instanceof Named(List<ItemNumber> calls))) {
+      return true;
+    }
+    for (ItemNumber call : calls) {
+      if (lane.mayBeUnderWay(call)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the call that was most likely made along with the timer. */
