@@ -204,13 +204,14 @@ public final class RowRing {
     }
   }
 
-  boolean hasFullChunk() {
-    return endChunk - firstChunk > 1;
+  /** Returns whether it has a full chunk, and more than so many bytes. */
+  boolean hasMoreThan(int bytes) {
+    return endChunk - firstChunk > 1 && chunkBytes > bytes;
   }
 
-  /** Adds the keys of the oldest chunk's values to a filter that has the same hash. */
-  void addFirstChunkTo(TableFilter filter) {
-    for (long record = first(); isInFirstChunk(record); record = next(record)) {
+  /** Adds the keys of all values to a filter that has the same hash. */
+  void addAllTo(TableFilter filter) {
+    for (long record = first(); record != NONE; record = next(record)) {
       if (valueLength(record) != NO_VALUE) {
         filter.add(hashOf(record));
       }

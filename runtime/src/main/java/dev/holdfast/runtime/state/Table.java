@@ -28,6 +28,7 @@ final class Table {
   /** Reading a row from the store costs about what passing saves so many writes. */
   private static final int PUTS_PER_READ = 16;
 
+  private static final int KEPT_BYTES_PER_BUSY_ROW = 256;
   private static final int EMPTY_BYTES = 176;
   private static final int BOUNDS_BYTES = 144;
 
@@ -134,18 +135,25 @@ final class Table {
   /** Returns whether the store has the oldest passing writes, and so all the rows too. */
   boolean hasPassed(long applied, boolean evenTheLatest) {
     return passing != null
-        && (evenTheLatest || passing.hasFullChunk())
+        && (evenTheLatest || passing.hasMoreThan(keptBytes()))
         && passing.firstChunkStamp() < applied;
   }
 
-  /** Returns false if what {@link #dropPassed} will drop is too much for one turn to add. */
-  boolean addPassedTo(TableFilter into) {
-    if (rows.weightBytes() > CONVERTED_BYTES_MAX) {
-      return false;
+  /** Takes a new filter. Passing writes join it as they come, and other rows as they leave. */
+  void setFilter(TableFilter made) {
+    if (passing != null) {
+      passing.addAllTo(made);
     }
-    rows.addAll(into);
-    Objects.requireNonNull(passing).addFirstChunkTo(into);
-    return true;
+    filter = made;
+  }
+
+  /** Returns false if the rows that {@link #dropPassed} will drop are too many for one turn. */
+  boolean addRowsTo(TableFilter into) {
+    boolean areFew = rows.weightBytes() <= CONVERTED_BYTES_MAX;
+    if (areFew) {
+      rows.addAll(into);
+    }
+    return areFew;
   }
 
   /** Drops those writes, and the rows, which they may have put out of date. */
@@ -192,6 +200,9 @@ final class Table {
       if (stamp != Section.STORED || get(key) == RowSet.UNKNOWN) {
         if (value != null && key.isBelow(passingFrom)) {
           passingFrom = key;
+        }
+        if (filter != null && value != null) {
+          filter.add(key); // A new key has just been looked for, so its word is at hand.
         }
         // Any rows must be stored by the time that the first chunk leaves.
         passing.keepUntil(passing.add(key, value, stamp), lastWrite);
@@ -240,6 +251,11 @@ final class Table {
     var first = new Rows(1);
     sorted.scan(prefix, end, first);
     return first.isFull() ? first.list().getFirst().getKey() : end;
+  }
+
+  /** Most repeats of a request come at once, and every refusal reads the same few templates. */
+  private int keptBytes() {
+    return hasRequestKeys ? KEPT_BYTES_PER_BUSY_ROW * busyRows : 0;
   }
 
   /** A request key is seldom read again, so it is worth no room once the store has it. */

@@ -417,7 +417,7 @@ final class Tables {
   private void dropPassed(Table table, boolean evenTheLatest) {
     while (table.hasPassed(applied, evenTheLatest)) {
       addFilterIfMissed(table);
-      if (table.filter != null && !table.addPassedTo(table.filter)) {
+      if (table.filter != null && !table.addRowsTo(table.filter)) {
         filters.remove(table.filter);
         table.filter = null;
       }
@@ -486,7 +486,7 @@ final class Tables {
   private void addFilter(Table table, @Nullable Key unread) {
     var filter = new TableFilter(hash, unread, table.end);
     filters.add(filter);
-    table.filter = filter;
+    table.setFilter(filter);
   }
 
   private Table tableOf(Key key) {
