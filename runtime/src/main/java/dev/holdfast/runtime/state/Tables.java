@@ -220,7 +220,13 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     table.lastWrite = Math.max(table.lastWrite, stamp);
-    dropPassed(table, false);
+    if (table.isPassing()) {
+      // Each new request key is looked for, and what is known of them is about to be forgotten.
+      if (table.filter == null && table.misses >= MISSES_UNTIL_FILTER && Layout.isRequestKey(key)) {
+        addFilter(table, known.containsAll(table.prefix, table.end) ? null : table.prefix);
+      }
+      dropPassed(table, false);
+    }
     put(table, key, value, stamp);
   }
 
