@@ -21,15 +21,16 @@ import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.replication.shard.Heartbeats;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
+import dev.holdfast.replication.shard.Vigil;
 import dev.holdfast.replication.upkeep.Balancer;
 import dev.holdfast.replication.upkeep.Repair;
 import dev.holdfast.replication.wire.MalformedException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -51,9 +52,10 @@ public final class Replicator {
   private final ShardMap map;
   private final Coordinator coordinator;
   private final Heartbeats heartbeats;
+  private final Vigil vigil;
   private final Repair repair;
   private final Balancer balancer;
-  private final SortedMap<Integer, Replica> replicas = new TreeMap<>();
+  private final NavigableMap<Integer, Replica> replicas = new TreeMap<>();
   private final Set<Integer> beingRead = new HashSet<>();
   private final Set<Integer> beingDropped = new HashSet<>();
 
@@ -76,9 +78,10 @@ public final class Replicator {
     host = new Host(registration, ports, settings, listeners, nanoClock);
     map = host.map();
     coordinator = ports.coordinator();
-    heartbeats = new Heartbeats(host, replicas.values());
+    heartbeats = new Heartbeats(host);
+    vigil = new Vigil(host, replicas);
     repair = new Repair(host, replicas.values());
-    balancer = new Balancer(host, replicas.values(), enteredWrites);
+    balancer = new Balancer(host, replicas, enteredWrites);
     var recovery = new Recovery(registration, disk, ports.mark().read());
     host.keeper().startWith(Remembered.on(disk).records(), registration.roster());
     for (ShardMetadata record : registration.records()) {
@@ -144,13 +147,13 @@ public final class Replicator {
 
   /** Throws {@link MalformedException}, and changes nothing, if the frame makes no sense. */
   public void onFrame(Peer from, byte[] frame) {
-    Message message = MessageCodec.decode(frame);
+    Message message = host.hearings().decode(from, frame);
     host.glanceAtClock();
     if (!ready || !admit(from)) {
       return;
     }
     switch (message) {
-      case Message.Heartbeat heartbeat -> onHeartbeat(from, heartbeat);
+      case Message.Heartbeat heartbeat -> onHeartbeat(from, frame, heartbeat);
       case Message.OnProbation word -> {
         host.liveness().onSignOfLife(from.node());
         host.probation().onWord(from.node(), word.nanosLeft());
@@ -183,7 +186,7 @@ public final class Replicator {
     if (ready) {
       host.tick();
       if (heartbeats.nanosUntilDue() <= 0) {
-        replicas.values().forEach(Replica::lookIn);
+        vigil.look();
       }
       heartbeats.tick();
       host.tickAwakeReplicas();
@@ -204,6 +207,10 @@ public final class Replicator {
   /** The records of the shards of which this node has a replica. */
   public List<ShardMetadata> records() {
     return replicas.values().stream().map(Replica::record).toList();
+  }
+
+  public int replicaCount() {
+    return replicas.size();
   }
 
   /** The newest that this node has heard. */
@@ -296,14 +303,9 @@ public final class Replicator {
     return run != Liveness.Run.SUPERSEDED;
   }
 
-  private void onHeartbeat(Peer from, Message.Heartbeat heartbeat) {
+  private void onHeartbeat(Peer from, byte[] frame, Message.Heartbeat heartbeat) {
     host.liveness().onHeartbeat(from, heartbeat.outOfMemoryRun());
-    for (Message.Serving serving : heartbeat.serving()) {
-      Replica replica = replicas.get(serving.shard());
-      if (replica != null) {
-        replica.onServing(from, serving);
-      }
-    }
+    host.hearings().onHeartbeat(from, frame, heartbeat, replicas::get);
   }
 
   private void onMessage(Peer from, Message.AboutShard message) {

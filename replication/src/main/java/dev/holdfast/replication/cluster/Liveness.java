@@ -17,6 +17,7 @@ public final class Liveness {
   private final Map<NodeId, Long> heartbeatTimes = new HashMap<>();
   private final Map<NodeId, Long> signTimes = new HashMap<>();
   private final Map<NodeId, Word> words = new HashMap<>();
+  private long comebacks;
 
   /** What a run has said in its heartbeats. */
   private record Word(long run, long outOfMemoryRun) {}
@@ -50,9 +51,15 @@ public final class Liveness {
   }
 
   public void onHeartbeat(Peer from, long outOfMemoryRun) {
+    comebacks += isUp(from.node()) ? 0 : 1;
     heartbeatTimes.put(from.node(), clock.getAsLong());
     onSignOfLife(from.node());
     words.put(from.node(), new Word(from.run(), outOfMemoryRun));
+  }
+
+  /** How often a node that was not up has sent a heartbeat. */
+  public long comebacks() {
+    return comebacks;
   }
 
   public void onSignOfLife(NodeId node) {

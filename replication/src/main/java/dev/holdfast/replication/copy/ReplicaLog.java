@@ -9,6 +9,7 @@ import dev.holdfast.replication.recovery.LogRecord;
 import dev.holdfast.replication.recovery.Recovery;
 import dev.holdfast.replication.recovery.Trust;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class ReplicaLog {
   private final Store store;
   private final int batchBytes;
   private final Runnable onProgress;
+  private final Consumer<ReplicaLog> onBusy;
 
   private Trust trust;
   private Trust loggedTrust;
@@ -44,6 +46,7 @@ public final class ReplicaLog {
   private boolean hasReaders;
   private boolean installing;
   private boolean dropped;
+  private boolean isBusy;
 
   ReplicaLog(
       int shard,
@@ -52,7 +55,8 @@ public final class ReplicaLog {
       Store store,
       Archiver archiver,
       int batchBytes,
-      Runnable onProgress) {
+      Runnable onProgress,
+      Consumer<ReplicaLog> onBusy) {
     this.shard = shard;
     this.log = recovered.log();
     this.trust = recovered.trust();
@@ -61,12 +65,13 @@ public final class ReplicaLog {
     this.store = store;
     this.batchBytes = batchBytes;
     this.onProgress = onProgress;
+    this.onBusy = onBusy;
     written = log.end();
     synced = written;
     applied = log.base().position();
     applying = applied;
     committed = applied;
-    retained = new RetainedLog(log, archiver, batchBytes);
+    retained = new RetainedLog(log, archiver, batchBytes, this::markBusy);
   }
 
   /** For reading only: changes go through the copy, so that they reach the disk too. */
@@ -120,6 +125,7 @@ public final class ReplicaLog {
   public void append(Entry entry) {
     Invariant.check(!installing, "append during an install");
     revision++;
+    markBusy();
     log.append(entry);
     writableBytes -= entry.weight();
   }
@@ -227,6 +233,7 @@ public final class ReplicaLog {
 
   private void installed(LogPoint point, Runnable done) {
     revision++;
+    markBusy();
     retained.clear();
     log.restartAt(point);
     written = point.position();
@@ -239,6 +246,23 @@ public final class ReplicaLog {
       installing = false;
       done.run();
     });
+  }
+
+  void markBusy() {
+    if (!isBusy && !dropped) {
+      isBusy = true;
+      onBusy.accept(this);
+    }
+  }
+
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  /** Returns whether the store has the whole log. The copy is then not busy until it changes. */
+  boolean tryToRest() {
+    isBusy = applied < log.end();
+    return !isBusy;
   }
 
   int shard() {

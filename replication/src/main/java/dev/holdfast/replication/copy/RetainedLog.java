@@ -25,6 +25,7 @@ public final class RetainedLog {
   private final ShardLog log;
   private final Archiver archiver;
   private final int blockBytes;
+  private final Runnable onChange;
 
   /** Each under the position of its last entry. They have no gaps, and end where memory begins. */
   private final NavigableMap<Long, Block> blocks = new TreeMap<>();
@@ -36,7 +37,8 @@ public final class RetainedLog {
   /** The entries after {@code after}. A running total makes any span's weight one subtraction. */
   private record Block(long number, long after, long totalBefore) {}
 
-  RetainedLog(ShardLog log, Archiver archiver, int batchBytes) {
+  RetainedLog(ShardLog log, Archiver archiver, int batchBytes, Runnable onChange) {
+    this.onChange = onChange;
     this.log = log;
     this.archiver = archiver;
     blockBytes = BATCHES_PER_BLOCK * batchBytes;
@@ -49,18 +51,24 @@ public final class RetainedLog {
 
   /** Asks that the entries after {@code position} be kept, for a replica that lags. */
   public void retainAfter(long position) {
-    retainAfter = position;
+    if (retainAfter != position) {
+      retainAfter = position;
+      onChange.run();
+    }
   }
 
   /** Keeps the retained entries after {@code position} even beyond the node's bound. */
   public void pinAfter(long position) {
-    pinAfter = position;
+    if (pinAfter != position) {
+      pinAfter = position;
+      onChange.run();
+    }
   }
 
   /** Retains and pins the entries after {@code position} too, until the next word on either. */
   public void keepAlsoAfter(long position) {
-    retainAfter = Math.min(retainAfter, position);
-    pinAfter = Math.min(pinAfter, position);
+    retainAfter(Math.min(retainAfter, position));
+    pinAfter(Math.min(pinAfter, position));
   }
 
   /**
@@ -139,6 +147,7 @@ public final class RetainedLog {
   }
 
   private void dropThrough(long position) {
+    onChange.run();
     log.dropThrough(position);
     while (!blocks.isEmpty() && blocks.firstKey() <= position) {
       archiver.delete(blocks.pollFirstEntry().getValue().number());

@@ -188,6 +188,10 @@ public final class MessageCodec {
     return message;
   }
 
+  public static boolean isHeartbeat(byte[] frame) {
+    return frame.length > 1 && frame[0] == PROTOCOL && frame[1] == HEARTBEAT;
+  }
+
   private static Message read(Decoder in) {
     int tag = in.tag();
     return switch (tag) {

@@ -72,6 +72,11 @@ final class AppendStream {
     return ackWanted;
   }
 
+  /** Whether the member has acknowledged all that there is to tell. */
+  boolean isAtRest() {
+    return sent == log.end() && sentCommitted == committed() && !ackWanted && !awaitsAck();
+  }
+
   void onAcknowledged() {
     activeAt = host.now();
   }

@@ -64,6 +64,10 @@ final class Donor {
     }
   }
 
+  boolean isIdle() {
+    return transfers.isEmpty();
+  }
+
   /** Sends what new writes or credit have paid for, and ends the transfers that nobody wants. */
   void advance() {
     if (!transfers.isEmpty()) {

@@ -55,6 +55,14 @@ final class Evacuation {
     return step == Step.PAUSING;
   }
 
+  boolean isIdle() {
+    return step == Step.READY;
+  }
+
+  void onWake() {
+    calmAt = host.now();
+  }
+
   void tick() {
     // The balancer would propose it too, but hears of a new voter late in a large fleet.
     if (step != Step.READY) {

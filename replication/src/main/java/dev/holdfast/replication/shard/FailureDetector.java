@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's eye on the owner, which decides when to claim the shard (T1). It only saves time and
@@ -44,9 +45,12 @@ final class FailureDetector {
   private final Host host;
   private final SortedMap<NodeId, HeardDoubt> doubts = new TreeMap<>();
 
-  private long heardAt;
+  private final long beganAt;
+
+  /** The last heartbeat that named the shard. */
+  private Hearings.@Nullable Hearing hearing;
+
   private long appendAt = Long.MIN_VALUE / 2;
-  private boolean heard;
   private long laggingUntil = Long.MIN_VALUE;
   private boolean doubting;
   private long doubtSentAt = Long.MIN_VALUE / 2;
@@ -58,19 +62,19 @@ final class FailureDetector {
   FailureDetector(Replica replica) {
     this.replica = replica;
     this.host = replica.host;
-    heardAt = host.now();
+    beganAt = host.now();
   }
 
   boolean hearsOwner() {
-    return heard && !doubting;
+    return hearing != null && !doubting;
   }
 
-  void onOwnerHeard() {
+  void onOwnerHeard(Hearings.Hearing latest) {
     if (host.now() < laggingUntil) {
+      host.hearings.listenAfresh();
       return;
     }
-    heard = true;
-    heardAt = host.now();
+    hearing = latest;
     stopDoubting();
   }
 
@@ -142,11 +146,10 @@ final class FailureDetector {
     }
   }
 
-  /** A late heartbeat ends the rest, so that the end of the silence is not noticed late. */
   boolean isAtRest() {
     return doubting
         ? !host.campaigns.isActive(this)
-        : !host.hasPassed(host.settings.silenceNanos() / 2, heardAt);
+        : hearing != null && hearing.keepsWatch() && !ownerIsGone();
   }
 
   /** T1. The replica becomes the candidate when, and if, it sees itself in the record. */
@@ -171,7 +174,11 @@ final class FailureDetector {
             || ownerIsGone()
             || !(host.isSelf(owner.node())
                 || host.liveness.hasShownLife(owner.node(), timeoutNanos));
-    return host.isStalled() && !(isDead && host.hasPassed(timeoutNanos, heardAt));
+    return host.isStalled() && !(isDead && host.hasPassed(timeoutNanos, heardAt()));
+  }
+
+  private long heardAt() {
+    return hearing == null ? beganAt : hearing.heardAt();
   }
 
   private boolean ownerIsGone() {
@@ -194,16 +201,16 @@ final class FailureDetector {
   /** Heartbeats wait behind a long frame, and would on the next owner's link too. */
   private boolean ownerIsSilent() {
     long silenceNanos = host.settings.silenceNanos();
-    if (!host.hasPassed(allowedSilenceNanos(), heardAt)) {
+    if (!host.hasPassed(allowedSilenceNanos(), heardAt())) {
       return false;
     }
     Peer owner = replica.record().owner();
     if (owner != null
         && isNobodyBetterThan(owner)
-        && !host.hasPassed(STALL_TIMEOUT * silenceNanos, heardAt)) {
+        && !host.hasPassed(STALL_TIMEOUT * silenceNanos, heardAt())) {
       return false;
     }
-    boolean patient = host.hasLagged() || !host.hasPassed(FRAME_TIMEOUT * silenceNanos, heardAt);
+    boolean patient = host.hasLagged() || !host.hasPassed(FRAME_TIMEOUT * silenceNanos, heardAt());
     return !(patient && owner != null && host.isReceiving(owner.node()));
   }
 
@@ -213,7 +220,7 @@ final class FailureDetector {
    */
   private long allowedSilenceNanos() {
     Settings settings = host.settings;
-    return heardAt - appendAt <= settings.heartbeatNanos()
+    return heardAt() - appendAt <= settings.heartbeatNanos()
         ? Math.min(settings.silenceNanos(), settings.stallNanos() + settings.heartbeatNanos())
         : settings.silenceNanos();
   }
@@ -236,6 +243,7 @@ final class FailureDetector {
   private void beginDoubting() {
     if (!doubting) {
       doubting = true;
+      host.hearings.listenAfresh();
       replica.report(ReplicaEvent.Kind.OWNER_DOUBTED);
       host.campaigns.join(this);
     }

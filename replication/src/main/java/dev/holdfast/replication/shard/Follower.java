@@ -276,8 +276,8 @@ final class Follower implements Role {
   }
 
   @Override
-  public void onOwnerHeard() {
-    watch.onOwnerHeard();
+  public void onOwnerHeard(Hearings.Hearing hearing) {
+    watch.onOwnerHeard(hearing);
   }
 
   @Override

@@ -147,7 +147,7 @@ final class FollowerProgress {
     long lateNanos = LATE_SILENCES * host.settings.silenceNanos();
     return state instanceof Replicate
         && contact != null
-        && contact.recency.holdsAllFromBefore(host.now() - lateNanos)
+        && (holdsAll() || contact.recency.holdsAllFromBefore(host.now() - lateNanos))
         && retained.weight(acknowledged(), replica.copy.committed()) <= host.settings.windowBytes();
   }
 
@@ -192,6 +192,15 @@ final class FollowerProgress {
         }
       }
     }
+  }
+
+  /** Whether the member is owed nothing, or can be given nothing until it is heard from again. */
+  boolean isAtRest() {
+    if (seeding != null || (contact != null && (contact.isLeftBehind || contact.setbacks > 0))) {
+      return false;
+    }
+    return (state instanceof Replicate(var stream) && stream.isAtRest())
+        || (!host.liveness.isUp(node) && !pinsEntries());
   }
 
   /** Whether the member is well and streaming, and is owed nothing but new entries and rounds. */
@@ -466,10 +475,14 @@ final class FollowerProgress {
     }
   }
 
-  private void observeRecency() {
+  void observeRecency() {
     if (contact != null) {
       contact.recency.observe(contact.acknowledged, replica.copy.committed(), host.now());
     }
+  }
+
+  private boolean holdsAll() {
+    return hasCaughtUp() && acknowledged() >= replica.copy.committed();
   }
 
   private boolean hasUnsent() {

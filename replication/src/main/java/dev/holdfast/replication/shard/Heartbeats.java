@@ -2,25 +2,18 @@ package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.message.Message;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import java.util.TreeMap;
 
 /**
  * Sends one heartbeat to each node that shares any shard with this one, however many they share.
  */
 public final class Heartbeats {
   private final Host host;
-  private final Collection<Replica> replicas;
   private long dueAt;
   private long periodsAtRest;
   private long signedAt;
 
-  /** {@code replicas} is a live view of the node's replicas. */
-  public Heartbeats(Host host, Collection<Replica> replicas) {
+  public Heartbeats(Host host) {
     this.host = host;
-    this.replicas = replicas;
   }
 
   public long nanosUntilDue() {
@@ -42,28 +35,18 @@ public final class Heartbeats {
   }
 
   public void send() {
-    var lines = new TreeMap<NodeId, List<Message.Serving>>();
-    for (Replica replica : replicas) {
-      boolean inCharge = replica.isInCharge();
-      for (NodeId member : replica.record().members()) {
-        List<Message.Serving> serving = lines.computeIfAbsent(member, _ -> new ArrayList<>());
-        if (inCharge) {
-          serving.add(new Message.Serving(replica.shard(), replica.epoch()));
-        }
-      }
-    }
-    lines.remove(host.self.node());
-    lines.forEach((node, serving) -> {
+    Neighbours neighbours = host.neighbours();
+    for (NodeId node : neighbours.nodes()) {
       host.tellOfProbation(node); // First, or the heartbeat would make this node look fit.
-      host.sendLingering(node, new Message.Heartbeat(serving, host.liveness.ownOutOfMemoryRun()));
-    });
+      host.sendLingering(node, neighbours.heartbeatFor(node, host.liveness.ownOutOfMemoryRun()));
+    }
   }
 
   /** They tell a node whose disk has stalled from one that is paused, and vouch for no shard. */
   private void sendSignsOfLife() {
     signedAt = host.now();
     host.sendToOthers(
-        replicas.stream().flatMap(it -> it.record().members().stream()).distinct().toList(),
+        host.neighbours().nodes(),
         new Message.OnProbation(host.probation.nanosLeft(host.self.node())));
   }
 

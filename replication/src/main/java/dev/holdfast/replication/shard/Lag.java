@@ -32,6 +32,11 @@ final class Lag {
     this.host = replica.host;
     this.owner = owner;
     this.tracker = tracker;
+    restart();
+  }
+
+  /** For when nothing is waiting. */
+  void restart() {
     timedAt = host.now();
     quickAt = timedAt;
   }

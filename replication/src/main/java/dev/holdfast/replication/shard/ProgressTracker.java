@@ -168,6 +168,19 @@ final class ProgressTracker {
     copy.limitWrites(writableBytes);
   }
 
+  boolean isAtRest() {
+    for (FollowerProgress follower : byNode.values()) {
+      if (!follower.isAtRest()) {
+        return false;
+      }
+    }
+    return !isBusy;
+  }
+
+  void onWake() {
+    byNode.values().forEach(FollowerProgress::observeRecency);
+  }
+
   private void countWrites(long weight) {
     boolean isEnough = weight - countedWeight >= (long) BUSY_BATCHES * host.settings.batchBytes();
     if (isEnough || host.hasPassed(SECOND_NANOS, countedAt)) {

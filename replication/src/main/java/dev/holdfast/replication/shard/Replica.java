@@ -11,6 +11,8 @@ import dev.holdfast.replication.copy.ReplicaLog;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.recovery.Recovery;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's part in one shard. The newest record that it has seen is also its promise: it takes
@@ -40,6 +42,7 @@ public final class Replica {
   private long stirredAt;
   private boolean disowned;
   private boolean reading;
+  private Neighbours.@Nullable Part announced;
 
   public Replica(Host host, ShardMetadata record, Recovery.Recovered recovered) {
     this.host = host;
@@ -52,6 +55,7 @@ public final class Replica {
     rewindCheck = new RewindCheck(this);
     role = new Follower(this);
     roleEpoch = record.epoch();
+    host.hearings.listenAfresh();
     stir();
   }
 
@@ -59,13 +63,9 @@ public final class Replica {
     return record;
   }
 
-  public boolean isInCharge() {
-    return role.isInCharge();
-  }
-
   /** Whether this node owns the shard, and takes requests for it. */
   public boolean isServing() {
-    return role instanceof Owner owner && owner.isServing();
+    return !retired && role instanceof Owner owner && owner.isServing();
   }
 
   public ShardStatus status() {
@@ -98,7 +98,7 @@ public final class Replica {
 
   /** Begins to give the shard to another voter. False if this node cannot do that now. */
   public boolean handOver(NodeId successor) {
-    stir(); // At rest, the pause would end with a heartbeat and not with a tick.
+    stir();
     return role instanceof Owner owner && owner.handOver(successor);
   }
 
@@ -114,9 +114,9 @@ public final class Replica {
   public void onRecord(ShardMetadata newer) {
     boolean newEpoch = newer.epoch() > record.epoch();
     boolean newLoss = newer.lossEpoch() != record.lossEpoch() || newer.lossAccepted();
+    stir();
     record = newer;
     host.keeper().keep(newer);
-    stir();
     if (newLoss) {
       donor.stop(); // D4: its snapshots may hold writes that have now been given up.
     }
@@ -146,9 +146,11 @@ public final class Replica {
     }
   }
 
-  public void onServing(Peer from, Message.Serving serving) {
+  void onServing(Peer from, Message.Serving serving, Hearings.Hearing hearing) {
     if (admitEpoch(from, serving.epoch())) {
-      role.onOwnerHeard();
+      role.onOwnerHeard(hearing);
+    } else if (serving.epoch() < epoch()) {
+      host.hearings.listenAfresh(); // The news may be lost, and must then be told again.
     }
   }
 
@@ -160,15 +162,7 @@ public final class Replica {
   public void onNewRun(Peer peer) {
     donor.stop(peer.node());
     role.onNewRun(peer);
-  }
-
-  /** Ticks a replica that rests, which is due with each heartbeat. */
-  public void lookIn() {
-    if (!awake) {
-      role.tick();
-      donor.advance();
-      wakeIfNeeded();
-    }
+    wakeIfNeeded();
   }
 
   /**
@@ -181,6 +175,7 @@ public final class Replica {
   /** Ends this node's part, because it is disowned or a newer record leaves it out. */
   public void retire() {
     retired = true;
+    announce();
     rewindCheck.stop();
     role.end();
     fetcher.end();
@@ -202,9 +197,41 @@ public final class Replica {
       role.checkInvariants();
       copy.checkInvariants();
     }
-    awake =
-        !retired && !(role.isAtRest() && host.hasPassed(host.settings.silenceNanos(), stirredAt));
+    awake = !retired && !isAtRest();
+    if (!awake) {
+      announce();
+    }
     return awake;
+  }
+
+  /** Ticks a replica that rests, since its {@link Vigil} thinks that it may have work. */
+  void lookIn() {
+    if (!awake) {
+      role.onWake();
+      role.tick();
+      announce();
+      wakeIfNeeded();
+    }
+  }
+
+  void wakeIfNeeded() {
+    if (!retired && !role.isAtRest()) {
+      stir();
+    }
+  }
+
+  /** Has the node's heartbeats say what is now true of this shard. */
+  void announce() {
+    Neighbours.Part part = retired ? null : new Neighbours.Part(record, role.isInCharge());
+    if (!Objects.equals(part, announced)) {
+      if (announced != null) {
+        host.neighbours.remove(announced);
+      }
+      if (part != null) {
+        host.neighbours.add(part);
+      }
+      announced = part;
+    }
   }
 
   int shard() {
@@ -239,6 +266,7 @@ public final class Replica {
     roleEpoch = epoch();
     Role previous = role;
     role = next;
+    host.hearings.listenAfresh();
     rewindCheck.stop();
     previous.end();
     next.begin();
@@ -296,6 +324,7 @@ public final class Replica {
             proposed,
             current -> {
               host.map.learnFromCoordinator(current);
+              stir();
               settled.run();
             });
   }
@@ -307,11 +336,12 @@ public final class Replica {
     }
   }
 
-  /** Keeps the replica awake for a while, since one event is seldom the last. */
+  /** Has the replica ticked until it is at rest again. Call it before the event has any effect. */
   void stir() {
     if (!awake) {
       awake = true;
       host.wake(this);
+      role.onWake();
     }
     stirredAt = host.now();
   }
@@ -345,10 +375,12 @@ public final class Replica {
     return theirs == epoch();
   }
 
-  private void wakeIfNeeded() {
-    if (!role.isAtRest()) {
-      stir();
-    }
+  /** A check that is still wanted is asked for again, which stirs the replica. */
+  private boolean isAtRest() {
+    return !flushWanted
+        && role.isAtRest()
+        && donor.isIdle()
+        && (!rewindCheck.isWaiting() || host.hasPassed(host.settings.silenceNanos(), stirredAt));
   }
 
   private void onProgress() {

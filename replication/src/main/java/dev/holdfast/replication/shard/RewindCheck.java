@@ -63,6 +63,10 @@ final class RewindCheck {
     return isOverdue;
   }
 
+  boolean isWaiting() {
+    return report != null;
+  }
+
   void advance() {
     Runnable waiting = report;
     if (waiting == null) {

@@ -14,10 +14,16 @@ sealed interface Role permits Follower, Candidate, Owner {
   /** Throws if the role's state is one that the protocol rules out. It runs after each tick. */
   void checkInvariants();
 
-  /** Whether a {@link #tick} with each heartbeat is enough, until something happens. */
+  /**
+   * Whether a {@link #tick} would do nothing, until the replica has an event or its {@link Vigil}
+   * sees a change. It is asked just after one.
+   */
   default boolean isAtRest() {
     return false;
   }
+
+  /** A rest has ended. Its time must not count as time spent waiting. */
+  default void onWake() {}
 
   default void begin() {}
 
@@ -25,7 +31,7 @@ sealed interface Role permits Follower, Candidate, Owner {
   default void onRecord() {}
 
   /** A heartbeat has said that its sender serves the shard in this epoch. */
-  default void onOwnerHeard() {}
+  default void onOwnerHeard(Hearings.Hearing hearing) {}
 
   default void onLinkClosed(NodeId node) {}
 

@@ -8,7 +8,6 @@ import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +41,7 @@ public final class Balancer {
   private static final int DEMAND_ROUNDS = 2;
 
   private final Host host;
-  private final Collection<Replica> replicas;
+  private final Map<Integer, Replica> replicas;
   private final Supplier<Map<Integer, Long>> enteredWrites;
   private final long roundNanos;
   private final Demand demand = new Demand();
@@ -69,11 +68,11 @@ public final class Balancer {
   private Set<NodeId> lastOnProbation = Set.of();
 
   /**
-   * @param replicas a live view of the node's replicas
+   * @param replicas a live view of the node's replicas, by shard
    * @param enteredWrites how many have entered at this node since it was last asked, by shard
    */
   public Balancer(
-      Host host, Collection<Replica> replicas, Supplier<Map<Integer, Long>> enteredWrites) {
+      Host host, Map<Integer, Replica> replicas, Supplier<Map<Integer, Long>> enteredWrites) {
     this.host = host;
     this.replicas = replicas;
     this.enteredWrites = enteredWrites;
@@ -241,10 +240,9 @@ public final class Balancer {
       host.send(owner, proposal);
       return;
     }
-    for (Replica replica : replicas) {
-      if (replica.record().shard() == proposal.shard()) {
-        replica.onMessage(host.self(), proposal);
-      }
+    Replica replica = replicas.get(proposal.shard());
+    if (replica != null) {
+      replica.onMessage(host.self(), proposal);
     }
   }
 }

@@ -2,15 +2,16 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.placement.Replacements;
 import dev.holdfast.replication.shard.Host;
+import dev.holdfast.replication.shard.Neighbours;
 import dev.holdfast.replication.shard.Replica;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Each owner replaces its own shards' voters that are gone, barred, too slow or draining. */
 public final class Repair {
@@ -53,19 +55,49 @@ public final class Repair {
       return;
     }
     ranAt = host.now();
-    noteMissing();
+    Neighbours neighbours = host.neighbours();
+    noteMissing(neighbours);
     shunnedSince.values().removeIf(since -> host.hasPassed(settings.repairGraceNanos(), since));
-    List<Replica> served = replicas.stream().filter(Replica::isServing).toList();
-    served.forEach(this::callOffIfStuck);
-    long changing = served.stream().filter(replica -> replica.record().isChanging()).count();
-    List<Replica> needy =
-        served.stream()
-            .filter(replica -> !replica.record().isChanging() && toReplace(replica).isPresent())
-            .sorted(Comparator.comparingInt(replica -> replica.status().inSync().size()))
-            .toList();
-    if (!needy.isEmpty() && changing < CHANGES_MAX) {
-      replace(needy, CHANGES_MAX - changing);
+    // An owner does not rest during a change, or while it has left a voter behind.
+    List<Replica> changing =
+        served(host.awakeReplicas()).filter(replica -> replica.record().isChanging()).toList();
+    changing.forEach(this::callOffIfStuck);
+    if (changing.size() < CHANGES_MAX && hasSomewhereToGo(neighbours)) {
+      List<Replica> needy = neediestFirst(isAnyNodeGoing() ? replicas : host.awakeReplicas());
+      if (!needy.isEmpty()) {
+        replace(needy, CHANGES_MAX - changing.size());
+      }
     }
+  }
+
+  private static Stream<Replica> served(Collection<Replica> some) {
+    return some.stream().filter(Replica::isServing);
+  }
+
+  private boolean hasSomewhereToGo(Neighbours neighbours) {
+    return host.roster().members().values().stream()
+        .filter(member -> member.state() == Member.State.ACTIVE)
+        .map(Member::node)
+        .filter(node -> !host.isSelf(node) && mayJoin(node))
+        .anyMatch(node -> neighbours.shardsSharedWith(node) < replicas.size());
+  }
+
+  private boolean isAnyNodeGoing() {
+    Roster roster = host.roster();
+    return Stream.concat(Stream.of(host.self().node()), host.neighbours().nodes().stream())
+        .anyMatch(node ->
+            roster.isBarred(node)
+                || roster.isDraining(node)
+                || isMissing(node, settings.repairGraceNanos()));
+  }
+
+  private List<Replica> neediestFirst(Collection<Replica> some) {
+    return served(some)
+        .filter(replica -> !replica.record().isChanging() && toReplace(replica).isPresent())
+        .map(replica -> Map.entry(replica, replica.status().inSync().size()))
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private void replace(List<Replica> needy, long changesMax) {
@@ -170,13 +202,11 @@ public final class Repair {
     return nodes.stream().filter(node -> !host.isShortOfDisk(node)).count();
   }
 
-  private void noteMissing() {
+  private void noteMissing(Neighbours neighbours) {
     var stillMissing = new HashMap<NodeId, Long>();
-    for (Replica replica : replicas) {
-      for (NodeId member : replica.record().members()) {
-        if (!host.liveness().isUp(member)) {
-          stillMissing.put(member, missingSince.getOrDefault(member, host.now()));
-        }
+    for (NodeId node : neighbours.nodes()) {
+      if (!host.liveness().isUp(node)) {
+        stillMissing.put(node, missingSince.getOrDefault(node, host.now()));
       }
     }
     missingSince = stillMissing;

@@ -89,6 +89,16 @@ public final class ShardQueues implements InternalEventSource.Keeper {
     waker.advance();
   }
 
+  /** For the loop: returns for how long no object need be woken. Zero with a call or a message. */
+  public long restNanos() {
+    for (Tally tally : tallies.values()) {
+      if (tally.backlog() != 0 || tally.inDoubt() != 0) {
+        return 0;
+      }
+    }
+    return waker.restNanos();
+  }
+
   /** For the loop: returns whether any object is about to be woken. */
   public boolean isWaking() {
     return waker.isBusy();

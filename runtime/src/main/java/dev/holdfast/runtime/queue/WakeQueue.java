@@ -87,6 +87,16 @@ final class WakeQueue {
     return first != null && first.millis <= nowMillis ? first.object : null;
   }
 
+  /** Returns a time before which no alarm is due, and no scan that looks so far ahead. */
+  long neededByMillis(long lookAheadMillis) {
+    long scanMillis = horizonMillis == Lane.NEVER ? Lane.NEVER : horizonMillis - lookAheadMillis;
+    return Math.min(alarms.isEmpty() ? Lane.NEVER : earliestMillis, scanMillis);
+  }
+
+  int sleepers() {
+    return asleep.size();
+  }
+
   /** Comes down to a bound that has fallen, and returns whether it needs any room. */
   boolean fit() {
     if (asleep.size() > sleepersMax.getAsInt()) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -29,6 +30,11 @@ final class Waker {
 
   /** A wake queue takes at most about a sixth of a send budget's room. */
   private static final int BUDGET_BYTES_PER_ALARM = 1024;
+
+  /** A wake queue with more is soon told when other shards want their share of the node's room. */
+  private static final int FEW_SLEEPERS = 16;
+
+  private static final long FIT_MILLIS = 200;
 
   private final ObjectHost host;
   private final ShardQueues shard;
@@ -131,6 +137,26 @@ final class Waker {
 
   boolean isBusy() {
     return isScanning || lines.values().stream().anyMatch(line -> !line.waking.isEmpty());
+  }
+
+  /** Only timers are slept through. Other work also waits for room, of which nobody tells. */
+  long restNanos() {
+    if (isBusy()) {
+      return 0;
+    }
+    long nowMillis = host.ports().clock().wallMillis();
+    long restMillis = Long.MAX_VALUE;
+    for (Line line : lines.values()) {
+      long neededMillis = line.wakeQueue.neededByMillis(LOOK_AHEAD_MILLIS);
+      if (neededMillis != Lane.NEVER) {
+        boolean isLater = line.sendBudget == SendBudget.TIMERS && neededMillis > nowMillis;
+        restMillis = Math.min(restMillis, isLater ? neededMillis - nowMillis : 0);
+      }
+      if (line.wakeQueue.sleepers() > FEW_SLEEPERS) {
+        restMillis = Math.min(restMillis, FIT_MILLIS);
+      }
+    }
+    return TimeUnit.MILLISECONDS.toNanos(restMillis);
   }
 
   /** For any thread: has an object woken at a time, unless it will be earlier. */

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.routing;
 import dev.holdfast.replication.Replicator;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.runtime.port.Clock;
@@ -47,6 +48,9 @@ public final class Reachability {
   private final NodeSilence onOwnLink;
   private final Set<NodeId> askedAboutSinceCheck = new LinkedHashSet<>();
   private Set<NodeId> peers = Set.of();
+  private Roster roster;
+  private int replicas;
+  private boolean arePeersOld = true;
   private long peersAtNanos;
   private long checkAtNanos;
   private volatile boolean cutOff;
@@ -60,6 +64,8 @@ public final class Reachability {
     onOwnLink = new NodeSilence(replicator.self().node());
     checkAtNanos = clock.nanos();
     peersAtNanos = checkAtNanos;
+    roster = replicator.roster();
+    replicator.map().onChange(_ -> arePeersOld = true);
     forwarder.onHeardIndirectly(byAnyWay::onHeard);
   }
 
@@ -108,8 +114,12 @@ public final class Reachability {
     if (now - checkAtNanos >= 0) {
       checkAtNanos = now + CHECK_NANOS;
       // Finding them walks the map. While all are heard, a list that is a little old does no harm.
-      if (now - peersAtNanos >= 0 || byAnyWay.countHeard(peers) < peers.size()) {
+      arePeersOld |= !replicator.roster().equals(roster) || replicator.replicaCount() != replicas;
+      if (arePeersOld && (now - peersAtNanos >= 0 || byAnyWay.countHeard(peers) < peers.size())) {
         peersAtNanos = now + PEERS_NANOS;
+        arePeersOld = false;
+        roster = replicator.roster();
+        replicas = replicator.replicaCount();
         peers = findPeers();
       }
       askedAboutSinceCheck.addAll(peers);

@@ -16,7 +16,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -32,6 +34,7 @@ public final class Metrics implements RuntimeMetrics {
   private static final String PREFIX = "holdfast_";
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final List<Runnable> samplers = new CopyOnWriteArrayList<>();
   private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
   private final AtomicLongArray refusals = new AtomicLongArray(Refusal.values().length);
   private final WaitHistogram gateWait =
@@ -96,6 +99,11 @@ public final class Metrics implements RuntimeMetrics {
         .register(registry);
   }
 
+  /** Has {@code sampler} run before each scrape, for numbers that are too dear to keep current. */
+  public void beforeEachScrape(Runnable sampler) {
+    samplers.add(sampler);
+  }
+
   /** The sum of some of the runtime's counts, so far. */
   public long total(Count... what) {
     return Stream.of(what).mapToLong(count -> counts.get(count.ordinal())).sum();
@@ -108,6 +116,7 @@ public final class Metrics implements RuntimeMetrics {
 
   /** Everything, in Prometheus's text format. */
   public byte[] scrape() {
+    samplers.forEach(Runnable::run);
     var text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, registry.scrape());

@@ -60,6 +60,7 @@ public final class ShardEngine {
   private final long timelineEpoch;
   private final String timeline;
   private final Origin origin;
+  private final Rota.Place place;
   private final ObjectHost objects;
   private final ParkedEvents parked;
   private final RequestKeys keys;
@@ -85,9 +86,11 @@ public final class ShardEngine {
     timelineEpoch = node.timelineEpochOf(ownership.shard());
     origin = Origin.of(head);
     timeline = origin.timeline(timelineEpoch, node.timelineGeneration());
+    place = node.rota().newPlace();
     objects =
         new ObjectHost(
             ownership,
+            place,
             store,
             head,
             node.activations(),
@@ -112,6 +115,7 @@ public final class ShardEngine {
     calls = new ShardCalls(objects, queues, node.dispatchers());
     timers = new ShardTimers(parked, node.ports().clock());
     messages = new ShardMessages(objects, queues, node.forwarder(), node.messages());
+    place.begin(this);
   }
 
   /** Returns what runs the shard's objects. */
@@ -159,6 +163,7 @@ public final class ShardEngine {
   }
 
   void receive(Invocation invocation, Sender answer) {
+    place.stir();
     invocations++;
     Sender done = answer.after(() -> invocations--);
     switch (invocation) {
@@ -203,6 +208,7 @@ public final class ShardEngine {
   }
 
   void fence() {
+    place.end();
     objects.fence();
     shardLister.fence();
     confirmations.fence();
@@ -223,6 +229,16 @@ public final class ShardEngine {
     timers.reportTo(objects.ports().metrics());
     queues.tick();
     messages.tick(nowNanos);
+  }
+
+  /** Returns for how long a {@link #tick} would do nothing, unless the shard has an event. */
+  long restNanos(long nowNanos) {
+    if (!parked.isAtRest() || !messages.isAtRest()) {
+      return 0;
+    }
+    return Math.min(
+        Math.min(objects.restNanos(nowNanos), queues.restNanos()),
+        Math.min(keys.restNanos(nowNanos), sockets.restNanos(nowNanos)));
   }
 
   void flush() {

@@ -70,6 +70,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final ReplyNotifier replyNotifier;
   private final SocketSessions socketSessions;
   private final NodeMessages messages;
+  private final Rota rota;
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
   private Set<Integer> shortOfDisk = Set.of();
@@ -95,6 +96,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     activations = new Activations(limits);
+    rota = new Rota(ports.clock());
     refusalRoom = new RefusalRoom(limits.keyLifeNanos(), ports.clock().nanos());
     messages = new NodeMessages(limits, ports.clock().nanos());
     forwarder = new Forwarder(self, map, network, this, ports, limits);
@@ -150,7 +152,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
         || socketSessions.isInUse()
         || dispatchers.areBusy()
         || activations.supervision().hasWork()
-        || served.values().stream()
+        || rota.awake()
             .anyMatch(engine -> engine.queues().isWaking() || engine.messages().isGathering());
   }
 
@@ -164,15 +166,19 @@ public final class Shards implements OwnershipListener.Factory, Reception {
    * are served.
    */
   public void refuseWritesIn(Set<Integer> shards) {
-    shortOfDisk = shards;
-    served.forEach((shard, engine) -> engine.setShortOfDisk(shards.contains(shard)));
+    if (!shards.equals(shortOfDisk)) {
+      shortOfDisk = shards;
+      served.forEach((shard, engine) -> engine.setShortOfDisk(shards.contains(shard)));
+    }
     migrations.advance();
   }
 
   /** The same for the shards in which timers, messages and answers must wait too. */
   public void holdAllWritesIn(Set<Integer> shards) {
-    outOfDisk = shards;
-    served.forEach((shard, engine) -> engine.objects().room().setOutOfDisk(shards.contains(shard)));
+    if (!shards.equals(outOfDisk)) {
+      outOfDisk = shards;
+      served.forEach((shard, it) -> it.objects().room().setOutOfDisk(shards.contains(shard)));
+    }
   }
 
   /** Returns the shards that refuse new writes for want of disk. */
@@ -190,7 +196,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     socketSessions.tick(now);
     dispatchers.tick();
     migrations.advance();
-    served.values().forEach(engine -> engine.tick(now));
+    rota.tick(now);
     activations.supervision().inspect(now, ports.workersSpin().getAsBoolean());
     activations.evict(now);
     activations.evictIfShort(ports.heapShortages().getAsInt());
@@ -199,7 +205,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
 
   /** Sends what the last burst of events has made ready. */
   public void flush() {
-    served.values().forEach(ShardEngine::flush);
+    rota.flush();
     dispatchers.flush();
     socketSessions.flush();
     forwarder.flush();
@@ -214,9 +220,9 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   public List<StoppedObject> stopped() {
     long now = ports.clock().nanos();
     return Stream.of(
-            served.values().stream().flatMap(it -> it.objects().quarantine().stopped(now)),
-            served.values().stream().flatMap(it -> it.messages().backlogged(now)),
-            served.values().stream().flatMap(it -> it.objects().waitingObjects().list(now)),
+            rota.awake().flatMap(it -> it.objects().quarantine().stopped(now)),
+            rota.awake().flatMap(it -> it.messages().backlogged(now)),
+            rota.awake().flatMap(it -> it.objects().waitingObjects().list(now)),
             activations.supervision().stuckFor(activations.limits().burstNanos()),
             ports.timeLimit().overdue().stream())
         .flatMap(Function.identity())
@@ -225,7 +231,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
 
   /** Returns how many calls of this node's shards are in doubt, in memory or not. */
   public long callsInDoubt() {
-    return served.values().stream().mapToLong(engine -> engine.calls().inDoubt()).sum();
+    return rota.awake().mapToLong(engine -> engine.calls().inDoubt()).sum();
   }
 
   /** Lists the worst calls that are failing or in doubt, from the store. */
@@ -329,7 +335,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
         activations.cachedBytes(),
         activations.room().waitingBytes(),
         forwarder.pendingCount(),
-        served.values().stream().mapToLong(engine -> engine.calls().size()).sum(),
+        rota.awake().mapToLong(engine -> engine.calls().size()).sum(),
         dispatchers.inFlight());
   }
 
@@ -361,6 +367,10 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   /** Returns the room for the answers of requests that change nothing. */
   public RefusalRoom refusalRoom() {
     return refusalRoom;
+  }
+
+  Rota rota() {
+    return rota;
   }
 
   KeyAges keyAges() {

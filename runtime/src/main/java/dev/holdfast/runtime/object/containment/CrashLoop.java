@@ -60,6 +60,10 @@ final class CrashLoop {
     return lasting;
   }
 
+  long restNanos(long nowNanos) {
+    return lasting ? Long.MAX_VALUE : beganAtNanos + LASTING_NANOS - nowNanos;
+  }
+
   void tick(long nowNanos) {
     lasting = nowNanos - beganAtNanos >= LASTING_NANOS;
     // An idle shard writes nothing.

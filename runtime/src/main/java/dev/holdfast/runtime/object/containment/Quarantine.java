@@ -154,6 +154,11 @@ public final class Quarantine {
     }
   }
 
+  /** Returns for how long {@link #tick} has nothing to do, and {@link #stopped} nothing to say. */
+  public long restNanos(long nowNanos) {
+    return restricted.isEmpty() && saved.isEmpty() ? crashLoop.restNanos(nowNanos) : 0;
+  }
+
   /** Lets the turns begin whose accusations have been committed. */
   public void advanced(long nowNanos) {
     if (!awaitingCommitted.isEmpty()) {

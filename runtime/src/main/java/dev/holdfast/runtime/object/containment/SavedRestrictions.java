@@ -48,6 +48,10 @@ final class SavedRestrictions {
     }
   }
 
+  boolean isEmpty() {
+    return stopped.isEmpty() && unsaved.isEmpty();
+  }
+
   Stream<StoppedObject> list(long nowNanos) {
     advance();
     return stopped.values().stream()

@@ -6,7 +6,6 @@ import dev.holdfast.runtime.object.containment.Supervision;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -151,13 +150,10 @@ public final class Activations {
     newcomers.onLoaded(activation);
   }
 
-  List<Activation> of(ObjectHost host) {
-    return leastUsedFirst.values().stream().filter(it -> it.host() == host).toList();
-  }
-
   void remove(Activation activation) {
     leastUsedFirst.remove(activation.address());
     newcomers.onRemoved(activation);
+    activation.host().onRemoved(activation);
   }
 
   Bulkhead bulkhead() {

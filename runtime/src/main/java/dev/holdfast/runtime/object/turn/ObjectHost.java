@@ -18,7 +18,10 @@ import dev.holdfast.runtime.state.KeyHash;
 import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.ShardStore;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the objects of one shard, for one ownership. For the loop only. */
 public final class ObjectHost {
   private final Ownership ownership;
+  private final Attention attention;
   private final ShardStore store;
   private final KeyHash hash;
   private final long number;
@@ -44,6 +48,7 @@ public final class ObjectHost {
   /** The activations whose sealed batches the next flush takes. */
   private final ArrayDeque<Activation> handedBack = new ArrayDeque<>();
 
+  private final Set<Activation> loaded = new LinkedHashSet<>();
   private final Quarantine quarantine;
   private final WaitingObjects waitingObjects;
   private volatile boolean fenced;
@@ -55,6 +60,7 @@ public final class ObjectHost {
    */
   public ObjectHost(
       Ownership ownership,
+      Attention attention,
       ShardStore store,
       Head head,
       Activations activations,
@@ -64,6 +70,7 @@ public final class ObjectHost {
       InternalEventSource.Keeper eventSources,
       Consumer<ObjectAddress> retryParked) {
     this.ownership = ownership;
+    this.attention = attention;
     this.store = store;
     this.activations = activations;
     this.ports = ports;
@@ -84,6 +91,18 @@ public final class ObjectHost {
   public void tick(long nowNanos) {
     quarantine.tick(nowNanos);
     waitingObjects.forgetOld(nowNanos);
+  }
+
+  /** Returns for how long {@link #tick} has nothing to do, unless the shard has an event. */
+  public long restNanos(long nowNanos) {
+    return waitingObjects.isEmpty() && ownerConfirmation.hasBecomeAlone()
+        ? quarantine.restNanos(nowNanos)
+        : 0;
+  }
+
+  /** Has the shard flushed at the end of the loop's present burst. */
+  public void flushSoon() {
+    attention.flushSoon();
   }
 
   /** Returns what stops and resumes the shard's objects. */
@@ -116,6 +135,7 @@ public final class ObjectHost {
 
   /** Gives an object an event that cannot be refused. The caller bounds how many of them wait. */
   public void deliver(ObjectAddress object, Event event) {
+    attention.stir();
     Activation activation = activations.get(object);
     if (activation != null) {
       activation.add(event, ports.clock().nanos());
@@ -175,6 +195,7 @@ public final class ObjectHost {
 
   /** Opens the gates as far as the ownership now allows. */
   public void advanced() {
+    attention.stir();
     room.refresh();
     long now = ports.clock().nanos();
     quarantine.advanced(now);
@@ -198,7 +219,7 @@ public final class ObjectHost {
     handedBack.clear();
     gates.fence();
     activations.loads().fence(this);
-    activations.of(this).forEach(Activation::fence);
+    List.copyOf(loaded).forEach(Activation::fence);
   }
 
   /** Returns whether the ownership is over. */
@@ -237,6 +258,7 @@ public final class ObjectHost {
   void collectAtFlush(Activation activation) {
     if (!activation.isOver()) {
       handedBack.add(activation);
+      attention.flushSoon();
     }
   }
 
@@ -249,6 +271,10 @@ public final class ObjectHost {
     }
     return new Turn(
         object, state, loader, application, new InstanceSize(ports.allocatedBytes(), limits()));
+  }
+
+  void onRemoved(Activation activation) {
+    loaded.remove(activation);
   }
 
   /** An object has left memory, and the store has all its writes. */
@@ -264,6 +290,8 @@ public final class ObjectHost {
     Invariant.check(!fenced, "an event reached a fenced shard");
     var activation = new Activation(this, activations, object, nowNanos);
     activations.add(activation);
+    loaded.add(activation);
+    attention.stir();
     ports.metrics().count(Count.LOADED_OBJECTS);
     for (Event waiting : activations.loads().takeEventsOf(this, object)) {
       activation.add(waiting, nowNanos);
@@ -284,6 +312,7 @@ public final class ObjectHost {
 
   private <R> void unlessFenced(Consumer<R> done, R result) {
     if (!fenced) {
+      attention.stir();
       done.accept(result);
     }
   }

@@ -90,6 +90,10 @@ public final class OwnerConfirmation {
     return becomes;
   }
 
+  boolean hasBecomeAlone() {
+    return isAlone;
+  }
+
   /** Returns whether no former owner can begin an attempt any more. */
   boolean isAlone() {
     return isAlone || ownership.isFollowedByAll();

@@ -66,6 +66,10 @@ public final class WaitingObjects {
     }
   }
 
+  boolean isEmpty() {
+    return waits.isEmpty();
+  }
+
   void forgetOld(long nowNanos) {
     while (!waits.isEmpty() && nowNanos - waits.firstEntry().getValue().lastNanos > MEMORY_NANOS) {
       forWorkers.remove(waits.pollFirstEntry().getKey());

@@ -75,6 +75,11 @@ public final class ParkedEvents {
     }
   }
 
+  /** Returns whether {@link #tick} has nothing to wait for. */
+  public boolean isAtRest() {
+    return paused.isEmpty() && ended.isEmpty();
+  }
+
   /**
    * Tries each of an object's parked events, from the first, in place of any replay that is under
    * way. Those that throw again stay parked.

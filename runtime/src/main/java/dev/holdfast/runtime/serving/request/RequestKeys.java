@@ -54,6 +54,7 @@ public final class RequestKeys {
   private volatile Generation generation;
   private volatile boolean written;
   private int generationsUntilEmpty;
+  private boolean wasEmpty;
   private long savedAgeNanos;
   private long savedAtNanos;
   private int savesPerGeneration;
@@ -92,20 +93,27 @@ public final class RequestKeys {
 
   /** Ages the present generation. A shard with no keys writes nothing. */
   public void tick(long nowNanos) {
+    savedAtNanos = wasEmpty ? nowNanos : savedAtNanos;
     if (written) {
       written = false;
       generationsUntilEmpty = GENERATIONS_KEPT;
     }
     long lifeNanos = host.limits().keyLifeNanos();
-    if (generationsUntilEmpty == 0) {
-      savedAtNanos = nowNanos;
-    } else if (nowNanos - savedAtNanos >= lifeNanos / savesPerGeneration) {
+    if (generationsUntilEmpty > 0 && nowNanos - savedAtNanos >= lifeNanos / savesPerGeneration) {
       int growth = savesPerGeneration > EARLY_SAVES_PER_GENERATION ? 4 : 2;
       savesPerGeneration = Math.max(SAVES_PER_GENERATION, savesPerGeneration / growth);
       savedAgeNanos += nowNanos - savedAtNanos;
       savedAtNanos = nowNanos;
       save(savedAgeNanos >= lifeNanos);
     }
+    wasEmpty = generationsUntilEmpty == 0;
+  }
+
+  /** Returns for how long {@link #tick} has nothing to save, unless a key is written. */
+  public long restNanos(long nowNanos) {
+    return generationsUntilEmpty == 0
+        ? Long.MAX_VALUE
+        : savedAtNanos + host.limits().keyLifeNanos() / savesPerGeneration - nowNanos;
   }
 
   /** Within a turn: returns the answer that the request's key stands for, if it has one. */

@@ -150,6 +150,13 @@ final class KnownSessions {
     sessions.forEach((object, known) -> review(object, known.values(), now));
   }
 
+  /** For the loop. Seconds are counted even with no session, since a turn may find a stored one. */
+  long restNanos(long nowNanos) {
+    return types.isEmpty() && sessions.isEmpty()
+        ? Long.MAX_VALUE
+        : countedAtNanos + TimeUnit.SECONDS.toNanos(1) - nowNanos;
+  }
+
   private void review(ObjectAddress object, Collection<OwnerSession> known, long now) {
     known.forEach(it -> lookForDeath(it, now));
     if (known.stream().anyMatch(it -> stageAt(it, now) > stageAt(it, it.sweptAtSecond))) {

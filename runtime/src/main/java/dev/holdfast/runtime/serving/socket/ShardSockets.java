@@ -113,6 +113,11 @@ public final class ShardSockets {
     sessions.tick(nowNanos);
   }
 
+  /** For the loop: returns for how long {@link #tick} has nothing to do. */
+  public long restNanos(long nowNanos) {
+    return waiting.isEmpty() ? sessions.restNanos(nowNanos) : 0;
+  }
+
   /** G4: drops all that waits to be sent. */
   public void fence() {
     waiting.fence();

@@ -46,6 +46,10 @@ final class WaitingStreams {
     charges.values().removeIf(charge -> charge.bytes == 0);
   }
 
+  boolean isEmpty() {
+    return charges.isEmpty();
+  }
+
   void fence() {
     charges.keySet().forEach(OwnerStream::end);
     charges.values().forEach(charge -> charge.set(0));

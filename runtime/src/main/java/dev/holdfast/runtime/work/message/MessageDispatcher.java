@@ -124,6 +124,7 @@ final class MessageDispatcher {
       if (!canWait && !postsAtFlush) {
         postsAtFlush = true;
         toPostAtFlush.add(this);
+        host.flushSoon();
       } else if (finished.isEmpty()) {
         toPostAtTick.add(this);
       }
@@ -224,6 +225,10 @@ final class MessageDispatcher {
     postUnlessHeld(toPostAtTick);
   }
 
+  boolean isAtRest() {
+    return gathering.isEmpty() && underWay.isEmpty() && toPostAtTick.isEmpty();
+  }
+
   boolean isGathering() {
     return !gathering.isEmpty() || (holds == 0 && !toPostAtTick.isEmpty());
   }
@@ -249,6 +254,7 @@ final class MessageDispatcher {
 
   void resume() {
     holds--;
+    host.flushSoon();
   }
 
   private static int countPatient(List<Outgoing> attempts) {

@@ -58,6 +58,11 @@ public final class ShardMessages implements QueueConsumer.Factory {
     backlog.tick(nowNanos);
   }
 
+  /** Returns whether no message or receipt is on its way. */
+  public boolean isAtRest() {
+    return dispatcher.isAtRest();
+  }
+
   /** Returns whether any message or receipt waits for company. */
   public boolean isGathering() {
     return dispatcher.isGathering();

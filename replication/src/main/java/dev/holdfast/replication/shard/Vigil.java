@@ -1,0 +1,69 @@
+package dev.holdfast.replication.shard;
+
+import dev.holdfast.replication.cluster.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+
+/**
+ * Keeps watch for the replicas that rest, and are not ticked. An event of a replica's own wakes it.
+ * All else that it depends on is the node's, so that is looked at once for all of them.
+ *
+ * <p>A few are also looked in on in turn, which makes a forgotten wake-up a delay and not a hang.
+ * See journal/idle-shards.md.
+ */
+public final class Vigil {
+  /** The turns of all the replicas take at least so many heartbeats. */
+  private static final int HEARTBEATS_PER_ROUND = 50;
+
+  private static final int TURNS_PER_HEARTBEAT_MAX = 64;
+
+  private final Host host;
+  private final NavigableMap<Integer, Replica> replicas;
+  private Circumstances last = new Circumstances(0, List.of(), List.of(), false);
+  private int lastShard = -1;
+  private int turnCredit;
+
+  /**
+   * @param comebacks tells of a node that was down only between two looks
+   * @param arriving those of the nodes that are down from which a long frame is on its way
+   */
+  private record Circumstances(
+      long comebacks, List<NodeId> down, List<NodeId> arriving, boolean isLeaving) {}
+
+  /** {@code replicas} is a live view of the node's replicas, by shard. */
+  public Vigil(Host host, NavigableMap<Integer, Replica> replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  /** To be called before each heartbeat. */
+  public void look() {
+    host.hearings.wakeTheUnheard();
+    Circumstances now = circumstances();
+    if (!now.equals(last) || host.probation.shouldShed()) {
+      last = now;
+      replicas.values().forEach(Replica::lookIn);
+    } else {
+      lookInOnAFew();
+    }
+  }
+
+  private Circumstances circumstances() {
+    var down = new ArrayList<>(host.neighbours().nodes());
+    down.removeIf(host.liveness::isUp);
+    List<NodeId> arriving = down.stream().filter(host::isReceiving).toList();
+    return new Circumstances(host.liveness.comebacks(), down, arriving, host.isLeaving());
+  }
+
+  private void lookInOnAFew() {
+    turnCredit += Math.min(replicas.size(), TURNS_PER_HEARTBEAT_MAX * HEARTBEATS_PER_ROUND);
+    for (; turnCredit >= HEARTBEATS_PER_ROUND; turnCredit -= HEARTBEATS_PER_ROUND) {
+      Map.Entry<Integer, Replica> next = replicas.higherEntry(lastShard);
+      next = next == null ? replicas.firstEntry() : next;
+      lastShard = next.getKey();
+      next.getValue().lookIn();
+    }
+  }
+}
