@@ -1,5 +1,6 @@
 package dev.holdfast.replication;
 
+import java.util.Comparator;
 import dev.holdfast.replication.cluster.Liveness;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -167,8 +168,13 @@ public final class Replicator {
   /** The live link to a node has closed, or could not be opened. */
   public void onLinkClosed(NodeId node) {
     if (ready) {
+      boolean wasLinked = host.liveness().isLinked(node);
       host.liveness().onLinkClosed(node);
-      replicas.values().forEach(replica -> replica.onLinkClosed(node));
+      // The busiest shards are taken over first. No follower rests on a node that was not linked.
+      (wasLinked ? replicas.values() : host.awakeReplicas())
+          .stream()
+          .sorted(Comparator.comparingLong(Replica::messagedAt).reversed())
+          .forEachOrdered(replica -> replica.onLinkClosed(node));
     }
   }
 
@@ -207,6 +213,11 @@ public final class Replicator {
   /** The records of the shards of which this node has a replica. */
   public List<ShardMetadata> records() {
     return replicas.values().stream().map(Replica::record).toList();
+  }
+
+  /** How many replicas are being ticked. The others cost nothing. */
+  public int awakeCount() {
+    return host.awakeReplicas().size();
   }
 
   public int replicaCount() {

@@ -17,7 +17,11 @@ final class Campaigns {
   /** What the frames of one campaign may come to. Those under way fit in one batch. */
   private static final int CAMPAIGN_BYTES = 1 << 10;
 
+  /** More for one tick would hold up the first, which are the shards that clients wait for. */
+  private static final int ADMITTED_PER_TICK_MAX = 64;
+
   private final int activeMax;
+  private int admitted;
   private final Set<FailureDetector> active = new HashSet<>();
   private final SequencedSet<FailureDetector> waiting = new LinkedHashSet<>();
 
@@ -32,7 +36,7 @@ final class Campaigns {
   /** Gives the detector a turn, now if there is room. */
   void join(FailureDetector detector) {
     waiting.add(detector);
-    admit();
+    fill();
   }
 
   /** Lets those that are waiting go first, so that a shard with no majority keeps no other shut. */
@@ -50,7 +54,13 @@ final class Campaigns {
 
   /** Fills the places that have come free. To be called with each tick. */
   void admit() {
-    while (active.size() < activeMax && !waiting.isEmpty()) {
+    admitted = 0;
+    fill();
+  }
+
+  private void fill() {
+    while (active.size() < activeMax && admitted < ADMITTED_PER_TICK_MAX && !waiting.isEmpty()) {
+      admitted++;
       FailureDetector next = waiting.removeFirst();
       active.add(next);
       next.campaign();

@@ -40,6 +40,7 @@ public final class Replica {
   private boolean retired;
   private boolean awake;
   private long stirredAt;
+  private long messagedAt;
   private boolean disowned;
   private boolean reading;
   private Neighbours.@Nullable Part announced;
@@ -132,6 +133,7 @@ public final class Replica {
 
   public void onMessage(Peer from, Message.AboutShard message) {
     stir();
+    messagedAt = host.now();
     if (admitEpoch(from, message.epoch())) {
       if (message instanceof Message.Donate request) {
         donor.onRequest(from.node(), request);
@@ -154,9 +156,15 @@ public final class Replica {
     }
   }
 
+  public long messagedAt() {
+    return messagedAt;
+  }
+
   public void onLinkClosed(NodeId node) {
-    role.onLinkClosed(node);
-    wakeIfNeeded();
+    if (!retired) {
+      role.onLinkClosed(node);
+      wakeIfNeeded();
+    }
   }
 
   public void onNewRun(Peer peer) {

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.node;
 
+import dev.holdfast.runtime.serving.listing.Clerks;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -53,6 +54,7 @@ public final class Node {
   private final Shards shards;
   private final Ingress ingress;
   private final Feeds feeds;
+  private final Clerks clerks;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
   public Node(
@@ -97,6 +99,7 @@ public final class Node {
             feeds.subscribers(),
             runtimePorts,
             limits);
+    clerks = new Clerks(replicator.map());
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
     ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
   }
@@ -117,7 +120,7 @@ public final class Node {
   /** The same for a client that needs one of {@code places} if its reply is deferred. */
   public Runnable submit(ObjectRequest request, WaitingPlaces places, Consumer<Response> done) {
     if (request.isListing()) {
-      new Lister(replicator.map(), ingress::submit, done).fill(PageQuery.read(request));
+      new Lister(clerks, ingress::submit, done).fill(PageQuery.read(request));
       return () -> {};
     }
     return ingress.submit(request, places, done);

@@ -327,6 +327,11 @@ public final class Shards implements OwnershipListener.Factory, Reception {
         .toList();
   }
 
+  /** Returns how many shards are being ticked. The others cost nothing. */
+  public long awakeCount() {
+    return rota.awake().count();
+  }
+
   /** Returns how much is held now. */
   public RuntimeStats stats() {
     return new RuntimeStats(

@@ -18,7 +18,7 @@ public final class Lister {
   /** Keeps a page quick where objects are few and shards are many. */
   private static final int SHARDS_PER_PAGE_MAX = 64;
 
-  private final ShardMap map;
+  private final Clerks clerks;
   private final BiConsumer<ObjectRequest, Consumer<Response>> ingress;
   private final Consumer<Response> done;
   private final List<String> ids = new ArrayList<>();
@@ -28,22 +28,22 @@ public final class Lister {
 
   /** Makes a lister that sends its questions to {@code ingress}, and the page to {@code done}. */
   public Lister(
-      ShardMap map,
+      Clerks clerks,
       BiConsumer<ObjectRequest, Consumer<Response>> ingress,
       Consumer<Response> done) {
-    this.map = map;
+    this.clerks = clerks;
     this.ingress = ingress;
     this.done = done;
   }
 
   /** Goes on from where {@code query} says, until the page is full or there are no more. */
   public void fill(PageQuery query) {
-    boolean more = query.shard() < map.shardCount();
+    boolean more = query.shard() < clerks.shardCount();
     boolean isSpent = shardsAsked++ == SHARDS_PER_PAGE_MAX;
     if (!more || query.limit() == 0 || isSpent) {
       done.accept(new Response(200, Json.write(new Page(ids, more ? query.cursor() : null))));
     } else {
-      ingress.accept(query.toRequest(clerkOf(query.shard())), answer -> onAnswer(query, answer));
+      ingress.accept(query.toRequest(clerks.of(query.shard())), answer -> onAnswer(query, answer));
     }
   }
 
@@ -59,18 +59,5 @@ public final class Lister {
         left == 0
             ? new PageQuery(query.type(), query.shard(), ids.getLast(), left)
             : new PageQuery(query.type(), query.shard() + 1, "", left));
-  }
-
-  /**
-   * A shard is asked through an object that has no state, so that the question is forwarded,
-   * bounded and gated (G3) like any read.
-   */
-  private ObjectAddress clerkOf(int shard) {
-    for (long id = 0; ; id++) {
-      var clerk = new ObjectAddress(".clerk", Long.toString(id));
-      if (clerk.shard(map) == shard) {
-        return clerk;
-      }
-    }
   }
 }

@@ -140,7 +140,7 @@ class ListerTest {
   private Page pageAfter(String id) {
     var answers = new ArrayList<Response>();
     new Lister(
-            new ShardMap(1),
+            new Clerks(new ShardMap(1)),
             (question, done) -> {
               Rig.Answer answer = rig.owner().send(question);
               done.accept(new Response(answer.status, answer.body.getBytes(UTF_8)));
