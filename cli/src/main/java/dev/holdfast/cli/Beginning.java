@@ -5,6 +5,7 @@ import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Manifest;
+import dev.holdfast.server.backup.Multiplication;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,8 @@ record Beginning(@Nullable Manifest manifest) {
     if (manifest == null) {
       return asked != null ? asked : ClusterSettings.defaultShards(nodes);
     }
-    int shards = manifest.shards().size();
-    if (asked != null && asked != shards) {
-      throw new IllegalArgumentException(
-          "the backup has %d shards: leave --shards out".formatted(shards));
-    }
+    int shards = asked != null ? asked : manifest.shards().size();
+    Multiplication.check(manifest, shards);
     return shards;
   }
 }

@@ -36,7 +36,8 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--shards",
       paramLabel = "N",
-      description = "Fixed for good: take 16 for each node that the cluster may grow to.")
+      description =
+          "Only a restore changes it: take 16 for each node that the cluster may grow to.")
   @Nullable Integer shards;
 
   @Option(names = "--replicas", paramLabel = "3|5", description = "Copies of each shard.")
@@ -49,8 +50,8 @@ final class InitCommand implements Callable<Integer> {
       names = "--restore",
       paramLabel = "DIR",
       description =
-          "A backup, which sets the number of shards. The cluster serves nobody until holdfast"
-              + " restore has loaded it.")
+          "A backup. --shards is then its number, or a multiple. The cluster serves nobody until"
+              + " holdfast restore has loaded it.")
   @Nullable Path restore;
 
   @Override

@@ -17,9 +17,10 @@ import java.util.HexFormat;
  */
 public record ClusterSettings(
     String id, int shards, int replicas, int firstNodes, String backup, Generation generation) {
+  public static final int SHARDS_MAX = 65_536;
+
   private static final int SHARDS_PER_NODE = 16;
   private static final int DEFAULT_SHARDS_MIN = 64;
-  private static final int SHARDS_MAX = 65_536;
 
   public ClusterSettings {
     checkShape(shards, replicas, firstNodes);

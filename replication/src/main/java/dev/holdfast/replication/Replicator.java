@@ -1,6 +1,5 @@
 package dev.holdfast.replication;
 
-import java.util.Comparator;
 import dev.holdfast.replication.cluster.Liveness;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
@@ -26,6 +25,7 @@ import dev.holdfast.replication.shard.Vigil;
 import dev.holdfast.replication.upkeep.Balancer;
 import dev.holdfast.replication.upkeep.Repair;
 import dev.holdfast.replication.wire.MalformedException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -173,8 +173,8 @@ public final class Replicator {
       // The busiest shards are taken over first. No follower rests on a node that was not linked.
       (wasLinked ? replicas.values() : host.awakeReplicas())
           .stream()
-          .sorted(Comparator.comparingLong(Replica::messagedAt).reversed())
-          .forEachOrdered(replica -> replica.onLinkClosed(node));
+              .sorted(Comparator.comparingLong(Replica::messagedAt).reversed())
+              .forEachOrdered(replica -> replica.onLinkClosed(node));
     }
   }
 

@@ -134,7 +134,8 @@ class IdleShardStoriesTest extends Stories {
   private int holdAndNeverPay() {
     BoxOffice brief = world.addShow("brief", 10, 0, HOLD_MILLIS);
     answer(brief.create(() -> {}).persist());
-    assertThat(answer(brief.hold(Provider.UNDECIDED + 1, List.of(1), null, true).sendTo(a)).status())
+    assertThat(
+            answer(brief.hold(Provider.UNDECIDED + 1, List.of(1), null, true).sendTo(a)).status())
         .isEqualTo(201);
     return shardOf("brief");
   }

@@ -7,7 +7,9 @@ import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.node.shard.Cut;
 import dev.holdfast.runtime.node.shard.RestoreRegistry;
 import dev.holdfast.runtime.node.shard.SealedShard;
+import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.Offspring;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.NodeProcess;
@@ -17,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
@@ -24,7 +27,20 @@ import java.util.function.Consumer;
 final class SimulatedBackup implements RestoreRegistry {
   private static final int ROWS_PER_CHUNK = 20;
 
-  private record Shard(long epochs, List<Changes> chunks) {}
+  private record Shard(long epochs, List<Map.Entry<byte[], byte[]>> rows) {
+    int chunks() {
+      return Math.ceilDiv(rows.size(), ROWS_PER_CHUNK);
+    }
+
+    byte[] chunk(int number) {
+      var chunk = new Changes();
+      rows.stream()
+          .skip((long) number * ROWS_PER_CHUNK)
+          .limit(ROWS_PER_CHUNK)
+          .forEach(row -> chunk.put(row.getKey(), row.getValue()));
+      return chunk.toBytes();
+    }
+  }
 
   final long beganAt;
   private final Map<Integer, Shard> shards = new HashMap<>();
@@ -43,6 +59,21 @@ final class SimulatedBackup implements RestoreRegistry {
     return Optional.of(attempt.backup).filter(_ -> isWhole);
   }
 
+  void multiplyBy(int factor) {
+    var offspring = new Offspring(shards.size(), factor);
+    new TreeMap<>(shards)
+        .forEach((number, parent) -> {
+          offspring
+              .of(number)
+              .forEach(child -> shards.put(child, new Shard(parent.epochs, new ArrayList<>())));
+          for (Map.Entry<byte[], byte[]> row : parent.rows) {
+            offspring
+                .heirsOf(number, new Key(row.getKey()))
+                .forEach(child -> shards.get(child).rows.add(row));
+          }
+        });
+  }
+
   /** Gives each shard that waits for it some more. Repeat this until all are open. */
   void loadSomeInto(Cluster cluster) {
     for (NodeProcess process : cluster.nodes()) {
@@ -56,8 +87,8 @@ final class SimulatedBackup implements RestoreRegistry {
     Shard shard = shards.get(number);
     for (int left = 4; left > 0 && sealed.isLoading() && sealed.hasRoom(); left--) {
       int next = sealed.chunksLogged();
-      if (next < shard.chunks.size()) {
-        sealed.load(next, shard.chunks.get(next).toBytes());
+      if (next < shard.chunks()) {
+        sealed.load(next, shard.chunk(next));
       } else {
         sealed.finish(next, new Origin(backup(), "restored", shard.epochs, 0));
       }
@@ -126,14 +157,7 @@ final class SimulatedBackup implements RestoreRegistry {
                     new byte[0],
                     Layout.END.bytes(),
                     (key, value) -> rows.add(Map.entry(key, value)));
-            var chunks = new ArrayList<Changes>();
-            for (int row = 0; row < rows.size(); row++) {
-              if (row % ROWS_PER_CHUNK == 0) {
-                chunks.add(new Changes());
-              }
-              chunks.getLast().put(rows.get(row).getKey(), rows.get(row).getValue());
-            }
-            backup.shards.put(shard, new Shard(epochs, chunks));
+            backup.shards.put(shard, new Shard(epochs, rows));
           });
       return true;
     }

@@ -75,9 +75,14 @@ final class WorkshopSimulation {
 
   /** A backup is taken in one storm, and restored in another. Its workshops then carry on. */
   static Simulation.Outcome runWithRestore(long seed, Options options) {
+    return runWithRestore(seed, options, 1);
+  }
+
+  /** The same, into a cluster with {@code factor} times as many shards. */
+  static Simulation.Outcome runWithRestore(long seed, Options options, int factor) {
     var simulation = new WorkshopSimulation(seed, options);
     return Simulation.Outcome.of(
-        seed, simulation.story, simulation.scheduler, simulation::playWithRestore);
+        seed, simulation.story, simulation.scheduler, () -> simulation.playWithRestore(factor));
   }
 
   /** With a wide window, a follower can lack little, and yet need entries from the archive. */
@@ -98,7 +103,7 @@ final class WorkshopSimulation {
     Rest.await(cluster);
   }
 
-  private void playWithRestore() {
+  private void playWithRestore(int factor) {
     var backups = new ArrayList<SimulatedBackup>();
     Runnable tryBackup = () -> SimulatedBackup.take(cluster).ifPresent(backups::add);
     weatherAStorm(
@@ -116,7 +121,9 @@ final class WorkshopSimulation {
     undoneUntil = scheduler.now() + 1;
     supplier.forgetWhatWasShown();
 
-    cluster = newCluster(cluster.layout());
+    backup.multiplyBy(factor);
+    cluster =
+        newCluster(Tuning.with(cluster.layout(), "shards", cluster.layout().shards() * factor));
     cluster.requireRestore(backup, wallMillis);
     Runnable load = () -> backup.loadSomeInto(cluster);
     weatherAStorm(() -> {}, load);

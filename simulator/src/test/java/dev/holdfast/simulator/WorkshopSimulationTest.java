@@ -16,6 +16,13 @@ class WorkshopSimulationTest {
     sweep(WorkshopSimulation::runWithRestore, 20);
   }
 
+  @Test
+  void andThroughARestoreIntoMoreShards() throws InterruptedException {
+    sweep(
+        (seed, options) -> WorkshopSimulation.runWithRestore(seed, options, 2 + (int) (seed & 3)),
+        12);
+  }
+
   private static void sweep(Sweep.Scenario scenario, long usualSeeds) throws InterruptedException {
     long from = Long.getLong("workshop.from", 1);
     long seeds = Long.getLong("workshop.seeds", usualSeeds);

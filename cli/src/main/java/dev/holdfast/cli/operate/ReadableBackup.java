@@ -3,6 +3,7 @@ package dev.holdfast.cli.operate;
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Format1Backup;
+import dev.holdfast.server.backup.Multiplication;
 import java.io.IOException;
 import java.nio.file.Files;
 
@@ -17,12 +18,28 @@ record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoC
     if (!named.manifest().needsConverting()) {
       return new ReadableBackup(named, /* isTemporary= */ false);
     }
+    return temporary(copy -> Format1Backup.convert(named, application.declarations(), copy));
+  }
+
+  /** Returns the same backup in so many shards, which must be a multiple of its own. */
+  ReadableBackup in(int shards) throws IOException, InterruptedException {
+    return shards == folder.manifest().shards().size()
+        ? new ReadableBackup(folder, /* isTemporary= */ false)
+        : temporary(copy -> Multiplication.write(folder, shards, copy));
+  }
+
+  private interface Conversion {
+    void writeTo(BackupFolder copy) throws IOException, InterruptedException;
+  }
+
+  private static ReadableBackup temporary(Conversion conversion)
+      throws IOException, InterruptedException {
     var copy =
         new ReadableBackup(
             new BackupFolder(Files.createTempDirectory("holdfast-backup-")),
             /* isTemporary= */ true);
     try {
-      Format1Backup.convert(named, application.declarations(), copy.folder);
+      conversion.writeTo(copy.folder);
       return copy;
     } catch (IOException | InterruptedException | RuntimeException failure) {
       copy.close();

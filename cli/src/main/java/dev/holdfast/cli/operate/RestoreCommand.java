@@ -4,6 +4,7 @@ import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Imports;
+import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -28,7 +29,8 @@ import picocli.CommandLine.Parameters;
     footer = {
       "",
       "That jar must declare all that the backup holds, with components in their old order."
-          + " The temporary folder then needs room for a copy.",
+          + " The temporary folder then needs room for a copy, as it does if the cluster has more"
+          + " shards than the backup.",
       "Run this from the nodes' release. It refuses a cluster that was not made for this"
           + " backup, and exits with 1 if a shard that had opened has since lost every copy."
     })
@@ -82,9 +84,22 @@ public final class RestoreCommand implements Callable<Integer> {
   private static boolean run(
       AdminPort admin, BackupFolder backup, ApplicationOptions application, Report report)
       throws IOException, InterruptedException {
-    try (var readable = ReadableBackup.of(backup, application)) {
-      return new Restore(admin, readable.folder(), report, System::nanoTime).run();
+    try (var readable = ReadableBackup.of(backup, application);
+        var fitted = readable.in(shardsWanted(admin, readable.folder().manifest(), report))) {
+      return new Restore(admin, fitted.folder(), report, System::nanoTime).run();
     }
+  }
+
+  /** Nothing is multiplied for a cluster that {@link Restore} will refuse anyway. */
+  private static int shardsWanted(AdminPort admin, Manifest backup, Report report)
+      throws IOException, InterruptedException {
+    int own = backup.shards().size();
+    boolean isMeant = admin.get("/restore", Imports.Standing.class).backup().equals(backup.id());
+    int wanted = isMeant ? admin.nodesUp().shards() : own;
+    if (wanted != own) {
+      report.progress("Dividing the backup's %d shards into %d.".formatted(own, wanted));
+    }
+    return wanted;
   }
 
   private static AdminPort adminAt(InetSocketAddress address, @Nullable Path tls) {

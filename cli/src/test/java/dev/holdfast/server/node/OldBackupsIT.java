@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -69,11 +70,12 @@ class OldBackupsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void allStateIsThereAndAllWorkFinishesOnce(int format) throws Exception {
+  @CsvSource({"1, 3", "2, 3", "3, 3", "4, 3", "5, 3", "6, 3", "6, 48"})
+  void allStateIsThereAndAllWorkFinishesOnce(int format, int shards) throws Exception {
     Path backup = BACKUPS.resolve("format-" + format);
     assertThat(new BackupFolder(backup).manifest().format()).isEqualTo(format);
-    try (var cluster = new TestCluster(folder, Keepsakes.class, "--restore=" + backup)) {
+    try (var cluster =
+        new TestCluster(folder, Keepsakes.class, "--restore=" + backup, "--shards=" + shards)) {
       assertThat(cluster.command("restore", backup.toString(), "--app=" + folder.resolve("app")))
           .isEmpty();
 

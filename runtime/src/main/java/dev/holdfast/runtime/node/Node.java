@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.node;
 
-import dev.holdfast.runtime.serving.listing.Clerks;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
 import dev.holdfast.replication.Replicator;
@@ -27,6 +26,7 @@ import dev.holdfast.runtime.routing.Forwarder;
 import dev.holdfast.runtime.routing.Reachability;
 import dev.holdfast.runtime.serving.feed.Feeds;
 import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.listing.Clerks;
 import dev.holdfast.runtime.serving.listing.Lister;
 import dev.holdfast.runtime.serving.reply.ReplyNotifier;
 import dev.holdfast.runtime.serving.reply.WaitingPlaces;

@@ -12,10 +12,12 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
@@ -100,6 +102,24 @@ public record BackupFolder(Path path) {
     }
     Folders.sync(file);
     return new Manifest.Shard(shard, epochs, Files.size(file), hex(digest));
+  }
+
+  /** Adds a chunk to a shard's file, for a writer that has too many to keep open. */
+  void append(int shard, byte[] chunk) throws IOException {
+    byte[] framed =
+        ByteBuffer.allocate(Integer.BYTES + chunk.length).putInt(chunk.length).put(chunk).array();
+    Files.write(fileOf(shard), framed, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+
+  /** Ends a shard's file, which has all that {@link #append} was given for it, if anything. */
+  Manifest.Shard describe(int shard, long epochs) throws IOException {
+    Path file = fileOf(shard);
+    Files.write(file, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    MessageDigest digest = sha256();
+    try (var in = new DigestInputStream(Files.newInputStream(file), digest)) {
+      long bytes = in.transferTo(OutputStream.nullOutputStream());
+      return new Manifest.Shard(shard, epochs, bytes, hex(digest));
+    }
   }
 
   /** Makes the folder a backup. */

@@ -48,6 +48,10 @@ public record Manifest(
     return format == 1;
   }
 
+  Manifest with(List<Shard> others) {
+    return new Manifest(format, id, cluster, began, pinned, schemas, others);
+  }
+
   public long totalBytes() {
     return shards.stream().mapToLong(Shard::bytes).sum();
   }

@@ -1,10 +1,8 @@
 package dev.holdfast.runtime.serving.listing;
 
 import dev.holdfast.json.Json;
-import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Problems;
-import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import java.util.ArrayList;
