@@ -19,13 +19,12 @@ import org.junit.jupiter.api.Test;
 
 /** A shard with nothing to do is not ticked, and must still notice whatever concerns it. */
 class IdleShardStoriesTest extends Stories {
-  private static final int HOLD_MILLIS = 43_000;
-
   @BeforeEach
   void givenManyQuietShards() {
     shards = 600;
     givenNodes(3, 3, 0);
-    pass(seconds(30));
+    hold(a, 0);
+    pass(seconds(15));
   }
 
   @Test
@@ -89,27 +88,6 @@ class IdleShardStoriesTest extends Stories {
   }
 
   @Test
-  void aTimerFiresOnTime() {
-    int shard = holdAndNeverPay();
-    pass(seconds(30));
-    long end = endAt(ownerOf(shard), shard);
-
-    assertThat(seconds(30) + timeUntil(() -> endAt(ownerOf(shard), shard) > end))
-        .isBetween(millis(HOLD_MILLIS - 20), millis(HOLD_MILLIS + 120));
-  }
-
-  @Test
-  void alsoByAClockThatHasJumpedToIt() {
-    int shard = holdAndNeverPay();
-    pass(seconds(30));
-    long end = endAt(ownerOf(shard), shard);
-
-    ownerOf(shard).setClockError(HOLD_MILLIS);
-
-    assertThat(timeUntil(() -> endAt(ownerOf(shard), shard) > end)).isLessThan(millis(120));
-  }
-
-  @Test
   void theShardThatIsInUseIsTakenOverFirst() {
     String name =
         IntStream.range(0, 1000)
@@ -118,7 +96,7 @@ class IdleShardStoriesTest extends Stories {
             .findFirst()
             .orElseThrow();
     int shard = shardOf(name);
-    answer(world.addShow(name, 10, 0, HOLD_MILLIS).create(() -> {}).persist());
+    answer(world.addShow(name, 10, 0, 60_000).create(() -> {}).persist());
     pass(millis(500));
     Machine dead = ownerOf(shard);
     List<Integer> orphans =
@@ -129,15 +107,6 @@ class IdleShardStoriesTest extends Stories {
 
     assertThat(orphans.stream().filter(it -> ownerOf(it) == dead))
         .hasSizeGreaterThan(orphans.size() / 2);
-  }
-
-  private int holdAndNeverPay() {
-    BoxOffice brief = world.addShow("brief", 10, 0, HOLD_MILLIS);
-    answer(brief.create(() -> {}).persist());
-    assertThat(
-            answer(brief.hold(Provider.UNDECIDED + 1, List.of(1), null, true).sendTo(a)).status())
-        .isEqualTo(201);
-    return shardOf("brief");
   }
 
   private void assertThatAllRest() {

@@ -92,7 +92,7 @@ public final class ShardQueues implements InternalEventSource.Keeper {
   /** For the loop: returns for how long no object need be woken. Zero with a call or a message. */
   public long restNanos() {
     for (Tally tally : tallies.values()) {
-      if (tally.backlog() != 0 || tally.inDoubt() != 0) {
+      if (tally.backlog() > 0 || tally.inDoubt() > 0) {
         return 0;
       }
     }

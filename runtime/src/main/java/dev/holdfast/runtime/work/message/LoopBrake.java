@@ -26,6 +26,9 @@ final class LoopBrake {
   /** A rest is then some 17 minutes for each message. */
   private static final int DOUBLINGS_MAX = 20;
 
+  /** Less may be chance, as when receivers are drawn by lot, however small the bound is. */
+  private static final int RUNAWAY_GROWTH_MIN = 16;
+
   private final Turn turn;
   private final QueueSet queueSet;
   private final ShardMessages shard;
@@ -61,7 +64,7 @@ final class LoopBrake {
     if (isToItself(message)) {
       firstCounted = openToItself == 0 ? message.number() : firstCounted;
       count(openToItself + 1, loopGrowth + (growth == Growth.OWN_LOOP ? 1 : 0));
-      if (loopGrowth >= shard.backlog().bound() / 2) {
+      if (loopGrowth >= Math.max(RUNAWAY_GROWTH_MIN, shard.backlog().bound() / 2)) {
         count(openToItself, 0); // An operator who resumes it is not overruled at once.
         turn.emit(() -> shard.suspendRunaway(message.sender()));
       }

@@ -34,6 +34,32 @@ class TimersTest {
   }
 
   @Test
+  void aShardRestsUntilItsTimerAndFiresItOnTime() {
+    rig.turn("x", thing -> thing.timers.set("alarm", SECOND.multipliedBy(43)));
+    var lines = new ArrayList<String>();
+    rig.onLine = lines::add;
+    rig.passMillis(42_000);
+    assertThat(rig.a.shards.awakeCount()).isZero();
+    rig.passMillis(990);
+    assertThat(lines).isEmpty();
+
+    rig.passMillis(20);
+    assertThat(lines).containsExactly("alarm");
+  }
+
+  @Test
+  void aClockThatJumpsToATimerEndsItsShardsRest() {
+    rig.turn("x", thing -> thing.timers.set("alarm", Duration.ofHours(1)));
+    var lines = new ArrayList<String>();
+    rig.onLine = lines::add;
+    rig.passMillis(42_000);
+
+    rig.wallOffsetMillis += Duration.ofHours(1).toMillis();
+    rig.passMillis(10);
+    assertThat(lines).containsExactly("alarm");
+  }
+
+  @Test
   void aTimerCancelledAsItComesDueDoesNotFire() {
     rig.turn("x", thing -> thing.timers.set("alarm", SECOND));
     rig.log.syncs = false;
