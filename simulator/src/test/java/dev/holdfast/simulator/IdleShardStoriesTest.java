@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.replication.ShardStatus;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.simulator.users.BoxOffice;
-import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
