@@ -25,7 +25,7 @@ final class Rota {
   /** Spreads the longest rests, or shards that opened together would be ticked together. */
   private static final int REST_LENGTHS = 512;
 
-  private static final long TICK_MILLIS = TimeUnit.NANOSECONDS.toMillis(Settings.TICK_NANOS);
+  private static final long TICK_MILLIS = Settings.TICK_NANOS / 1_000_000;
 
   private final Clock clock;
   private final ArrayDeque<Place> awake = new ArrayDeque<>();
