@@ -103,6 +103,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
 - [The testkit and the clients](testkit-and-clients.md): tests on the simulator's world, and a client's three errors.
+- [A client for Java 17](a-client-for-java-17.md): which Jackson it asks for, so that Spring Boot can run it.
 - [A client claims an outcome only when it is certain](certain-outcomes.md): hidden repeats, keys that merged, and framing.
 - [A change keeps its object across upgrades](routes-across-upgrades.md): a moved route defeated the idempotency key.
 - [Proving that a change never left the client](proving-that-a-change-never-left.md): TLS renegotiation, 421, and `key_reused` after an honest repeat.
@@ -181,6 +182,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Upgrading Holdfast](upgrading-holdfast.md), [the release](the-release.md), [seeing the data](seeing-the-data.md) and [ordinary hosting](ordinary-hosting.md).
 - [An operator's trial](an-operators-trial.md): a project, an incident, an export and an upgrade, by a model that had only the archive.
+- [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
 - [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.
 - [HTTP and the admin port](http-and-admin.md): bounds for a whole server, and a health check that is never stale.
