@@ -26,6 +26,7 @@ import dev.holdfast.runtime.routing.Forwarder;
 import dev.holdfast.runtime.routing.Reachability;
 import dev.holdfast.runtime.serving.feed.Feeds;
 import dev.holdfast.runtime.serving.feed.Joiner;
+import dev.holdfast.runtime.serving.feed.ViewReads;
 import dev.holdfast.runtime.serving.listing.Clerks;
 import dev.holdfast.runtime.serving.listing.Lister;
 import dev.holdfast.runtime.serving.reply.ReplyNotifier;
@@ -55,6 +56,7 @@ public final class Node {
   private final Ingress ingress;
   private final Feeds feeds;
   private final Clerks clerks;
+  private final ViewReads viewReads;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
   public Node(
@@ -102,6 +104,7 @@ public final class Node {
     clerks = new Clerks(replicator.map());
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
     ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
+    viewReads = new ViewReads(application, runtimePorts, limits, feeds, ingress::submit);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -123,7 +126,10 @@ public final class Node {
       new Lister(clerks, ingress::submit, done).fill(PageQuery.read(request));
       return () -> {};
     }
-    return ingress.submit(request, places, done);
+    String view = application.router().viewOf(request);
+    return view == null
+        ? ingress.submit(request, places, done)
+        : viewReads.submit(request, view, done);
   }
 
   /** For any thread: returns a 429 if the request is part of a crowd that is shed, or else null. */
@@ -177,7 +183,7 @@ public final class Node {
    * most of what that costs, so ask again after each {@link #flush}.
    */
   public long nanosUntilTick() {
-    boolean awaited = shards.isWaiting() || feeds.hasWatchers();
+    boolean awaited = shards.isWaiting() || feeds.hasWatchers() || !viewReads.isAtRest();
     return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, replicator.restNanos());
   }
 
@@ -191,6 +197,7 @@ public final class Node {
       feeds.dismissAll();
     }
     feeds.tick();
+    viewReads.tick();
     feeds.dismissStranded(reachability::isCutOffFrom);
     shards.socketSessions().awaitOwners(reachability::lacksOnlyAnOwner);
   }
@@ -223,7 +230,7 @@ public final class Node {
 
   /** Returns how many requests and messages it is carrying, or running for other nodes. */
   public int requestsInHand() {
-    return shards.forwarder().inHandCount();
+    return shards.forwarder().inHandCount() + viewReads.waitingReads();
   }
 
   /** Returns how much the runtime holds now. */
