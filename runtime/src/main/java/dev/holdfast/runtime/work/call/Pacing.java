@@ -4,16 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A7: tells the callers of one kind how many more calls they may make before those would wait too
  * long. For the calls' thread only.
  */
 final class Pacing {
+  /** For calls whose time-out is unknown or distant, where connections are few. */
   private static final long WAIT_MILLIS = 500;
 
-  /** Where connections and memory allow, a call may wait for this part of its time-out. */
-  private static final int TIME_OUT_PART = 20;
+  /** A call may wait for this part of its time-out, so it is still in time if the pace halves. */
+  private static final int TIME_OUT_PART = 3;
+
+  private static final long WAIT_MILLIS_MAX = 5_000;
 
   /** Calls that have longer than this can wait on disk, as those with no time-out do. */
   private static final long TIME_OUT_MILLIS_MAX = TimeUnit.MINUTES.toMillis(1);
@@ -43,6 +47,11 @@ final class Pacing {
     return hasCallersBehind;
   }
 
+  /** Returns whether it has a caller to pace, even where connections are plenty. */
+  boolean hasTimedCallers() {
+    return Stream.concat(paced.stream(), newCalls.callers().stream()).anyMatch(Pacing::isTimed);
+  }
+
   boolean isIdle() {
     return paced.isEmpty();
   }
@@ -53,35 +62,34 @@ final class Pacing {
   }
 
   /**
-   * Callers take turns, so each of a caller's calls waits for at most one of every other's. But
-   * many callers with one call each are soon gone, so none is behind while its share of the turns
-   * would clear the whole queue in time. With {@code answerNanos} of 0, none is paced.
+   * A caller is behind once its share of the turns would not clear its calls in time. With {@code
+   * answerNanos} of 0, none is paced.
    */
   void review(long answerNanos, int capacity, boolean hasFewConnections) {
     turnsAveraged = capacity;
     double turnMillis = answerNanos / 1e6 / capacity;
-    double roundMillis = turnMillis * newCalls.callers().size();
+    // A caller that is behind may have a crowd waiting, even if all its calls have just left.
     Predicate<Caller> isPaced =
-        it -> roundMillis > 0 && appliesTo(it, hasFewConnections) && newCalls.countOf(it) > 0;
+        it ->
+            turnMillis > 0
+                && appliesTo(it, hasFewConnections)
+                && (newCalls.countOf(it) > 0 || it.isBehind());
     paced.stream().filter(isPaced.negate()).forEach(it -> it.setRoom(Caller.UNPACED));
-    paced.clear();
+    paced.removeIf(isPaced.negate().or(it -> newCalls.countOf(it) > 0));
     hasCallersBehind = false;
-    if (roundMillis > 0) {
+    if (turnMillis > 0) {
       newCalls.callers().stream().filter(isPaced).forEach(paced::add);
     }
-    int waiting = newCalls.callers().stream().mapToInt(newCalls::countOf).sum();
     for (Caller caller : paced) {
-      long waitMillis = waitMillisMax(caller, hasFewConnections);
-      int roomInRounds = (int) (waitMillis / roundMillis) - newCalls.countOf(caller);
-      int room = Math.max(roomInRounds, (int) (share * waitMillis / turnMillis) - waiting);
+      int room = (int) (share * waitMillisMax(caller) / turnMillis) - newCalls.countOf(caller);
       hasCallersBehind |= caller.isBehind() || room < 0;
       caller.setRoom(room);
     }
   }
 
-  private static long waitMillisMax(Caller caller, boolean hasFewConnections) {
-    return hasFewConnections || caller.sendBudget().isCrowded()
-        ? WAIT_MILLIS
-        : Math.max(WAIT_MILLIS, caller.timeOutMillis() / TIME_OUT_PART);
+  private static long waitMillisMax(Caller caller) {
+    return isTimed(caller)
+        ? Math.min(caller.timeOutMillis() / TIME_OUT_PART, WAIT_MILLIS_MAX)
+        : WAIT_MILLIS;
   }
 }
