@@ -96,6 +96,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [New calls and retries take turns](new-calls-and-retries.md): refunds that waited behind thousands of failing charges.
 - [Outside calls](call-transport.md): pools for HTTP/1.1 and HTTP/2, and why the owner sends its own.
 - [Feeds](feeds.md): a watcher has a version and no queue; what 50,000 of them cost.
+- [Reads from a view](reads-from-a-view.md): one probe speaks for a node's whole crowd, and why that is not the watchers' copy.
 - [A version does not identify a view](stale-views.md): the stamp on a relay's copy, for upgrades, losses and withdrawn views.
 - [Folding a change only onto its own view](folding-changes.md): stamps on pushes, relays with other code, and probes that pass a crowd.
 - [A rollback does not restore a stamp](stamps-after-a-rollback.md): the build that last wrote an object, and changes made while a view was withdrawn.

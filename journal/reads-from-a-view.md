@@ -1,0 +1,37 @@
+# Reads from a view
+
+Most of a real on-sale's requests only look. Each was a turn on the show's one thread, and a cache in front would have been stale.
+
+## The decision
+
+A node with a crowd keeps a copy of a view. It sends the owner one probe at a time, which is an ordinary read turn and returns the changes since the last.
+The reads that had come when the probe began are answered at exactly its version (V1). Everything unusual runs as a turn (V2).
+
+| option | why not |
+|---|---|
+| Answer from the watchers' `Mirror`, as first planned | It follows pushes, and a push can end in the middle of a turn: between a debit and its credit, or after the last change of a turn that withdrew the view. A watcher may see that, and a read may not. Its lock is also held by threads of low priority while they encode. |
+| A read lease | Safety would rest on a clock. |
+| A second instance of the object on each node | Handlers read instance fields, which would be rebuilt for each snapshot. |
+| Answer between two jars | The node's reader may not say what the owner's handler would. So during an upgrade the crowd takes turns again. |
+
+Pulling needs no subscription, lease or tree, and a turn emits nothing more: it adds its change to a list. The price is that the owner sends each change to every node that has a crowd. None of the other options was built.
+
+**Larkfield's seat map could not answer the counts,** since it is packed four seats to a byte and does not say how many there are. Another type of view would have cut watchers off during a rolling upgrade,
+and a second feed would have had each turn publish twice. Hence `Context.view`, a second view of the same changes.
+
+**What is a crowd.** A rate would count one client that reads in a loop, which shares no probe and would only get slower. The first rule counted any read that overlapped another.
+By arithmetic, the ordinary sale's 300 such reads a second on each node would have met it, and its reads of taken seats would then have paid two round trips. So a read counts only if it finds four others in hand.
+
+**A reader could change its view,** and Java cannot forbid that. The view is encoded before and after a run: always up to 4 KiB, and beyond that the first time and then in proportion to the changes. A reader that only seldom changes a large view goes unnoticed.
+
+## The checks
+
+A third of the simulator's seeds have onlookers. The plant `reused-probe` was caught at seed 58, by outsiders' records alone, and `early-view` at seed 94.
+`holdfast check` caught `reused-probe` 316 times under 14 delays, and not at all under 4 kills: on a quick link, a probe is back before anybody can see a later write and ask again.
+
+## Figures
+
+`bench sale --watchers 0`, five nodes and the generator on 32 shared cores.
+
+The first try was of 14 s, and its audits were cut short. With 100,000 reads a second, the reads' p99 was 380 to 570 ms in the first three seconds, and 12 to 58 ms in the rest.
+The rehearsal had never had a crowd, so now it has. The generator took 4.1 cores for those reads, and was woken for each answer at the nodes' expense, so its crowd now dozes. The two changes were not timed apart.
