@@ -128,7 +128,8 @@ class HotMoveStoriesTest extends Stories {
     move(a, b, d);
     assertThat(owner()).isSameAs(a);
     Withheld acks = withhold(any(Message.Ack.class));
-    IntStream.range(0, 500).forEach(seat -> read(b, seat));
+    // Only the owner can answer for a hold. A crowd that reads seats would never reach it.
+    IntStream.range(0, 500).forEach(hold -> show.readHold("h" + (hold + 1)).sendTo(b));
     pass(millis(50));
     acks.release();
 
