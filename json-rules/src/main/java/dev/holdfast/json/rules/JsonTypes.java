@@ -169,9 +169,9 @@ public final class JsonTypes {
   private JsonTypes() {}
 
   public static SimpleModule module() {
-    return new SimpleModule("types")
-        .setSerializerModifier(new ExactValues())
-        .setDeserializerModifier(new Readers());
+    var module = new SimpleModule("types");
+    LocaleKeys.addTo(module);
+    return module.setSerializerModifier(new ExactValues()).setDeserializerModifier(new Readers());
   }
 
   static boolean isRefused(BeanDescription.Supplier bean) {
