@@ -31,7 +31,17 @@ A third of the simulator's seeds have onlookers. The plant `reused-probe` was ca
 
 ## Figures
 
-`bench sale --watchers 0`, five nodes and the generator on 32 shared cores.
+`bench sale --watchers 0 --duration 14s`, five nodes and the generator on 32 cores. These are single runs whose audits were cut short, and other jobs shared the machine, at least at first.
+Each cell is the range of the p99s of single seconds, in milliseconds.
 
-The first try was of 14 s, and its audits were cut short. With 100,000 reads a second, the reads' p99 was 380 to 570 ms in the first three seconds, and 12 to 58 ms in the rest.
-The rehearsal had never had a crowd, so now it has. The generator took 4.1 cores for those reads, and was woken for each answer at the nodes' expense, so its crowd now dozes. The two changes were not timed apart.
+| `--crowd` | buyers, seconds 1 to 4 | buyers, later | reads, seconds 1 to 4 | reads, later |
+|---|---|---|---|---|
+| 0 | 3.5 to 8.1 | 3.5 to 8.8 | | |
+| 100,000 | 42 to 186 | 9.7 to 33 | 58 to 573 | 12 to 41 |
+| 200,000 | 49 to 87 | 15 to 66 | 487 to 856 | 21 to 311 |
+
+Both rates were kept up, but the goals were missed: 15 ms for the reads, and twice the calm figure for the buyers. At 100,000 the loops and HTTP threads waited for a core a fifth of the time.
+
+Two changes followed, and **neither has been timed**. The rehearsal had never had a crowd, which may explain the first seconds, so now it has one.
+The generator took 4.1 cores for 100,000 reads, and was woken for each answer at the nodes' expense, so its crowd now dozes.
+Also unmeasured are the show's CPU (its thread spins, so the kernel's figure says nothing), the code before views under the same crowd, and a fleet.
