@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.admission;
 
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +12,15 @@ public final class Admission {
   private final Budget arrivals;
   private final Budget results;
   private final Budget footprint;
-  private final CoDel queue;
+  private final Credits credits;
 
   /** Makes the account of an object that holds nothing. */
-  public Admission(ShardRoom shard) {
+  public Admission(ShardRoom shard, ObjectAddress object) {
     this.shard = shard;
     arrivals = shard.arrivals.share();
     results = shard.results.share();
     footprint = shard.busyObjects.share();
-    queue = new CoDel(shard.node.limits, shard.ownedSinceNanos);
+    credits = new Credits(object, shard.node);
   }
 
   /** For the loop: returns why there is no room for an arrival, or null if there is. */
@@ -38,13 +39,9 @@ public final class Admission {
    * For the loop: returns whether an arrival must not join the object's queue.
    *
    * @param stuck whether others already wait behind a turn that shows no sign of ending
-   * @param key by which the arrival will be known if it comes again
    */
-  public boolean isOverloaded(boolean stuck, @Nullable String key, long nowNanos) {
-    if (shard.followsOutage) {
-      queue.forgoGrace();
-    }
-    boolean overloaded = stuck || queue.refuses(key, nowNanos);
+  public boolean isOverloaded(boolean stuck, long nowNanos) {
+    boolean overloaded = stuck || credits.isSwamped(nowNanos);
     if (overloaded) {
       shard.node.onOverload(nowNanos);
     }
@@ -74,9 +71,9 @@ public final class Admission {
     return shard.busyObjects.fits(0);
   }
 
-  /** For the loop: returns the judge of the object's queue, which must hear how that moves. */
-  public CoDel queue() {
-    return queue;
+  /** For the loop: returns the credits, which must hear how the object's queue moves. */
+  public Credits credits() {
+    return credits;
   }
 
   /** Counts arrivals that are admitted, or that are answered if the change is negative. */
@@ -120,5 +117,6 @@ public final class Admission {
     arrivals.set(0);
     results.set(0);
     footprint.set(0);
+    credits.close();
   }
 }

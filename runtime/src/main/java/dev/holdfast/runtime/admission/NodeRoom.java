@@ -2,6 +2,10 @@ package dev.holdfast.runtime.admission;
 
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The memory that a node's unfinished work may hold, which its shards share. For the loop only. */
 public final class NodeRoom {
@@ -24,6 +28,9 @@ public final class NodeRoom {
 
   final AlarmRoom alarms;
 
+  /** The objects whose answers carry credits. */
+  final Map<ObjectAddress, Credits> crowded = new HashMap<>();
+
   private boolean wasOverloaded;
   private long overloadedAtNanos;
 
@@ -41,7 +48,19 @@ public final class NodeRoom {
     return arrivals.bytes() + results.bytes();
   }
 
-  /** Returns whether some object has lately turned requests away because it could not keep up. */
+  /** Returns an object's credits, or null if it sets no limit. */
+  public @Nullable Credits creditsOf(ObjectAddress object) {
+    return crowded.isEmpty() ? null : crowded.get(object);
+  }
+
+  /** Lifts the limits of the objects whose crowds have gone. */
+  public void tick(long nowNanos) {
+    if (!crowded.isEmpty()) {
+      crowded.values().removeIf(credits -> credits.review(nowNanos));
+    }
+  }
+
+  /** Returns whether some object has lately kept a crowd waiting, or turned it away. */
   public boolean hasOverloadedObject(long nowNanos) {
     return wasOverloaded && nowNanos - overloadedAtNanos < REPORTED_INTERVALS * limits.burstNanos();
   }

@@ -8,8 +8,6 @@ public final class ShardRoom {
   final Budget arrivals;
   final Budget results;
   final Budget busyObjects;
-  final long ownedSinceNanos;
-  boolean followsOutage;
   private final Ownership ownership;
 
   private volatile boolean logHasRoom = true;
@@ -17,13 +15,12 @@ public final class ShardRoom {
   private volatile boolean isOutOfDisk;
 
   /** Makes the share of an ownership that begins now. */
-  public ShardRoom(NodeRoom node, Ownership ownership, long nowNanos) {
+  public ShardRoom(NodeRoom node, Ownership ownership) {
     this.node = node;
     this.ownership = ownership;
     arrivals = node.arrivals.shareForShard();
     results = node.results.shareForShard();
     busyObjects = node.busyObjects.shareForShard();
-    ownedSinceNanos = nowNanos;
   }
 
   /** For the loop: asks the log how much room it has, on behalf of the workers. */
@@ -35,11 +32,6 @@ public final class ShardRoom {
       logTakesNewWrites = takesNewWrites;
       logHasRoom = hasRoom;
     }
-  }
-
-  /** The shard was out for so long that its objects may not work off their backlogs whole. */
-  public void onOutage() {
-    followsOutage = true;
   }
 
   /** An object's size is known only once it is loaded, so those admitted have a margin to grow. */

@@ -36,7 +36,6 @@ import dev.holdfast.runtime.serving.socket.SocketSessions;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A whole node but for its I/O: replication, and the runtime on top of it. The server and the
@@ -121,11 +120,6 @@ public final class Node {
       return () -> {};
     }
     return ingress.submit(request, places, done);
-  }
-
-  /** For any thread: returns a 429 if the request is part of a crowd that is shed, or else null. */
-  public @Nullable Response shed(ObjectRequest request) {
-    return ingress.shed(request);
   }
 
   /** Lets a client watch a feed through this node, wherever its object is. */

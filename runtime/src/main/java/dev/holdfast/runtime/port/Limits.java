@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param deadlineNanos how long a request may look for an answer before it gets 503, and so how
  *     long a new owner is given to catch up
- * @param burstNanos how long an object's queue may stand before it sheds requests
- * @param queueDelayNanos the work in its queue to which it then sheds
+ * @param burstNanos how long a request may wait for a credit, in a line that gains no ground
+ * @param queueDelayNanos the work for which a crowded object gives credits
  * @param nodeWaitingBytes what a node may hold in its objects' mailboxes; as much again behind
  *     their gates, and again of what it forwards
  * @param objectCacheBytes what one object may keep of the state that it has read or written
@@ -46,7 +46,7 @@ public record Limits(
       new Limits(
           TimeUnit.SECONDS.toNanos(10),
           TimeUnit.SECONDS.toNanos(1),
-          TimeUnit.MILLISECONDS.toNanos(50),
+          TimeUnit.MILLISECONDS.toNanos(200),
           128 << 20,
           32 << 20,
           256 << 20,

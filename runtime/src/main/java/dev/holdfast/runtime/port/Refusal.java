@@ -4,7 +4,7 @@ import java.util.Locale;
 
 /** Why a request or a message was turned away before it ran. Sent by position. */
 public enum Refusal {
-  /** Its object has a standing queue, or is stuck in a turn. */
+  /** Its object is stuck in a turn, or its queue would take half of a deadline. */
   OVERLOADED,
   /** Its object holds its whole share of the node's memory. */
   OBJECT_FULL,
@@ -20,7 +20,7 @@ public enum Refusal {
   STOPPED,
   /** Its sender had ceased to wait for it. */
   CANCELLED,
-  /** The node that took it in knew that the owner was refusing others. */
+  /** It has waited too long for a credit, at the node that took it in. */
   THROTTLED,
   /** The link from the owner to the node that took it in has no room for the answer. */
   LINK_FULL,

@@ -22,6 +22,8 @@ public interface RuntimeMetrics {
     OVERLOADED_REQUESTS,
     /** A request that found no owner to answer it in time. */
     UNAVAILABLE_REQUESTS,
+    /** A request that has had to wait for a credit, at the node where it came in. */
+    QUEUED_REQUESTS,
     /** A request sent to another node. */
     FORWARDED_REQUESTS,
     /** A request sent again, since its outcome was unknown. */

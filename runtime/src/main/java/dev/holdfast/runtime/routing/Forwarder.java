@@ -7,7 +7,6 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.Limits;
-import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -15,7 +14,6 @@ import dev.holdfast.runtime.routing.Channel.Reading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +36,6 @@ public final class Forwarder {
   /** The first byte of those frames while they pass through a gatherer. */
   public static final int GATHERED_PROTOCOL = 12;
 
-  private static final int NOT_COUNTED = -1;
-
   private final Peer self;
   private final ShardMap map;
   private final Detours network;
@@ -52,19 +48,15 @@ public final class Forwarder {
   private final Responder responder;
 
   private final Map<Integer, Route> routes = new LinkedHashMap<>();
-  private final ArrayDeque<Route> throttled = new ArrayDeque<>();
+  private final ArrayDeque<Route> withLines = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
-  /** When each shard was last found to be out. It is kept a moment, for whoever serves it next. */
-  private final Map<Integer, Long> outages = new LinkedHashMap<>();
-
-  private final Shedder shedder = new Shedder();
+  private final PromptRefusals promptRefusals;
   private Consumer<NodeId> heardIndirectly = _ -> {};
   private long[] demand = {};
   private long attempts;
   private long pendingBytes;
   private int pendingCount;
-  private int otherOwners = NOT_COUNTED;
 
   /** Makes the forwarder of the node {@code self}. */
   public Forwarder(
@@ -84,6 +76,7 @@ public final class Forwarder {
     channels = new Channels(self.run(), gathering);
     resequencer = new Resequencer(channels, this::receive);
     responder = new Responder(self, map, reception, this, channels);
+    promptRefusals = new PromptRefusals(nanos());
     map.onChange(this::onRecord);
   }
 
@@ -106,11 +99,6 @@ public final class Forwarder {
     var unfinished = new PendingInvocation(invocation, done, now);
     route.add(unfinished);
     return () -> route.cancel(unfinished);
-  }
-
-  /** For any thread: returns whether a client's request is to be refused without being carried. */
-  public boolean sheds(ObjectRequest request) {
-    return shedder.refuses(request);
   }
 
   /** Takes a frame of either of its protocols. A malformed one has no effect. */
@@ -156,10 +144,6 @@ public final class Forwarder {
       route.tick(nowNanos);
     }
     routes.values().removeIf(Route::isEmpty);
-    if (!outages.isEmpty()) {
-      outages.values().removeIf(atNanos -> nowNanos - atNanos > Route.OUTAGE_NANOS);
-      outages.keySet().forEach(reception::onOutage);
-    }
     responder.tick(nowNanos, limits.deadlineNanos());
     gathering.tick(nowNanos);
     resequencer.tick(nowNanos);
@@ -167,8 +151,8 @@ public final class Forwarder {
 
   /** Sends one frame to each node for which there is news. */
   public void flush() {
-    for (int left = throttled.size(); left > 0; left--) {
-      throttled.remove().drain(nanos());
+    for (int left = withLines.size(); left > 0; left--) {
+      withLines.remove().drain(nanos());
     }
     for (int left = newlyInDoubt.size(); left > 0; left--) {
       newlyInDoubt.remove().inquireIfInDoubt();
@@ -192,7 +176,6 @@ public final class Forwarder {
    * became of them. An owner that is swamped gets little done, so its own count would mislead.
    */
   public SortedMap<Integer, Long> takeDemand() {
-    shedder.takeRefusedWrites((object, writes) -> addDemand(object.shard(map), writes));
     var taken = new TreeMap<Integer, Long>();
     for (int shard = 0; shard < demand.length; shard++) {
       if (demand[shard] > 0) {
@@ -216,10 +199,6 @@ public final class Forwarder {
   /** Has {@code listener} told of each node whose frame has come through a gatherer. */
   void onHeardIndirectly(Consumer<NodeId> listener) {
     heardIndirectly = listener;
-  }
-
-  void onOutage(int shard, long nowNanos) {
-    outages.put(shard, nowNanos);
   }
 
   void inquireSoon(Route route) {
@@ -261,27 +240,11 @@ public final class Forwarder {
   }
 
   void drainSoon(Route route) {
-    throttled.add(route);
+    withLines.add(route);
   }
 
-  Shedder shedder() {
-    return shedder;
-  }
-
-  /** Returns how many other nodes own shards, which nearly all that take clients do. */
-  int otherOwners() {
-    if (otherOwners == NOT_COUNTED) {
-      var owners = new HashSet<NodeId>();
-      for (int shard = 0; shard < map.shardCount(); shard++) {
-        ShardMetadata record = map.record(shard);
-        if (record != null && record.owner() != null) {
-          owners.add(record.owner().node());
-        }
-      }
-      owners.remove(self.node());
-      otherOwners = owners.size();
-    }
-    return otherOwners;
+  boolean knowsCredits(NodeId node) {
+    return node.equals(self.node()) || network.speaks(node, ForwardMessage.CREDITS_LINK_VERSION);
   }
 
   long nanos() {
@@ -358,22 +321,20 @@ public final class Forwarder {
   private Route routeTo(int shard, long nowNanos) {
     Route route = routes.get(shard);
     if (route == null) {
-      route = new Route(shard, this, map.record(shard), limits.deadlineNanos(), nowNanos);
+      route = new Route(shard, this, map.record(shard), limits, promptRefusals, nowNanos);
       routes.put(shard, route);
     }
     return route;
   }
 
   private void onRecord(ShardMetadata record) {
-    otherOwners = NOT_COUNTED;
     withRoute(record.shard(), route -> route.onClaim(record.epoch()));
   }
 
   private void handle(Peer from, ForwardMessage message) {
     switch (message) {
       case ForwardMessage.Run run -> responder.onRun(from, run);
-      case ForwardMessage.Done done ->
-          withRoute(done.shard(), route -> route.onOutcome(done.attempt(), done.outcome()));
+      case ForwardMessage.Done done -> withRoute(done.shard(), route -> route.onOutcome(done));
       case ForwardMessage.Cancel cancel -> responder.onCancel(from, cancel);
       case ForwardMessage.Inquiry inquiry -> responder.onInquiry(from.node(), inquiry);
       case ForwardMessage.Status status -> {

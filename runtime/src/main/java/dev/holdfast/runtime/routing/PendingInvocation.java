@@ -35,9 +35,6 @@ final class PendingInvocation {
   /** Its client has gone, so it gets no further attempt. */
   boolean cancelled;
 
-  /** The window in which it took a place, if it had to. */
-  Throttle.@Nullable Window window;
-
   PendingInvocation(Invocation invocation, Consumer<Outcome> done, long startedAtNanos) {
     this.invocation = invocation;
     this.done = done;

@@ -1,5 +1,9 @@
 package dev.holdfast.runtime.routing;
 
+import dev.holdfast.runtime.admission.Credits;
+import dev.holdfast.runtime.port.ObjectAddress;
+import org.jspecify.annotations.Nullable;
+
 /** Where a {@link Responder} takes invocations: the shards that this node serves. */
 public interface Reception {
   /** Returns the epoch in which this node is serving a shard, or 0 if it is not. */
@@ -10,8 +14,6 @@ public interface Reception {
    */
   void receive(int shard, Invocation invocation, Sender done);
 
-  /**
-   * Clients have lately waited for a shard far longer than a takeover takes. It may not be served.
-   */
-  void onOutage(int shard);
+  /** Returns the credits of one of this node's objects, or null if it sets no limit. */
+  @Nullable Credits creditsOf(ObjectAddress object);
 }

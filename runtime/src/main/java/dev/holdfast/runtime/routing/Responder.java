@@ -3,6 +3,8 @@ package dev.holdfast.runtime.routing;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.admission.Credits;
+import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.routing.Outcome.Miss;
 import java.util.HashMap;
@@ -34,13 +36,17 @@ final class Responder {
 
   void onRun(Peer from, ForwardMessage.Run run) {
     unanswered += from.equals(self) ? 0 : 1;
-    var answer = new Attempt(from, run.shard(), run.attempt(), run.invocation().canWait());
+    var answer = new Attempt(from, run.shard(), run.attempt(), run.invocation());
     // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
     if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
       answer.accept(Miss.NOT_OWNER);
     } else if (!forwarder.hasRoom(from.node())) {
       answer.accept(new Outcome.Refused(Refusal.LINK_FULL));
     } else {
+      Credits credits = run.demand() == 0 ? null : reception.creditsOf(run.invocation().object());
+      if (credits != null) {
+        credits.onDemand(from.node(), run.demand(), forwarder.nanos());
+      }
       reception.receive(run.shard(), run.invocation(), answer);
     }
   }
@@ -86,13 +92,15 @@ final class Responder {
     private final Peer from;
     private final int shard;
     private final long number;
+    private final ObjectAddress object;
     private final boolean canWait;
 
-    Attempt(Peer from, int shard, long number, boolean canWait) {
+    Attempt(Peer from, int shard, long number, Invocation invocation) {
       this.from = from;
       this.shard = shard;
       this.number = number;
-      this.canWait = canWait;
+      object = invocation.object();
+      canWait = invocation.canWait();
     }
 
     @Override
@@ -105,7 +113,13 @@ final class Responder {
       boolean own = from.equals(self);
       unanswered -= own ? 0 : 1;
       if (own || channels.to(from.node()).peerRun() == from.run()) {
-        forwarder.send(from.node(), new ForwardMessage.Done(shard, number, outcome), canWait);
+        Credits credits = reception.creditsOf(object);
+        int share =
+            credits != null && forwarder.knowsCredits(from.node())
+                ? credits.shareOf(from.node())
+                : 0;
+        forwarder.send(
+            from.node(), new ForwardMessage.Done(shard, number, share, outcome), canWait);
       }
     }
   }

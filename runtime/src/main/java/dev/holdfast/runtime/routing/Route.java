@@ -2,16 +2,17 @@ package dev.holdfast.runtime.routing;
 
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.routing.Outcome.Miss;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * node says that it serves the shard. Then it sends every unanswered invocation there, once. If the
  * same owner has only turned some back, it sends just those, or a backlog would be run twice.
  */
-final class Route {
+final class Route implements Lines.Way {
   static final int LARGE_BYTES = 8 << 10;
 
   /** An owner that has said nothing for this long may be paused, and its voters will know. */
@@ -44,13 +45,12 @@ final class Route {
 
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** No takeover leaves invocations without any outcome for this long. */
-  static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** No takeover keeps invocations waiting this long, so their backlog may be too large to save. */
+  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final int shard;
   private final long deadlineNanos;
-  private final Throttle throttle;
-  private final RepeatedRefusals refusals;
+  private final Lines lines;
   private final Forwarder forwarder;
   private final ArrayDeque<PendingInvocation> unsent = new ArrayDeque<>();
 
@@ -68,8 +68,6 @@ final class Route {
   private long doubtedAtNanos;
   private long inquiredAtNanos;
   private long heardAtNanos;
-  private long answeredAtNanos;
-  private boolean answered; // since the last tick
   private boolean heard; // from the owner, since the last tick
 
   /** Whether the invocations in {@link #sent} that were not turned back may never be answered. */
@@ -82,20 +80,17 @@ final class Route {
       int shard,
       Forwarder forwarder,
       @Nullable ShardMetadata hint,
-      long deadlineNanos,
+      Limits limits,
+      PromptRefusals promptRefusals,
       long nowNanos) {
-    this.deadlineNanos = deadlineNanos;
-    throttle =
-        new Throttle(
-            deadlineNanos, forwarder.shedder(), forwarder::otherOwners, unsent::add, this::finish);
-    refusals = new RepeatedRefusals(forwarder.shedder(), this::finish);
+    deadlineNanos = limits.deadlineNanos();
+    lines = new Lines(limits, promptRefusals, this, nowNanos);
     reviewedAtNanos = nowNanos;
     this.shard = shard;
     this.forwarder = forwarder;
     doubtedAtNanos = nowNanos;
     inquiredAtNanos = nowNanos;
     heardAtNanos = nowNanos;
-    answeredAtNanos = nowNanos;
     if (hint != null) {
       epoch = hint.epoch();
       owner = hint.owner() == null ? null : hint.owner().node();
@@ -104,8 +99,10 @@ final class Route {
 
   void add(PendingInvocation unfinished) {
     account(unfinished.weightBytes, 1);
-    throttle.offer(unfinished);
-    drainSoon();
+    if (lines.offer(unfinished)) {
+      forwarder.count(Count.QUEUED_REQUESTS);
+      drainSoon();
+    }
     send(unfinished.startedAtNanos);
   }
 
@@ -117,8 +114,9 @@ final class Route {
     }
   }
 
-  void onOutcome(long attempt, Outcome outcome) {
-    PendingInvocation unfinished = sent.get(attempt);
+  void onOutcome(ForwardMessage.Done done) {
+    Outcome outcome = done.outcome();
+    PendingInvocation unfinished = sent.get(done.attempt());
     if (unfinished == null) {
       return;
     }
@@ -127,11 +125,10 @@ final class Route {
       mayHaveLostSome |= outcome == Miss.UNKNOWN;
       doubt();
     } else {
-      sent.remove(attempt);
+      sent.remove(done.attempt());
       heard = true;
-      answered = true;
       unfinished.outstanding = false;
-      end(unfinished, outcome);
+      end(unfinished, outcome, done.credits());
     }
   }
 
@@ -139,8 +136,7 @@ final class Route {
   void onClaim(long claimedEpoch) {
     if (claimedEpoch > epoch) {
       epoch = claimedEpoch;
-      throttle.lift();
-      mayHaveLostSome = true;
+      onNewEpoch();
       doubtAfresh();
     }
   }
@@ -157,8 +153,7 @@ final class Route {
   void onStatus(NodeId node, long servedEpoch) {
     if (servedEpoch > epoch || (servedEpoch == epoch && servedEpoch != 0 && owner == null)) {
       if (servedEpoch > epoch) {
-        throttle.lift();
-        mayHaveLostSome = true;
+        onNewEpoch();
       }
       epoch = servedEpoch;
       owner = node;
@@ -175,14 +170,6 @@ final class Route {
       heardAtNanos = nowNanos;
     }
     PendingInvocation oldest = oldest();
-    // First, since a node that wakes finds answers from before its pause.
-    if (nowNanos - answeredAtNanos >= OUTAGE_NANOS) {
-      forwarder.onOutage(shard, nowNanos);
-    }
-    if (answered) {
-      answered = false;
-      answeredAtNanos = nowNanos;
-    }
     // One that is cancelled has no owner to end it meanwhile, and must not keep its room.
     while (oldest != null
         && (nowNanos - oldest.startedAtNanos >= deadlineNanos
@@ -206,11 +193,10 @@ final class Route {
     drain(nowNanos);
   }
 
-  /** Sends or ends the invocations that the throttle lets go. */
+  /** Sends or ends the invocations that the lines let go. */
   void drain(long nowNanos) {
     drainsSoon = false;
-    refusals.drain(nowNanos);
-    throttle.drain(nowNanos);
+    lines.drain(nowNanos);
     send(nowNanos);
   }
 
@@ -221,7 +207,7 @@ final class Route {
   }
 
   boolean isEmpty() {
-    return oldest() == null && throttle.isIdle() && refusals.isEmpty();
+    return oldest() == null && lines.isIdle();
   }
 
   long bytes() {
@@ -231,6 +217,33 @@ final class Route {
   /** Returns the part of {@link #bytes} that is not in large invocations. */
   long smallBytes() {
     return smallBytes;
+  }
+
+  @Override
+  public void pass(PendingInvocation unfinished) {
+    unsent.add(unfinished);
+  }
+
+  @Override
+  public void finish(PendingInvocation unfinished, Outcome outcome) {
+    account(-unfinished.weightBytes, -1);
+    unfinished.done.accept(outcome);
+  }
+
+  @Override
+  public int underWayTo(ObjectAddress object) {
+    return (int)
+        Stream.concat(sent.values().stream(), unsent.stream())
+            .filter(it -> !it.urgent && it.object.equals(object))
+            .count();
+  }
+
+  private void onNewEpoch() {
+    long nowNanos = forwarder.nanos();
+    PendingInvocation oldest = oldest();
+    boolean isTakeover = oldest != null && nowNanos - oldest.startedAtNanos < OUTAGE_NANOS;
+    lines.onNewOwner(nowNanos + (isTakeover ? deadlineNanos : 0));
+    mayHaveLostSome = true;
   }
 
   /**
@@ -274,30 +287,35 @@ final class Route {
     forwarder.inquireSoon(this);
   }
 
-  /** One that the throttle kept may be overdue, though those that were sent before it are not. */
+  /** One that a line kept may be overdue, though those that were sent before it are not. */
   private void reviewLateAttempts(long nowNanos) {
     reviewedAtNanos = nowNanos;
-    var late = new HashMap<ObjectAddress, Integer>();
+    var late = new LinkedHashMap<ObjectAddress, Integer>();
     for (PendingInvocation unfinished : List.copyOf(sent.values())) {
       ObjectAddress object = unfinished.object;
       if (nowNanos - unfinished.startedAtNanos >= deadlineNanos) {
         giveUp(unfinished);
-      } else if ((late.containsKey(object) || nowNanos - unfinished.attemptedAtNanos >= LATE_NANOS)
-          && late.merge(object, 1, Integer::sum) == LATE_ATTEMPTS_MAX) {
-        throttle.open(object, nowNanos);
+      } else if (!unfinished.urgent
+          && (late.containsKey(object) || nowNanos - unfinished.attemptedAtNanos >= LATE_NANOS)) {
+        late.merge(object, 1, Integer::sum);
       }
     }
+    late.values().removeIf(count -> count < LATE_ATTEMPTS_MAX);
+    for (PendingInvocation unfinished : unsent) {
+      late.computeIfPresent(unfinished.object, (_, count) -> count + (unfinished.urgent ? 0 : 1));
+    }
+    late.forEach((object, underWay) -> lines.onLate(object, underWay, nowNanos));
   }
 
   private void giveUp(PendingInvocation overdue) {
     cancel(overdue);
     if (sent.remove(overdue.attempt) != null || unsent.remove(overdue)) {
-      end(overdue, Miss.UNKNOWN);
+      end(overdue, Miss.UNKNOWN, 0);
     }
   }
 
   private void drainSoon() {
-    if (!drainsSoon && !throttle.isIdle()) {
+    if (!drainsSoon && !lines.isIdle()) {
       drainsSoon = true;
       forwarder.drainSoon(this);
     }
@@ -307,7 +325,7 @@ final class Route {
     while (owner != null && !unsent.isEmpty() && forwarder.hasRoom(owner)) {
       PendingInvocation unfinished = unsent.remove();
       if (unfinished.cancelled) {
-        end(unfinished, new Outcome.Refused(Refusal.CANCELLED));
+        end(unfinished, new Outcome.Refused(Refusal.CANCELLED), 0);
         continue;
       }
       if (unfinished.outstanding) {
@@ -319,27 +337,22 @@ final class Route {
       unfinished.attempt = forwarder.nextAttempt();
       unfinished.attemptedAtNanos = nowNanos;
       sent.put(unfinished.attempt, unfinished);
+      int demand = lines.demandBehind(unfinished);
       forwarder.send(
-          owner, new ForwardMessage.Run(shard, epoch, unfinished.attempt, unfinished.invocation));
+          owner,
+          new ForwardMessage.Run(
+              shard,
+              epoch,
+              unfinished.attempt,
+              demand > 0 && forwarder.knowsCredits(owner) ? demand : 0,
+              unfinished.invocation));
     }
   }
 
-  /** Finishes an invocation that has passed the throttle. */
-  private void end(PendingInvocation unfinished, Outcome outcome) {
-    long nowNanos = forwarder.nanos();
-    throttle.onOutcome(unfinished, outcome, nowNanos);
+  /** Finishes an invocation that has passed the lines. */
+  private void end(PendingInvocation unfinished, Outcome outcome, int credits) {
+    lines.end(unfinished, outcome, credits, forwarder.nanos());
     drainSoon();
-    if (refusals.delays(unfinished, outcome, nowNanos)) {
-      return;
-    }
-    finish(
-        unfinished,
-        outcome instanceof Outcome.Refused(var reason) ? unfinished.refusal(reason) : outcome);
-  }
-
-  private void finish(PendingInvocation unfinished, Outcome outcome) {
-    account(-unfinished.weightBytes, -1);
-    unfinished.done.accept(outcome);
   }
 
   private void account(long byteChange, int countChange) {

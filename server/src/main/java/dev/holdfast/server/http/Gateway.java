@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,6 @@ public final class Gateway implements Service {
   private final @Nullable Authentication authentication;
   private final Doorstep doorstep;
   private final Atlas atlas;
-  private final Function<ObjectRequest, @Nullable Response> shedder;
   private final BiConsumer<Exchange, Routed.Upgrade> watchers;
   private final Courier<Trip> outward;
   private final Courier<Trip> homeward;
@@ -56,7 +54,6 @@ public final class Gateway implements Service {
   private int trips;
 
   /**
-   * @param shedder may refuse a request on this thread, before the node sees it
    * @param node takes a request on {@code nodeLoop}, and answers it there, once. It returns what to
    *     run there if the client gives up.
    * @param watchers answers or upgrades a request for a WebSocket
@@ -69,7 +66,6 @@ public final class Gateway implements Service {
       Doorstep doorstep,
       SideDoor sideDoor,
       Atlas atlas,
-      Function<ObjectRequest, @Nullable Response> shedder,
       BiFunction<ObjectRequest, Consumer<Response>, Runnable> node,
       BiConsumer<Exchange, Routed.Upgrade> watchers,
       long tripBytesMax) {
@@ -84,7 +80,6 @@ public final class Gateway implements Service {
             .orElse(null);
     this.doorstep = doorstep;
     this.atlas = atlas;
-    this.shedder = shedder;
     this.watchers = watchers;
     outward =
         new Courier<>(
@@ -158,10 +153,7 @@ public final class Gateway implements Service {
   }
 
   private void submit(Exchange exchange, ObjectRequest request) {
-    Response refusal = shedder.apply(request);
-    if (refusal != null) {
-      exchange.respond(refusal);
-    } else if (budget.takeRequest(request)) {
+    if (budget.takeRequest(request)) {
       trips++;
       var trip = new Trip(exchange, request);
       exchange.whenClientCloses(trip::onClientClosed);

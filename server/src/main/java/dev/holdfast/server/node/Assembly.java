@@ -235,7 +235,6 @@ final class Assembly {
                   doorstep,
                   sideDoor,
                   atlas,
-                  node::shed,
                   (request, done) -> node.submit(request, watchers, done),
                   twoWay::upgrade,
                   tripBytesMax);

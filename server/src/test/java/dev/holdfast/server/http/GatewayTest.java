@@ -328,7 +328,6 @@ class GatewayTest {
                   doorstep,
                   new SideDoor(),
                   atlas,
-                  _ -> null,
                   owner,
                   (_, _) -> {},
                   1 << 20),

@@ -37,6 +37,7 @@ final class Reporter {
         switch (what) {
           case WRITE_TURNS -> cluster.story.note(Moment.ENTRY_WRITTEN, machine.id());
           case REPLAYED_REQUESTS -> cluster.story.count(Moment.ANSWER_REPLAYED);
+          case QUEUED_REQUESTS -> cluster.story.count(Moment.CREDIT_AWAITED);
           case RESENT_REQUESTS -> cluster.story.count(Moment.REQUEST_CARRIED_OVER);
 
           default -> {}

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.runtime.admission.Credits;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.legacy.Migrations;
@@ -129,11 +130,8 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   }
 
   @Override
-  public void onOutage(int shard) {
-    ShardEngine engine = serving(shard);
-    if (engine != null) {
-      engine.objects().room().onOutage();
-    }
+  public @Nullable Credits creditsOf(ObjectAddress object) {
+    return activations.room().creditsOf(object);
   }
 
   /** Returns a shard's engine, if this node is serving it. */
@@ -184,6 +182,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   public void tick() {
     long now = ports.clock().nanos();
     forwarder.tick(now);
+    activations.room().tick(now);
     refusalRoom.tick(now);
     replyWaiters.tick(now);
     replyNotifier.tick(now);

@@ -37,8 +37,8 @@ public interface Supervised {
   /** Called at each tick while it has work. */
   void tick(long nowNanos);
 
-  /** Sends a worker back to a turn that has waited so long for its accusation to be committed. */
-  void resumeAfter(long waitedNanos);
+  /** Sends a worker back to a turn that has waited for its accusation to be committed. */
+  void resume();
 
   /** Refuses the arrivals that have waited in its mailbox since before then. */
   void refuseOlderThan(long thenNanos, Refusal reason);

@@ -180,7 +180,7 @@ public final class Supervisor {
   boolean release(long committedPosition, long nowNanos) {
     if (held != null && committedPosition >= accusedAtPosition) {
       quarantineCheck.onWaited(nowNanos - accusedAtNanos);
-      object.resumeAfter(nowNanos - accusedAtNanos);
+      object.resume();
       held = null;
       seenForNanos = 0;
       inspectedAtNanos = nowNanos;

@@ -73,7 +73,7 @@ final class Activation implements MailboxSender, Supervised {
     this.node = node;
     this.address = address;
     usedAtNanos = nowNanos;
-    admission = new Admission(host.room());
+    admission = new Admission(host.room(), address);
     heldOutputs = new HeldOutputs(admission);
     ports = host.ports();
     // The supervisor lies in memory between what the loop writes for each arrival and what the
@@ -96,11 +96,6 @@ final class Activation implements MailboxSender, Supervised {
       List<Event> late = List.copyOf(events);
       ports.loop().execute(() -> late.forEach(Event::abandoned));
     }
-  }
-
-  @Override
-  public void onCongestion(long nowNanos) {
-    admission.queue().onCongestion(nowNanos);
   }
 
   /** For the worker: has the loop take the batches that are sealed. */
@@ -131,14 +126,14 @@ final class Activation implements MailboxSender, Supervised {
     }
     // Turning requests away would not bring a majority back, so a wait for the log is no overload.
     boolean stuck = isStuck(nowNanos) && mailbox.hasArrivals() && !supervisor.awaitsLog();
-    return admission.isOverloaded(stuck, arrival.retryKey(), nowNanos) ? Refusal.OVERLOADED : null;
+    return admission.isOverloaded(stuck, nowNanos) ? Refusal.OVERLOADED : null;
   }
 
   void add(Event event, long nowNanos) {
     var entry = new MailboxEntry(event, Source.LOOP, nowNanos);
     admission.addArrivalBytes(entry.weightBytes);
     if (entry.queues) {
-      admission.queue().onQueued();
+      admission.credits().onQueued(nowNanos);
     }
     if (intake.add(entry) == Receipt.SEND_WORKER) {
       usedAtNanos = nowNanos;
@@ -184,6 +179,7 @@ final class Activation implements MailboxSender, Supervised {
       Batch batch = gate.remove();
       admission.addArrivalBytes(-batch.arrivalBytes);
       admission.addResultBytes(-batch.resultBytes);
+      admission.credits().onAnswered(batch.queuedArrivals);
       batch.outputs.release();
       for (int i = 0; batch.awaited && i < batch.entries.size(); i++) {
         ports.metrics().gateWait(nowNanos - batch.entries.get(i).endedAtNanos);
@@ -296,9 +292,7 @@ final class Activation implements MailboxSender, Supervised {
   }
 
   @Override
-  public void resumeAfter(long waitedNanos) {
-    // Every turn in the queue may have to wait as long.
-    admission.queue().onWork(waitedNanos, 0);
+  public void resume() {
     sendWorker();
   }
 
@@ -369,7 +363,7 @@ final class Activation implements MailboxSender, Supervised {
     pinned = batch.pinned;
     resize(batch.objectBytes);
     instanceBytes = batch.instanceBytes;
-    admission.queue().onWork(batch.busyNanos, batch.queuedArrivals);
+    admission.credits().onServed(batch.queuedArrivals, nowNanos);
     RuntimeMetrics metrics = ports.metrics();
     metrics.count(Count.WRITE_TURNS, batch.writingTurns);
     metrics.count(Count.READ_TURNS, batch.entries.size() - batch.writingTurns);
@@ -382,7 +376,7 @@ final class Activation implements MailboxSender, Supervised {
   private void refuse(MailboxEntry entry, Refusal reason) {
     admission.addArrivalBytes(-entry.weightBytes);
     if (entry.queues) {
-      admission.queue().onDropped();
+      admission.credits().onDropped();
     }
     ((ExternalEvent) entry.event).refused(reason);
   }

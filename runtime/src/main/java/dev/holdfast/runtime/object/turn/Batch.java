@@ -30,7 +30,6 @@ final class Batch {
   int writingTurns;
   int failedTurns;
   int queuedArrivals;
-  long busyNanos;
   long arrivalBytes;
   long resultBytes;
 
@@ -59,7 +58,6 @@ final class Batch {
     emitted.moveTo(outputs);
     failedTurns += failed ? 1 : 0;
     queuedArrivals += entry.queues ? 1 : 0;
-    busyNanos += entry.endedAtNanos - entry.beganAtNanos;
     arrivalBytes += entry.weightBytes;
   }
 }

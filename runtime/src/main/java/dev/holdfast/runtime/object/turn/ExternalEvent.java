@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.object.turn;
 
 import dev.holdfast.runtime.port.Refusal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An event from outside the object's shard. Unlike a timer or the answer to a call it may be
@@ -27,11 +26,6 @@ public interface ExternalEvent extends Event {
   /** Returns whether this changes nothing, and so need not wait for a replica as writes do. */
   default boolean isRead() {
     return false;
-  }
-
-  /** Returns the key under which its sender would repeat this after a refusal, if there is one. */
-  default @Nullable String retryKey() {
-    return null;
   }
 
   /** Returns roughly how much memory this keeps alive while it waits. */

@@ -23,9 +23,4 @@ public interface MailboxSender {
   default void wake() {
     postAll(List.of());
   }
-
-  /**
-   * Reports that the object's calls queue up, though their service takes them as fast as it may.
-   */
-  void onCongestion(long nowNanos);
 }

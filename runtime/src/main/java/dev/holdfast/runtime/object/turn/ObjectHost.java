@@ -70,7 +70,7 @@ public final class ObjectHost {
     this.application = application;
     this.loader = loader;
     this.eventSources = eventSources;
-    room = new ShardRoom(activations.room(), ownership, ports.clock().nanos());
+    room = new ShardRoom(activations.room(), ownership);
     ownerConfirmation = new OwnerConfirmation(ownership, ports.clock());
     withdrawals = new Withdrawals(ownership, head, ports.format());
     gates = new OutputGates(ownership, ownerConfirmation, withdrawals);
@@ -106,7 +106,7 @@ public final class ObjectHost {
     long now = ports.clock().nanos();
     Activation activation = activations.get(object);
     Refusal refusal =
-        activation != null ? activation.refusalOf(arrival, now) : refusalToLoadFor(arrival);
+        activation != null ? activation.refusalOf(arrival, now) : refusalToLoadFor(object, arrival);
     if (refusal == null) {
       (activation != null ? activation : load(object, now)).add(arrival, now);
     } else {
@@ -276,9 +276,9 @@ public final class ObjectHost {
     return activation == null ? null : activation.supervisor();
   }
 
-  private @Nullable Refusal refusalToLoadFor(ExternalEvent arrival) {
+  private @Nullable Refusal refusalToLoadFor(ObjectAddress object, ExternalEvent arrival) {
     return room.mayLoadAnother()
-        ? new Admission(room).whyNoRoomFor(arrival.weightBytes(), !arrival.isRead())
+        ? new Admission(room, object).whyNoRoomFor(arrival.weightBytes(), !arrival.isRead())
         : Refusal.NODE_FULL;
   }
 

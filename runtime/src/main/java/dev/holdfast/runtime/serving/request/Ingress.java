@@ -2,7 +2,6 @@ package dev.holdfast.runtime.serving.request;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -13,7 +12,6 @@ import dev.holdfast.runtime.serving.reply.Interim;
 import dev.holdfast.runtime.serving.reply.ReplyWaiters;
 import dev.holdfast.runtime.serving.reply.WaitingPlaces;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Takes the requests of this node's own clients, and makes them safe to forward more than once. */
 public final class Ingress {
@@ -77,11 +75,6 @@ public final class Ingress {
       cancelled = true;
       cancel.run();
     }
-  }
-
-  /** For any thread: returns the refusal of a request that is not worth submitting, or null. */
-  public @Nullable Response shed(ObjectRequest request) {
-    return forwarder.sheds(request) ? responseTo(new Outcome.Refused(Refusal.THROTTLED)) : null;
   }
 
   private Response responseTo(Outcome outcome) {

@@ -21,7 +21,6 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A client's request, at its object's owner.
@@ -96,11 +95,6 @@ public record RequestEvent(
   @Override
   public boolean isUrgent() {
     return request.isProbe();
-  }
-
-  @Override
-  public @Nullable String retryKey() {
-    return request.mayHaveDuplicates() ? request.idempotencyKey() : null;
   }
 
   @Override

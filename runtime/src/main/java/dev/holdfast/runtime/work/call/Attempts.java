@@ -380,9 +380,6 @@ final class Attempts {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
     attempt.slot.kind().onAnswer(attempt.startedAtNanos, ranAtNanos);
-    if (slots.isCongested(attempt.slot)) {
-      attempt.call.caller().onCongestion(ranAtNanos);
-    }
   }
 
   /** Returns false if the answer has no room. A stand-in needs none. */

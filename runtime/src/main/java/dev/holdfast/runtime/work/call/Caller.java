@@ -155,10 +155,6 @@ final class Caller {
     }
   }
 
-  void onCongestion(long nowNanos) {
-    queues.mailboxSender().onCongestion(nowNanos);
-  }
-
   void post() {
     queues.mailboxSender().postAll(unposted);
     unposted = new ArrayList<>();

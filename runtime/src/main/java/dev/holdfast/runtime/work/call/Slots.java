@@ -33,13 +33,6 @@ final class Slots {
    */
   private static final int BACKLOG_SLOTS_ASSURED = 512;
 
-  /**
-   * So many of a caller's new calls that wait, in parts of the slots and at least, are congestion.
-   */
-  private static final int CONGESTED_PART = 4;
-
-  private static final int CONGESTED_MIN = 256;
-
   private final int concurrency;
 
   /** In the order of their next turns. */
@@ -118,16 +111,6 @@ final class Slots {
       }
     }
     return null;
-  }
-
-  /**
-   * Returns whether a call that has been answered leaves many of its caller's new ones waiting. A
-   * caller that is paced keeps such a queue on purpose, and must not be slowed twice.
-   */
-  boolean isCongested(Slot slot) {
-    return !Pacing.appliesTo(slot.call.caller(), hasFewConnections())
-        && slot.kind.newCalls.countOf(slot.call.caller())
-            > Math.max(CONGESTED_MIN, concurrency / CONGESTED_PART);
   }
 
   void giveBack(Slot slot) {

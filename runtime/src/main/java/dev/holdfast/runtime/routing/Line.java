@@ -1,0 +1,172 @@
+package dev.holdfast.runtime.routing;
+
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.routing.Outcome.Miss;
+import dev.holdfast.runtime.routing.Outcome.Refused;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One object's invocations that wait at this node for a credit, oldest first.
+ *
+ * <p>An answer gives its credit back, and one more if the owner's limit allows. So the owner is
+ * sent what it finishes, and nothing while it is silent. Waiting costs no CPU, whereas a refusal
+ * does, and sheds nothing if its client comes back. So an invocation is refused only once it has
+ * waited for a second in a line that gains no ground, or else for half of its deadline.
+ */
+final class Line {
+  /** While nothing is under way, so many arrivals earn a credit, to see if the owner has room. */
+  private static final int ARRIVALS_PER_TRIAL = 32;
+
+  private static final int REVIEWS_PER_BURST = 4;
+
+  /** A line gains ground if its arrivals are under this part of its answers. */
+  private static final double GAINING = 0.95;
+
+  private final Limits limits;
+  private final Consumer<PendingInvocation> onward;
+  private final BiConsumer<PendingInvocation, Outcome> finish;
+  private final ArrayDeque<PendingInvocation> waiting = new ArrayDeque<>();
+
+  /** Negative while more are under way than the owner now wants. */
+  private double credits;
+
+  private int underWay;
+
+  /** Whether the last outcome showed that the owner has room for all. */
+  private boolean isUnlimited;
+
+  private int arrivalsSinceReview;
+  private int answersSinceReview;
+  private long reviewedAtNanos;
+  private long heardAtNanos;
+  private long patientUntilNanos;
+
+  /**
+   * @param underWay how many of the object's invocations have been passed on already
+   * @param patientUntilNanos until when it counts as gaining ground
+   */
+  Line(
+      Limits limits,
+      Consumer<PendingInvocation> onward,
+      BiConsumer<PendingInvocation, Outcome> finish,
+      int underWay,
+      long patientUntilNanos,
+      long nowNanos) {
+    this.limits = limits;
+    this.onward = onward;
+    this.finish = finish;
+    this.underWay = underWay;
+    this.patientUntilNanos = patientUntilNanos;
+    reviewedAtNanos = nowNanos;
+    heardAtNanos = nowNanos - limits.burstNanos();
+    excuse(nowNanos);
+  }
+
+  /** Passes an invocation on, or keeps it for a {@link #drain}, and says whether it was kept. */
+  boolean add(PendingInvocation invocation) {
+    arrivalsSinceReview++;
+    credits += underWay == 0 && credits < 1 ? 1.0 / ARRIVALS_PER_TRIAL : 0;
+    boolean waits = credits < 1 || !waiting.isEmpty();
+    if (waits) {
+      waiting.add(invocation);
+    } else {
+      pass(invocation);
+    }
+    return waits;
+  }
+
+  /** Returns how many are under way or waiting. */
+  int demand() {
+    return underWay + waiting.size();
+  }
+
+  /** The owner has answered, and wants at most {@code limit} under way. 0 is no limit. */
+  void onAnswered(int limit, long nowNanos) {
+    underWay--;
+    answersSinceReview++;
+    heardAtNanos = nowNanos;
+    isUnlimited = limit == 0;
+    credits = isUnlimited ? Math.max(0, credits) + 2 : Math.min(credits + 2, limit - underWay);
+  }
+
+  /** The owner has had no room for one, which costs its credit. */
+  void onRefused(long nowNanos) {
+    underWay--;
+    heardAtNanos = nowNanos;
+    isUnlimited = false;
+  }
+
+  /** One has ended in a way that says nothing of the owner's room. */
+  void onWithdrawn() {
+    underWay--;
+    credits++;
+  }
+
+  /** Passes on or ends those that need wait no longer, and returns whether the line is over. */
+  boolean drain(long nowNanos) {
+    if (nowNanos - reviewedAtNanos >= limits.burstNanos() / REVIEWS_PER_BURST) {
+      review(nowNanos);
+    }
+    // Whoever is told an outcome may add another invocation at once.
+    for (int left = waiting.size(); left > 0 && !waiting.isEmpty(); left--) {
+      PendingInvocation oldest = waiting.element();
+      long waitedNanos = nowNanos - oldest.startedAtNanos;
+      if (oldest.cancelled) {
+        finish.accept(waiting.remove(), new Refused(Refusal.CANCELLED));
+      } else if (waitedNanos >= limits.deadlineNanos()) {
+        finish.accept(waiting.remove(), Miss.UNKNOWN);
+      } else if (waitedNanos >= waitNanosMax(nowNanos)) {
+        finish.accept(waiting.remove(), new Refused(Refusal.THROTTLED));
+      } else if (credits >= 1) {
+        pass(waiting.remove());
+      } else {
+        break;
+      }
+    }
+    return waiting.isEmpty() && (isUnlimited || (underWay == 0 && isSilent(nowNanos)));
+  }
+
+  /** Passes on all that wait. */
+  void release() {
+    while (!waiting.isEmpty()) {
+      pass(waiting.remove());
+    }
+  }
+
+  /** An owner that says nothing is not overloaded, and its successor may have room for all. */
+  private long waitNanosMax(long nowNanos) {
+    if (isSilent(nowNanos)) {
+      return limits.deadlineNanos();
+    }
+    return nowNanos - patientUntilNanos < 0 ? limits.deadlineNanos() / 2 : limits.burstNanos();
+  }
+
+  private void review(long nowNanos) {
+    if (arrivalsSinceReview < GAINING * answersSinceReview || isSilent(nowNanos)) {
+      excuse(nowNanos);
+    }
+    if (underWay == 0) {
+      credits = Math.max(credits, 1);
+    }
+    arrivalsSinceReview = 0;
+    answersSinceReview = 0;
+    reviewedAtNanos = nowNanos;
+  }
+
+  private void excuse(long nowNanos) {
+    patientUntilNanos = nowNanos + Math.max(patientUntilNanos - nowNanos, limits.burstNanos());
+  }
+
+  private boolean isSilent(long nowNanos) {
+    return nowNanos - heardAtNanos >= limits.burstNanos();
+  }
+
+  private void pass(PendingInvocation invocation) {
+    credits--;
+    underWay++;
+    onward.accept(invocation);
+  }
+}
