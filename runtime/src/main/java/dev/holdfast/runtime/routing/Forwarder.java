@@ -51,7 +51,7 @@ public final class Forwarder {
   private final ArrayDeque<Route> withLines = new ArrayDeque<>();
   private final ArrayDeque<Route> newlyInDoubt = new ArrayDeque<>();
 
-  private final PromptRefusals promptRefusals;
+  private final RepeatedRefusals repeatedRefusals = new RepeatedRefusals();
   private Consumer<NodeId> heardIndirectly = _ -> {};
   private long[] demand = {};
   private long attempts;
@@ -76,7 +76,6 @@ public final class Forwarder {
     channels = new Channels(self.run(), gathering);
     resequencer = new Resequencer(channels, this::receive);
     responder = new Responder(self, map, reception, this, channels);
-    promptRefusals = new PromptRefusals(nanos());
     map.onChange(this::onRecord);
   }
 
@@ -143,6 +142,7 @@ public final class Forwarder {
     for (Route route : List.copyOf(routes.values())) {
       route.tick(nowNanos);
     }
+    repeatedRefusals.tick(nowNanos);
     routes.values().removeIf(Route::isEmpty);
     responder.tick(nowNanos, limits.deadlineNanos());
     gathering.tick(nowNanos);
@@ -243,6 +243,10 @@ public final class Forwarder {
     withLines.add(route);
   }
 
+  RepeatedRefusals repeatedRefusals() {
+    return repeatedRefusals;
+  }
+
   boolean knowsCredits(NodeId node) {
     return node.equals(self.node()) || network.speaks(node, ForwardMessage.CREDITS_LINK_VERSION);
   }
@@ -321,7 +325,7 @@ public final class Forwarder {
   private Route routeTo(int shard, long nowNanos) {
     Route route = routes.get(shard);
     if (route == null) {
-      route = new Route(shard, this, map.record(shard), limits, promptRefusals, nowNanos);
+      route = new Route(shard, this, map.record(shard), limits, nowNanos);
       routes.put(shard, route);
     }
     return route;

@@ -12,13 +12,21 @@ import java.util.function.Consumer;
  * One object's invocations that wait at this node for a credit, oldest first.
  *
  * <p>An answer gives its credit back, and one more if the owner's limit allows. So the owner is
- * sent what it finishes, and nothing while it is silent. Waiting costs no CPU, whereas a refusal
+ * sent what it finishes, and next to nothing while it is silent. Waiting costs no CPU, whereas a refusal
  * does, and sheds nothing if its client comes back. So an invocation is refused only once it has
  * waited for a second in a line that gains no ground, or else for half of its deadline.
  */
 final class Line {
   /** While nothing is under way, so many arrivals earn a credit, to see if the owner has room. */
   private static final int ARRIVALS_PER_TRIAL = 32;
+
+  /** So many refusals cost no credit, so that a stray one holds nobody back. */
+  private static final int FREE_REFUSALS = 128;
+
+  /** For so many round trips after a refusal, an answer earns only this part of a credit more. */
+  private static final int CAUTIOUS_ROUND_TRIPS = 4;
+
+  private static final double CAUTIOUS_GAIN = 0.125;
 
   private static final int REVIEWS_PER_BURST = 4;
 
@@ -35,13 +43,15 @@ final class Line {
 
   private int underWay;
 
-  /** Whether the last outcome showed that the owner has room for all. */
-  private boolean isUnlimited;
+  private int freeRefusals = FREE_REFUSALS;
+  private int answersUntilDoubling;
+  private long neededAtNanos;
 
   private int arrivalsSinceReview;
   private int answersSinceReview;
   private long reviewedAtNanos;
   private long heardAtNanos;
+  private long heardSinceNanos;
   private long patientUntilNanos;
 
   /**
@@ -61,8 +71,8 @@ final class Line {
     this.underWay = underWay;
     this.patientUntilNanos = patientUntilNanos;
     reviewedAtNanos = nowNanos;
+    neededAtNanos = nowNanos;
     heardAtNanos = nowNanos - limits.burstNanos();
-    excuse(nowNanos);
   }
 
   /** Passes an invocation on, or keeps it for a {@link #drain}, and says whether it was kept. */
@@ -87,16 +97,23 @@ final class Line {
   void onAnswered(int limit, long nowNanos) {
     underWay--;
     answersSinceReview++;
-    heardAtNanos = nowNanos;
-    isUnlimited = limit == 0;
-    credits = isUnlimited ? Math.max(0, credits) + 2 : Math.min(credits + 2, limit - underWay);
+    onHeard(nowNanos);
+    answersUntilDoubling = Math.max(0, answersUntilDoubling - 1);
+    credits = Math.max(0, credits) + 1 + (answersUntilDoubling > 0 ? CAUTIOUS_GAIN : 1);
+    if (limit > 0) {
+      credits = Math.min(credits, limit - underWay);
+      neededAtNanos = nowNanos;
+    }
   }
 
   /** The owner has had no room for one, which costs its credit. */
   void onRefused(long nowNanos) {
     underWay--;
-    heardAtNanos = nowNanos;
-    isUnlimited = false;
+    onHeard(nowNanos);
+    neededAtNanos = nowNanos;
+    credits = Math.max(0, credits) + (freeRefusals > 0 ? 1 : 0);
+    freeRefusals = Math.max(0, freeRefusals - 1);
+    answersUntilDoubling = (int) (CAUTIOUS_ROUND_TRIPS * (Math.max(1, credits) + underWay));
   }
 
   /** One has ended in a way that says nothing of the owner's room. */
@@ -118,15 +135,16 @@ final class Line {
         finish.accept(waiting.remove(), new Refused(Refusal.CANCELLED));
       } else if (waitedNanos >= limits.deadlineNanos()) {
         finish.accept(waiting.remove(), Miss.UNKNOWN);
-      } else if (waitedNanos >= waitNanosMax(nowNanos)) {
-        finish.accept(waiting.remove(), new Refused(Refusal.THROTTLED));
       } else if (credits >= 1) {
         pass(waiting.remove());
+      } else if (waitedNanos >= waitNanosMax(nowNanos)) {
+        finish.accept(waiting.remove(), new Refused(Refusal.THROTTLED));
       } else {
+        neededAtNanos = nowNanos;
         break;
       }
     }
-    return waiting.isEmpty() && (isUnlimited || (underWay == 0 && isSilent(nowNanos)));
+    return waiting.isEmpty() && nowNanos - neededAtNanos >= limits.burstNanos();
   }
 
   /** Passes on all that wait. */
@@ -136,19 +154,20 @@ final class Line {
     }
   }
 
-  /** An owner that says nothing is not overloaded, and its successor may have room for all. */
+  /** An owner that says nothing is not overloaded, nor one that has only just begun again. */
   private long waitNanosMax(long nowNanos) {
-    if (isSilent(nowNanos)) {
+    if (isSilent(nowNanos) || nowNanos - heardSinceNanos < limits.burstNanos()) {
       return limits.deadlineNanos();
     }
     return nowNanos - patientUntilNanos < 0 ? limits.deadlineNanos() / 2 : limits.burstNanos();
   }
 
   private void review(long nowNanos) {
-    if (arrivalsSinceReview < GAINING * answersSinceReview || isSilent(nowNanos)) {
-      excuse(nowNanos);
+    if (arrivalsSinceReview < GAINING * answersSinceReview) {
+      patientUntilNanos = nowNanos + Math.max(patientUntilNanos - nowNanos, limits.burstNanos());
     }
-    if (underWay == 0) {
+    // One more finds out whether the owner has room again, or is stuck and will say so.
+    if (isSilent(nowNanos) || (credits >= 0 && heardAtNanos - reviewedAtNanos <= 0)) {
       credits = Math.max(credits, 1);
     }
     arrivalsSinceReview = 0;
@@ -156,8 +175,9 @@ final class Line {
     reviewedAtNanos = nowNanos;
   }
 
-  private void excuse(long nowNanos) {
-    patientUntilNanos = nowNanos + Math.max(patientUntilNanos - nowNanos, limits.burstNanos());
+  private void onHeard(long nowNanos) {
+    heardSinceNanos = isSilent(nowNanos) ? nowNanos : heardSinceNanos;
+    heardAtNanos = nowNanos;
   }
 
   private boolean isSilent(long nowNanos) {

@@ -5,23 +5,18 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.routing.Outcome.Miss;
 import dev.holdfast.runtime.routing.Outcome.Refused;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a busy object's crowd at the node where it comes in. Each {@link Route} has one.
  *
  * <p>An object has a {@link Line} only while its owner sets a limit, leaves many unanswered, or
- * keeps refusing. So a calm object's invocations pay for nothing here but a test for emptiness.
+ * refuses. So a calm object's invocations pay for nothing here but a test for emptiness.
  */
 final class Lines {
-  /** Or clients that ignore {@code Retry-After} would take the time that the owner needs. */
-  private static final long REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   private static final int LINES_MAX = 256;
 
   /** What lies beyond the lines. */
@@ -29,31 +24,26 @@ final class Lines {
     /** Takes an invocation that may go to the owner. */
     void pass(PendingInvocation invocation);
 
-    /** Takes one that has ended. */
+    /** Takes one that has ended in its line. */
     void finish(PendingInvocation invocation, Outcome outcome);
 
     /** Returns how many of an object's invocations have passed, are not urgent, and go on. */
     int underWayTo(ObjectAddress object);
   }
 
-  private record Delayed(PendingInvocation invocation, Refusal reason, long sinceNanos) {}
-
   private final Limits limits;
-  private final PromptRefusals prompt;
   private final Way way;
   private final Map<ObjectAddress, Line> lines = new LinkedHashMap<>();
-  private final ArrayDeque<Delayed> delayed = new ArrayDeque<>(0);
   private long patientUntilNanos;
 
-  Lines(Limits limits, PromptRefusals prompt, Way way, long nowNanos) {
+  Lines(Limits limits, Way way, long nowNanos) {
     this.limits = limits;
-    this.prompt = prompt;
     this.way = way;
     patientUntilNanos = nowNanos;
   }
 
   boolean isIdle() {
-    return lines.isEmpty() && delayed.isEmpty();
+    return lines.isEmpty();
   }
 
   /** Passes an invocation on, or keeps it for a {@link #drain}, and says whether it was kept. */
@@ -72,22 +62,26 @@ final class Lines {
   }
 
   /**
-   * Finishes an invocation that has passed, now or a little later.
+   * An invocation that was passed on has ended.
    *
    * @param credits the limit that came with its outcome, or 0
    */
-  void end(PendingInvocation invocation, Outcome outcome, int credits, long nowNanos) {
-    if (outcome instanceof Refused(Refusal reason)) {
-      refuse(invocation, reason, nowNanos);
+  void onOutcome(PendingInvocation invocation, Outcome outcome, int credits, long nowNanos) {
+    boolean lacksRoom = outcome instanceof Refused(Refusal reason) && showsOverload(reason);
+    if ((lacksRoom || credits > 0) && !invocation.urgent && mayOpen(invocation.object)) {
+      open(invocation.object, way.underWayTo(invocation.object) + 1, nowNanos);
+    }
+    Line line = lineOf(invocation);
+    if (line == null) {
       return;
     }
-    Line line = credits > 0 ? openFor(invocation, nowNanos) : lineOf(invocation);
-    if (line != null && outcome == Miss.UNKNOWN) {
+    if (lacksRoom) {
+      line.onRefused(nowNanos);
+    } else if (outcome == Miss.UNKNOWN || invocation.cancelled) {
       line.onWithdrawn();
-    } else if (line != null) {
+    } else {
       line.onAnswered(credits, nowNanos);
     }
-    way.finish(invocation, outcome);
   }
 
   /** The owner has left many of an object's invocations unanswered, and is sent no more. */
@@ -99,10 +93,6 @@ final class Lines {
 
   /** Passes on or ends those that need wait no longer, and forgets the lines that are over. */
   void drain(long nowNanos) {
-    while (!delayed.isEmpty() && nowNanos - delayed.element().sinceNanos >= REFUSAL_DELAY_NANOS) {
-      Delayed refused = delayed.remove();
-      way.finish(refused.invocation, refused.invocation.refusal(refused.reason));
-    }
     if (!lines.isEmpty()) {
       for (ObjectAddress object : List.copyOf(lines.keySet())) {
         Line line = lines.get(object);
@@ -124,33 +114,13 @@ final class Lines {
     lines.clear();
   }
 
-  private void refuse(PendingInvocation invocation, Refusal reason, long nowNanos) {
-    boolean waits = reason != Refusal.CANCELLED && !prompt.take(nowNanos);
-    // An object with a full outbox still has time for reads, and for finishing what it has begun.
-    boolean costsCredit = waits && reason != Refusal.BACKLOGGED;
-    Line line = costsCredit ? openFor(invocation, nowNanos) : lineOf(invocation);
-    if (line != null && costsCredit) {
-      line.onRefused(nowNanos);
-    } else if (line != null) {
-      line.onWithdrawn();
-    }
-    if (waits && invocation.request() != null && !invocation.urgent) {
-      delayed.add(new Delayed(invocation, reason, nowNanos));
-    } else {
-      way.finish(invocation, invocation.refusal(reason));
-    }
+  /** An object with a full outbox still has time for reads, and for finishing what it has begun. */
+  private static boolean showsOverload(Refusal reason) {
+    return reason != Refusal.BACKLOGGED && reason != Refusal.CANCELLED;
   }
 
   private @Nullable Line lineOf(PendingInvocation invocation) {
     return lines.isEmpty() || invocation.urgent ? null : lines.get(invocation.object);
-  }
-
-  /** A line that opens for an invocation which is ending has yet to count that one off. */
-  private @Nullable Line openFor(PendingInvocation ending, long nowNanos) {
-    if (!ending.urgent && mayOpen(ending.object)) {
-      open(ending.object, way.underWayTo(ending.object) + 1, nowNanos);
-    }
-    return lineOf(ending);
   }
 
   private boolean mayOpen(ObjectAddress object) {

@@ -77,14 +77,9 @@ final class Route implements Lines.Way {
   private @Nullable NodeId owner;
 
   Route(
-      int shard,
-      Forwarder forwarder,
-      @Nullable ShardMetadata hint,
-      Limits limits,
-      PromptRefusals promptRefusals,
-      long nowNanos) {
+      int shard, Forwarder forwarder, @Nullable ShardMetadata hint, Limits limits, long nowNanos) {
     deadlineNanos = limits.deadlineNanos();
-    lines = new Lines(limits, promptRefusals, this, nowNanos);
+    lines = new Lines(limits, this, nowNanos);
     reviewedAtNanos = nowNanos;
     this.shard = shard;
     this.forwarder = forwarder;
@@ -207,7 +202,7 @@ final class Route implements Lines.Way {
   }
 
   boolean isEmpty() {
-    return oldest() == null && lines.isIdle();
+    return bytes == 0 && lines.isIdle();
   }
 
   long bytes() {
@@ -351,8 +346,17 @@ final class Route implements Lines.Way {
 
   /** Finishes an invocation that has passed the lines. */
   private void end(PendingInvocation unfinished, Outcome outcome, int credits) {
-    lines.end(unfinished, outcome, credits, forwarder.nanos());
+    long nowNanos = forwarder.nanos();
+    lines.onOutcome(unfinished, outcome, credits, nowNanos);
     drainSoon();
+    if (!(outcome instanceof Outcome.Refused(Refusal reason))) {
+      finish(unfinished, outcome);
+    } else if (reason == Refusal.BACKLOGGED) {
+      Runnable refusal = () -> finish(unfinished, unfinished.refusal(reason));
+      forwarder.repeatedRefusals().add(unfinished.request(), refusal, nowNanos);
+    } else {
+      finish(unfinished, unfinished.refusal(reason));
+    }
   }
 
   private void account(long byteChange, int countChange) {
