@@ -136,9 +136,15 @@ class BacklogStoriesTest extends Stories {
     b.resume();
     machines().forEach(machine -> machine.setCosts(new WorkCosts(micros(40), micros(700), 0)));
     long refused = world.story.countOf(Moment.REFUSED_OVERLOADED);
+    int served = seats - waiting.size();
     sellFor(seconds(4));
 
-    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED)).isGreaterThan(refused + 15_000);
+    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED) - refused).isGreaterThan(waiting.size());
+    assertThat(seats - waiting.size() - served).as("all that it has time for").isGreaterThan(930);
+    assertThat(waiting)
+        .as("those who have waited for over a second and a half")
+        .filteredOn(it -> world.scheduler.now() - it.cameAt > millis(1500))
+        .allMatch(it -> it.hold.latest().filter(answer -> answer.status() == 429).isPresent());
   }
 
   @Test

@@ -49,12 +49,8 @@ public final class Credits {
   public void onQueued(long nowNanos) {
     if (queued++ == 0) {
       countedAtNanos = nowNanos;
-    } else if (queued > queuedMax && demand == null) {
-      demand = new Demand();
-      crowdedSinceNanos = nowNanos;
-      crowdedAtNanos = nowNanos;
-      node.crowded.put(object, this);
     }
+    noteIfCrowded(nowNanos);
   }
 
   /** An arrival has left the queue without a turn. */
@@ -80,9 +76,12 @@ public final class Credits {
     longestGapNanos = Math.max(longestGapNanos, gapNanos);
     queued -= arrivals;
     atGate += arrivals;
-    // A starved host works in waves. With credits for less than two, each would be smaller.
-    queuedMax =
-        servedIn(Math.min(limits.queueDelayNanos() + 2 * longestGapNanos, limits.burstNanos()));
+    if (busyNanos >= Math.min(limits.queueDelayNanos(), limits.burstNanos())) {
+      // A starved host works in waves. With credits for less than two, each would be smaller.
+      queuedMax =
+          servedIn(Math.min(limits.queueDelayNanos() + 2 * longestGapNanos, limits.burstNanos()));
+      noteIfCrowded(nowNanos);
+    }
   }
 
   /** So many arrivals have passed the gate. */
@@ -130,6 +129,15 @@ public final class Credits {
     if (demand != null) {
       demand = null;
       node.crowded.remove(object);
+    }
+  }
+
+  private void noteIfCrowded(long nowNanos) {
+    if (queued > queuedMax && demand == null) {
+      demand = new Demand();
+      crowdedSinceNanos = nowNanos;
+      crowdedAtNanos = nowNanos;
+      node.crowded.put(object, this);
     }
   }
 

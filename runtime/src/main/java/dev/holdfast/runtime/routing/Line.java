@@ -20,8 +20,7 @@ final class Line {
   /** While nothing is under way, so many arrivals earn a credit, to see if the owner has room. */
   private static final int ARRIVALS_PER_TRIAL = 32;
 
-  /** So many refusals cost no credit, so that a stray one holds nobody back. */
-  private static final int FREE_REFUSALS = 128;
+  private static final int TRIALS_MAX = 16;
 
   /** For so many round trips after a refusal, an answer earns only this part of a credit more. */
   private static final int CAUTIOUS_ROUND_TRIPS = 4;
@@ -43,7 +42,9 @@ final class Line {
 
   private int underWay;
 
-  private int freeRefusals = FREE_REFUSALS;
+  /** Whether it has refused one since it was last empty. It is then kept short until it is. */
+  private boolean sheds;
+
   private int answersUntilDoubling;
   private long neededAtNanos;
 
@@ -63,12 +64,14 @@ final class Line {
       Consumer<PendingInvocation> onward,
       BiConsumer<PendingInvocation, Outcome> finish,
       int underWay,
+      int credits,
       long patientUntilNanos,
       long nowNanos) {
     this.limits = limits;
     this.onward = onward;
     this.finish = finish;
     this.underWay = underWay;
+    this.credits = credits;
     this.patientUntilNanos = patientUntilNanos;
     reviewedAtNanos = nowNanos;
     neededAtNanos = nowNanos;
@@ -78,7 +81,7 @@ final class Line {
   /** Passes an invocation on, or keeps it for a {@link #drain}, and says whether it was kept. */
   boolean add(PendingInvocation invocation) {
     arrivalsSinceReview++;
-    credits += underWay == 0 && credits < 1 ? 1.0 / ARRIVALS_PER_TRIAL : 0;
+    credits += underWay == 0 && credits < TRIALS_MAX ? 1.0 / ARRIVALS_PER_TRIAL : 0;
     boolean waits = credits < 1 || !waiting.isEmpty();
     if (waits) {
       waiting.add(invocation);
@@ -111,8 +114,7 @@ final class Line {
     underWay--;
     onHeard(nowNanos);
     neededAtNanos = nowNanos;
-    credits = Math.max(0, credits) + (freeRefusals > 0 ? 1 : 0);
-    freeRefusals = Math.max(0, freeRefusals - 1);
+    credits = Math.max(0, credits);
     answersUntilDoubling = (int) (CAUTIOUS_ROUND_TRIPS * (Math.max(1, credits) + underWay));
   }
 
@@ -138,12 +140,14 @@ final class Line {
       } else if (credits >= 1) {
         pass(waiting.remove());
       } else if (waitedNanos >= waitNanosMax(nowNanos)) {
+        sheds = true;
         finish.accept(waiting.remove(), new Refused(Refusal.THROTTLED));
       } else {
         neededAtNanos = nowNanos;
         break;
       }
     }
+    sheds &= !waiting.isEmpty();
     return waiting.isEmpty() && nowNanos - neededAtNanos >= limits.burstNanos();
   }
 
@@ -163,7 +167,7 @@ final class Line {
   }
 
   private void review(long nowNanos) {
-    if (arrivalsSinceReview < GAINING * answersSinceReview) {
+    if (!sheds && arrivalsSinceReview < GAINING * answersSinceReview) {
       patientUntilNanos = nowNanos + Math.max(patientUntilNanos - nowNanos, limits.burstNanos());
     }
     // One more finds out whether the owner has room again, or is stuck and will say so.

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Lines {
   private static final int LINES_MAX = 256;
 
+  /** A line that a refusal opens has so many credits, so that a stray one holds nobody back. */
+  private static final int SPARE_CREDITS = 128;
+
   /** What lies beyond the lines. */
   interface Way {
     /** Takes an invocation that may go to the owner. */
@@ -69,7 +72,8 @@ final class Lines {
   void onOutcome(PendingInvocation invocation, Outcome outcome, int credits, long nowNanos) {
     boolean lacksRoom = outcome instanceof Refused(Refusal reason) && showsOverload(reason);
     if ((lacksRoom || credits > 0) && !invocation.urgent && mayOpen(invocation.object)) {
-      open(invocation.object, way.underWayTo(invocation.object) + 1, nowNanos);
+      int underWay = way.underWayTo(invocation.object) + 1;
+      open(invocation.object, underWay, lacksRoom ? SPARE_CREDITS : 0, nowNanos);
     }
     Line line = lineOf(invocation);
     if (line == null) {
@@ -87,7 +91,7 @@ final class Lines {
   /** The owner has left many of an object's invocations unanswered, and is sent no more. */
   void onLate(ObjectAddress object, int underWay, long nowNanos) {
     if (mayOpen(object)) {
-      open(object, underWay, nowNanos);
+      open(object, underWay, 0, nowNanos);
     }
   }
 
@@ -127,8 +131,8 @@ final class Lines {
     return lines.size() < LINES_MAX && !lines.containsKey(object);
   }
 
-  private void open(ObjectAddress object, int underWay, long nowNanos) {
+  private void open(ObjectAddress object, int underWay, int credits, long nowNanos) {
     lines.put(
-        object, new Line(limits, way::pass, way::finish, underWay, patientUntilNanos, nowNanos));
+        object, new Line(limits, way::pass, way::finish, underWay, credits, patientUntilNanos, nowNanos));
   }
 }

@@ -63,6 +63,7 @@ final class Route implements Lines.Way {
   private long bytes;
   private long smallBytes;
   private long epoch;
+  private long creditedEpoch;
   private long reviewedAtNanos;
   private boolean drainsSoon;
   private long doubtedAtNanos;
@@ -88,6 +89,7 @@ final class Route implements Lines.Way {
     heardAtNanos = nowNanos;
     if (hint != null) {
       epoch = hint.epoch();
+      creditedEpoch = epoch;
       owner = hint.owner() == null ? null : hint.owner().node();
     }
   }
@@ -131,7 +133,7 @@ final class Route implements Lines.Way {
   void onClaim(long claimedEpoch) {
     if (claimedEpoch > epoch) {
       epoch = claimedEpoch;
-      onNewEpoch();
+      mayHaveLostSome = true;
       doubtAfresh();
     }
   }
@@ -147,8 +149,10 @@ final class Route implements Lines.Way {
   /** A node has said in which epoch it serves the shard, or 0 if it does not. */
   void onStatus(NodeId node, long servedEpoch) {
     if (servedEpoch > epoch || (servedEpoch == epoch && servedEpoch != 0 && owner == null)) {
-      if (servedEpoch > epoch) {
-        onNewEpoch();
+      mayHaveLostSome |= servedEpoch > epoch;
+      if (servedEpoch > creditedEpoch) {
+        creditedEpoch = servedEpoch;
+        onNewOwner();
       }
       epoch = servedEpoch;
       owner = node;
@@ -233,12 +237,11 @@ final class Route implements Lines.Way {
             .count();
   }
 
-  private void onNewEpoch() {
+  private void onNewOwner() {
     long nowNanos = forwarder.nanos();
     PendingInvocation oldest = oldest();
     boolean isTakeover = oldest != null && nowNanos - oldest.startedAtNanos < OUTAGE_NANOS;
     lines.onNewOwner(nowNanos + (isTakeover ? deadlineNanos : 0));
-    mayHaveLostSome = true;
   }
 
   /**

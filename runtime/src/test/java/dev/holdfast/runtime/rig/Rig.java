@@ -133,6 +133,9 @@ public final class Rig implements Clock {
   /** The format that the cluster stores. */
   public int format = Integer.MAX_VALUE;
 
+  /** The newest version of the links that the nodes share. */
+  public int linkVersion = Integer.MAX_VALUE;
+
   public int constructed;
   public long wallOffsetMillis = 1_800_000_000_000L;
   public final Site a;
@@ -558,6 +561,11 @@ public final class Rig implements Clock {
       } else {
         tasks.add(() -> deliver(frame));
       }
+    }
+
+    @Override
+    public boolean speaks(NodeId node, int version) {
+      return version <= linkVersion;
     }
 
     @Override

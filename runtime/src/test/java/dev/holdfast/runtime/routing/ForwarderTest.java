@@ -3,11 +3,13 @@ package dev.holdfast.runtime.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Reply;
+import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -216,6 +218,73 @@ class ForwarderTest {
     assertThat(answers)
         .extracting(answer -> answer.body)
         .isEqualTo(IntStream.rangeClosed(1, 1000).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void aCrowdedOwnerIsSentOnlyWhatItsCreditsAllow() {
+    List<ForwardMessage> said = crowdASlowObject();
+    rig.log.syncs = false;
+    var answers = IntStream.range(0, 100).mapToObj(_ -> rig.outsider.submit(increment)).toList();
+    rig.settle();
+
+    assertThat(rig.a.shards.forwarder().inHandCount()).as("a second of work").isBetween(1, 50);
+    assertThat(said).anyMatch(it -> it instanceof ForwardMessage.Run run && run.demand() > 0);
+    rig.log.syncs = true;
+    rig.settle();
+    assertThat(answers).allMatch(answer -> answer.status == 200);
+  }
+
+  @Test
+  void aPeerOfAnEarlierReleaseIsToldNothingOfCredits() {
+    rig.linkVersion = ForwardMessage.CREDITS_LINK_VERSION - 1;
+    List<ForwardMessage> said = crowdASlowObject();
+    rig.log.room = false;
+    assertThat(rig.outsider.send(increment).status).isEqualTo(429);
+    rig.log.room = true;
+    assertThat(rig.outsider.send(increment).status).isEqualTo(200);
+
+    assertThat(said)
+        .noneMatch(it -> it instanceof ForwardMessage.Run run && run.demand() > 0)
+        .noneMatch(it -> it instanceof ForwardMessage.Done done && done.credits() > 0);
+  }
+
+  @Test
+  void aCrowdForAnObjectThatIsStuckIsRefusedLongBeforeItsDeadline() {
+    rig.stallsWorker = _ -> true;
+    IntStream.range(0, 20).forEach(_ -> rig.outsider.submit(increment));
+    rig.passMillis(1100);
+
+    var answers = IntStream.range(0, 500).mapToObj(_ -> rig.outsider.submit(increment)).toList();
+    rig.passMillis(1500);
+
+    assertThat(answers).allMatch(answer -> answer.status == 429);
+  }
+
+  /** Has a burst of slow turns served, and returns all that forwarders say from then on. */
+  private List<ForwardMessage> crowdASlowObject() {
+    var said = new ArrayList<ForwardMessage>();
+    rig.intercept =
+        frame -> {
+          var in = new Decoder(frame.bytes());
+          if (in.tag() == Forwarder.PROTOCOL) {
+            var _ = Channel.Header.read(in);
+            while (in.hasMore()) {
+              said.add(ForwardMessage.read(in, null));
+            }
+          }
+          return false;
+        };
+    ObjectRequest slow =
+        rig.post(
+            "x",
+            thing -> {
+              rig.standStill(Duration.ofMillis(20));
+              return thing.count.next();
+            });
+    rig.outsider.send(slow);
+    IntStream.range(0, 40).forEach(_ -> rig.outsider.submit(slow));
+    rig.settle();
+    return said;
   }
 
   @Test
