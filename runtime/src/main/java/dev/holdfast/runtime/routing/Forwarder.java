@@ -55,6 +55,8 @@ public final class Forwarder {
   private Consumer<NodeId> heardIndirectly = _ -> {};
   private long[] demand = {};
   private long attempts;
+  private long tickedAtNanos;
+  private long wokeAtNanos;
   private long pendingBytes;
   private int pendingCount;
 
@@ -76,6 +78,8 @@ public final class Forwarder {
     channels = new Channels(self.run(), gathering);
     resequencer = new Resequencer(channels, this::receive);
     responder = new Responder(self, map, reception, this, channels);
+    tickedAtNanos = nanos();
+    wokeAtNanos = tickedAtNanos - Route.OUTAGE_NANOS;
     map.onChange(this::onRecord);
   }
 
@@ -139,6 +143,8 @@ public final class Forwarder {
    * Looks for the owners that are missing or silent, and gives up on invocations that are overdue.
    */
   public void tick(long nowNanos) {
+    wokeAtNanos = nowNanos - tickedAtNanos >= Route.OUTAGE_NANOS ? nowNanos : wokeAtNanos;
+    tickedAtNanos = nowNanos;
     for (Route route : List.copyOf(routes.values())) {
       route.tick(nowNanos);
     }
@@ -245,6 +251,11 @@ public final class Forwarder {
 
   RepeatedRefusals repeatedRefusals() {
     return repeatedRefusals;
+  }
+
+  /** Returns when this node last ended a long pause, in which its clients waited unseen. */
+  long wokeAtNanos() {
+    return wokeAtNanos;
   }
 
   boolean knowsCredits(NodeId node) {

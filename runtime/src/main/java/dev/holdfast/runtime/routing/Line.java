@@ -12,9 +12,9 @@ import java.util.function.Consumer;
  * One object's invocations that wait at this node for a credit, oldest first.
  *
  * <p>An answer gives its credit back, and one more if the owner's limit allows. So the owner is
- * sent what it finishes, and next to nothing while it is silent. Waiting costs no CPU, whereas a refusal
- * does, and sheds nothing if its client comes back. So an invocation is refused only once it has
- * waited for a second in a line that gains no ground, or else for half of its deadline.
+ * sent what it finishes, and next to nothing while it is silent. Waiting costs no CPU, whereas a
+ * refusal does, and sheds nothing if its client comes back. So an invocation is refused only once
+ * it has waited for a second in a line that gains no ground, or else for half of its deadline.
  */
 final class Line {
   /** While nothing is under way, so many arrivals earn a credit, to see if the owner has room. */
@@ -48,8 +48,9 @@ final class Line {
   private int answersUntilDoubling;
   private long neededAtNanos;
 
-  private int arrivalsSinceReview;
-  private int answersSinceReview;
+  /** Answers less arrivals, lately. Answers come in clumps, so one review would not show it. */
+  private double gain;
+
   private long reviewedAtNanos;
   private long heardAtNanos;
   private long heardSinceNanos;
@@ -80,7 +81,7 @@ final class Line {
 
   /** Passes an invocation on, or keeps it for a {@link #drain}, and says whether it was kept. */
   boolean add(PendingInvocation invocation) {
-    arrivalsSinceReview++;
+    gain--;
     credits += underWay == 0 && credits < TRIALS_MAX ? 1.0 / ARRIVALS_PER_TRIAL : 0;
     boolean waits = credits < 1 || !waiting.isEmpty();
     if (waits) {
@@ -99,8 +100,8 @@ final class Line {
   /** The owner has answered, and wants at most {@code limit} under way. 0 is no limit. */
   void onAnswered(int limit, long nowNanos) {
     underWay--;
-    answersSinceReview++;
     onHeard(nowNanos);
+    gain += GAINING;
     answersUntilDoubling = Math.max(0, answersUntilDoubling - 1);
     credits = Math.max(0, credits) + 1 + (answersUntilDoubling > 0 ? CAUTIOUS_GAIN : 1);
     if (limit > 0) {
@@ -167,20 +168,24 @@ final class Line {
   }
 
   private void review(long nowNanos) {
-    if (!sheds && arrivalsSinceReview < GAINING * answersSinceReview) {
-      patientUntilNanos = nowNanos + Math.max(patientUntilNanos - nowNanos, limits.burstNanos());
+    if (!sheds && gain > 0) {
+      // Twice as long, since other nodes' bursts may be served between two of this one's.
+      patientUntilNanos =
+          nowNanos + Math.max(patientUntilNanos - nowNanos, 2 * limits.burstNanos());
     }
     // One more finds out whether the owner has room again, or is stuck and will say so.
     if (isSilent(nowNanos) || (credits >= 0 && heardAtNanos - reviewedAtNanos <= 0)) {
       credits = Math.max(credits, 1);
     }
-    arrivalsSinceReview = 0;
-    answersSinceReview = 0;
+    gain -= gain / REVIEWS_PER_BURST;
     reviewedAtNanos = nowNanos;
   }
 
   private void onHeard(long nowNanos) {
-    heardSinceNanos = isSilent(nowNanos) ? nowNanos : heardSinceNanos;
+    if (isSilent(nowNanos)) {
+      heardSinceNanos = nowNanos;
+      gain = 0;
+    }
     heardAtNanos = nowNanos;
   }
 

@@ -133,6 +133,7 @@ final class Lines {
 
   private void open(ObjectAddress object, int underWay, int credits, long nowNanos) {
     lines.put(
-        object, new Line(limits, way::pass, way::finish, underWay, credits, patientUntilNanos, nowNanos));
+        object,
+        new Line(limits, way::pass, way::finish, underWay, credits, patientUntilNanos, nowNanos));
   }
 }

@@ -46,7 +46,7 @@ final class Route implements Lines.Way {
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** No takeover keeps invocations waiting this long, so their backlog may be too large to save. */
-  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final int shard;
   private final long deadlineNanos;
@@ -240,7 +240,10 @@ final class Route implements Lines.Way {
   private void onNewOwner() {
     long nowNanos = forwarder.nanos();
     PendingInvocation oldest = oldest();
-    boolean isTakeover = oldest != null && nowNanos - oldest.startedAtNanos < OUTAGE_NANOS;
+    boolean isTakeover =
+        oldest != null
+            && nowNanos - oldest.startedAtNanos < OUTAGE_NANOS
+            && nowNanos - forwarder.wokeAtNanos() >= OUTAGE_NANOS;
     lines.onNewOwner(nowNanos + (isTakeover ? deadlineNanos : 0));
   }
 

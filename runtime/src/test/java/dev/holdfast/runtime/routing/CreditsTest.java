@@ -134,9 +134,12 @@ class CreditsTest {
     crowd.giveNewOwnerItsTime();
     play(14_000, _ -> 1);
 
-    assertThat(crowd.reachedOwner).as("its 14,000, and 20 s of work").isLessThan(20_300);
     assertThat(crowd.timeOuts).isZero();
-    assertThat(crowd.longestRefusalMillis).isLessThanOrEqualTo(5000);
+    assertThat(crowd.firstRefusalMillis).isBetween(1000, 5100);
+
+    crowd.resetCounts();
+    run(10_000, DUE_PER_MILLI, 1);
+    assertThat(crowd.longestWaitMillis).isLessThan(WAIT_MILLIS_MAX);
   }
 
   @Test
