@@ -97,7 +97,7 @@ final class Gatherers {
   void review(long nowNanos, long elapsedNanos, long silenceNanos) {
     sendersHeardAtNanos.values().removeIf(atNanos -> nowNanos - atNanos > silenceNanos);
     int senders = sendersHeardAtNanos.size();
-    // Half as much keeps it going, as entry nodes send less once they shed.
+    // Half as much keeps it going, as entry nodes send less once they must wait.
     double perFanOut = frames * 1e9 / elapsedNanos / fanOut * (isCrowded() ? 2 : 1);
     boolean pays =
         senders * (isCrowded() ? 2 : 1) > directSendersMax

@@ -48,9 +48,8 @@ final class Line {
   private int answersUntilDoubling;
   private long neededAtNanos;
 
-  /** Answers less arrivals, lately. Answers come in clumps, so one review would not show it. */
-  private double gain;
-
+  private int arrivalsSinceReview;
+  private int answersSinceReview;
   private long reviewedAtNanos;
   private long heardAtNanos;
   private long heardSinceNanos;
@@ -81,7 +80,7 @@ final class Line {
 
   /** Passes an invocation on, or keeps it for a {@link #drain}, and says whether it was kept. */
   boolean add(PendingInvocation invocation) {
-    gain--;
+    arrivalsSinceReview++;
     credits += underWay == 0 && credits < TRIALS_MAX ? 1.0 / ARRIVALS_PER_TRIAL : 0;
     boolean waits = credits < 1 || !waiting.isEmpty();
     if (waits) {
@@ -101,7 +100,7 @@ final class Line {
   void onAnswered(int limit, long nowNanos) {
     underWay--;
     onHeard(nowNanos);
-    gain += GAINING;
+    answersSinceReview++;
     answersUntilDoubling = Math.max(0, answersUntilDoubling - 1);
     credits = Math.max(0, credits) + 1 + (answersUntilDoubling > 0 ? CAUTIOUS_GAIN : 1);
     if (limit > 0) {
@@ -168,7 +167,7 @@ final class Line {
   }
 
   private void review(long nowNanos) {
-    if (!sheds && gain > 0) {
+    if (!sheds && arrivalsSinceReview < GAINING * answersSinceReview) {
       // Twice as long, since other nodes' bursts may be served between two of this one's.
       patientUntilNanos =
           nowNanos + Math.max(patientUntilNanos - nowNanos, 2 * limits.burstNanos());
@@ -177,15 +176,13 @@ final class Line {
     if (isSilent(nowNanos) || (credits >= 0 && heardAtNanos - reviewedAtNanos <= 0)) {
       credits = Math.max(credits, 1);
     }
-    gain -= gain / REVIEWS_PER_BURST;
+    arrivalsSinceReview = 0;
+    answersSinceReview = 0;
     reviewedAtNanos = nowNanos;
   }
 
   private void onHeard(long nowNanos) {
-    if (isSilent(nowNanos)) {
-      heardSinceNanos = nowNanos;
-      gain = 0;
-    }
+    heardSinceNanos = isSilent(nowNanos) ? nowNanos : heardSinceNanos;
     heardAtNanos = nowNanos;
   }
 

@@ -116,8 +116,10 @@ class CreditsTest {
     play(34_000, millis -> millis < 3000 ? 26 : turnsPerMilli);
 
     assertThat(crowd.firstRefusalMillis).isGreaterThan(3000);
-    assertThat(crowd.longestWaitMillis).as("no more than at the start").isLessThan(1500);
-    assertHeldToItsCredits(turnsPerMilli);
+    assertThat(crowd.queuedAtOwner()).isLessThan(turnsPerMilli * 210);
+    assertThat(crowd.unusedTurns).isZero();
+    // With a twentieth too many, a node's line now and then gains ground, and is not cut.
+    assertThat(crowd.longestWaitMillis).isLessThan(2000);
   }
 
   @Test

@@ -90,7 +90,7 @@ public final class Lookout {
     calls.onLinkClosed(peer);
   }
 
-  /** Whether the node has lately shed a crowd, or stalled. */
+  /** Whether the node has lately had a crowd, or stalled. */
   CompletableFuture<Boolean> isPressed() {
     return reach
         .loop()
