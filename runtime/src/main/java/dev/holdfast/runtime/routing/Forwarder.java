@@ -39,7 +39,6 @@ public final class Forwarder {
   private final Peer self;
   private final ShardMap map;
   private final Detours network;
-  private final Reception reception;
   private final RuntimePorts ports;
   private final Limits limits;
   private final Gathering gathering;
@@ -71,7 +70,6 @@ public final class Forwarder {
     this.self = self;
     this.map = map;
     this.network = network;
-    this.reception = reception;
     this.ports = ports;
     this.limits = limits;
     gathering = new Gathering(self.node(), network, ports.clock(), limits.feedFanOut());
