@@ -32,7 +32,7 @@ Read these first. The sections after this one list every file by topic, includin
 | [Stored values are matched by name](stored-schemas.md) | An application can be upgraded and rolled back with no migration. |
 | [Relays serve watchers, who have a version and no queue](feeds.md) | A crowd costs its object nothing. |
 | [Waiting clients](replies-that-wait.md) and [sockets](two-way-sockets.md) stay on their entry nodes | They outlive a takeover. |
-| [Only new work is refused](one-rule-for-overload.md), [where it comes in](throttling-a-crowd.md) | The owner's time goes to work that it can finish. |
+| [Only new work is refused](one-rule-for-overload.md), after [a wait where it comes in](waiting-for-credits.md) | The owner's time goes to work that it can finish. |
 | [An author's mistakes are contained](containing-an-authors-mistakes.md) | One handler must not stop a node. |
 | [Production code runs in a seeded simulator](simulator.md), and [real processes are judged from outside](history-check.md) | A failure can be replayed, and what is not simulated is still checked. |
 | [The benchmark is open loop, and checks every answer](the-sale-benchmark.md) | Otherwise it hides stalls, or times wrong answers. |
@@ -152,6 +152,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Ending an overload](ending-an-overload.md) when its cause ends, and [gathering a crowd's requests](gathering-requests.md) in a fleet.
 - [Overload at the full rate](overload-at-the-full-rate.md): reading ahead, pacing a crowd by its calls, and what an outage still costs.
 - [A crowd that comes back](a-crowd-that-comes-back.md): why shedding collapsed the sale, and when not to refuse.
+- [Waiting for credits](waiting-for-credits.md): a crowd waits where it came in, in place of four controllers that refused it.
 - [When the provider returns](when-the-provider-returns.md): refunds behind the backlog, a slow start for a crowd of objects, and answers without seeks.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
