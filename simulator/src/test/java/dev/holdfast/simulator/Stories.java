@@ -130,7 +130,13 @@ abstract class Stories {
     }
     var reckoning = new Reckoning(world);
     reckoning.awaitFullStrength();
+    // A request that still waits for a credit could change a show between two pages of its audit.
+    await(() -> machines().stream().noneMatch(Stories::hasUnansweredRequests));
     reckoning.audit();
+  }
+
+  private static boolean hasUnansweredRequests(Machine machine) {
+    return machine.node().filter(it -> it.shards().forwarder().pendingCount() > 0).isPresent();
   }
 
   // Time.
