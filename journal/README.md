@@ -68,7 +68,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
 - [Garbage in the hot turn](garbage-in-the-hot-turn.md): why trimming it gained nothing.
-- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md).
+- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md).
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
@@ -103,6 +103,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Deleting and listing](deleting-and-listing.md): a prefix for each life of an object.
 - [How a show is stored](larkfield-state.md): Larkfield's pages of seats.
 - [The testkit and the clients](testkit-and-clients.md): tests on the simulator's world, and a client's three errors.
+- [A client for Java 17](a-client-for-java-17.md): which Jackson it asks for, so that Spring Boot can run it.
 - [A client claims an outcome only when it is certain](certain-outcomes.md): hidden repeats, keys that merged, and framing.
 - [A change keeps its object across upgrades](routes-across-upgrades.md): a moved route defeated the idempotency key.
 - [Proving that a change never left the client](proving-that-a-change-never-left.md): TLS renegotiation, 421, and `key_reused` after an honest repeat.
@@ -167,6 +168,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The observer's share](the-observer.md): two thirds of the slow requests came while the benchmark scraped the nodes.
 - [One heap, one budget](one-heap.md): adding up all the bounds.
 - [An ordinary second](an-ordinary-second.md): a request's time hop by hop, the linger, and what makes a bad second.
+- [What a crowd shares](what-a-crowd-shares.md): a linger that grows with it, and less spinning.
 - [The slow seconds](the-slow-seconds.md): the core that takes the disk's interrupts, trims of the native heap, and a rehearsal in the wrong format.
 - [Tracing the sale's tail](tracing-the-tails.md): where slow requests wait, traps, pinned threads, and a rehearsal that ends by its work.
 - [Timing the release](timing-the-release.md): every last run, five new seeds, the peers, and why neither pinning nor a pipeline is in use. [Figures of earlier builds](figures-of-earlier-builds.md) were not taken again.
@@ -179,6 +181,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Upgrading Holdfast](upgrading-holdfast.md), [the release](the-release.md), [seeing the data](seeing-the-data.md) and [ordinary hosting](ordinary-hosting.md).
 - [An operator's trial](an-operators-trial.md): a project, an incident, an export and an upgrade, by a model that had only the archive.
+- [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
 - [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.
 - [HTTP and the admin port](http-and-admin.md): bounds for a whole server, and a health check that is never stale.

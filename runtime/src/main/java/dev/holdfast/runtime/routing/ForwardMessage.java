@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One of the things that forwarders say to each other. A frame holds many. */
 sealed interface ForwardMessage {
   /** From this version on, a {@link Run} may have a demand, and a {@link Done} credits. */
-  int CREDITS_LINK_VERSION = 13;
+  int CREDITS_LINK_VERSION = 14;
 
   int shard();
 

@@ -46,7 +46,8 @@ class WireVersionTest {
           "cf563ee8",
           "a3770f02",
           "a3770f02",
-          "ba674267");
+          "84fd123a",
+          "7ae37065");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
