@@ -27,6 +27,7 @@ import dev.holdfast.runtime.routing.Reachability;
 import dev.holdfast.runtime.serving.feed.Feeds;
 import dev.holdfast.runtime.serving.feed.Joiner;
 import dev.holdfast.runtime.serving.feed.ViewReads;
+import dev.holdfast.runtime.serving.listing.Clerks;
 import dev.holdfast.runtime.serving.listing.Lister;
 import dev.holdfast.runtime.serving.reply.ReplyNotifier;
 import dev.holdfast.runtime.serving.reply.WaitingPlaces;
@@ -53,6 +54,7 @@ public final class Node {
   private final Shards shards;
   private final Ingress ingress;
   private final Feeds feeds;
+  private final Clerks clerks;
   private final ViewReads viewReads;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
@@ -98,6 +100,7 @@ public final class Node {
             feeds.subscribers(),
             runtimePorts,
             limits);
+    clerks = new Clerks(replicator.map());
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
     ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
     viewReads = new ViewReads(application, runtimePorts, limits, feeds, ingress::submit);
@@ -119,7 +122,7 @@ public final class Node {
   /** The same for a client that needs one of {@code places} if its reply is deferred. */
   public Runnable submit(ObjectRequest request, WaitingPlaces places, Consumer<Response> done) {
     if (request.isListing()) {
-      new Lister(replicator.map(), ingress::submit, done).fill(PageQuery.read(request));
+      new Lister(clerks, ingress::submit, done).fill(PageQuery.read(request));
       return () -> {};
     }
     String view = application.router().viewOf(request);
