@@ -135,16 +135,16 @@ class BacklogStoriesTest extends Stories {
 
     b.resume();
     machines().forEach(machine -> machine.setCosts(new WorkCosts(micros(40), micros(700), 0)));
-    int served = seats - waiting.size();
     sellFor(seconds(3));
     long refused = world.story.countOf(Moment.REFUSED_OVERLOADED);
     int crowd = waiting.size();
+    long workNanos = owner().node().orElseThrow().workNanos();
     sellFor(seconds(1));
 
     assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED) - refused)
         .as("refusals in a second, which is how long each buyer waits for one")
         .isGreaterThan(crowd * 4L / 5);
-    assertThat(seats - waiting.size() - served).as("all that it has time for").isGreaterThan(930);
+    assertThat(owner().node().orElseThrow().workNanos() - workNanos).isGreaterThan(millis(950));
   }
 
   @Test
