@@ -38,7 +38,6 @@ import dev.holdfast.runtime.serving.socket.SocketSessions;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A whole node but for its I/O: replication, and the runtime on top of it. The server and the
@@ -130,11 +129,6 @@ public final class Node {
     return view == null
         ? ingress.submit(request, places, done)
         : viewReads.submit(request, view, done);
-  }
-
-  /** For any thread: returns a 429 if the request is part of a crowd that is shed, or else null. */
-  public @Nullable Response shed(ObjectRequest request) {
-    return ingress.shed(request);
   }
 
   /** Lets a client watch a feed through this node, wherever its object is. */
