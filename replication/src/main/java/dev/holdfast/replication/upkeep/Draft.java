@@ -25,6 +25,7 @@ final class Draft {
   private final Map<Integer, Integer> weights;
   private final Map<Integer, Integer> heats;
   private final Set<NodeId> onProbation;
+  private final int grain;
   private final Set<Integer> moving = new HashSet<>();
   private final Map<Integer, List<ReplicaId>> proposedVoters = new HashMap<>();
 
@@ -83,6 +84,7 @@ final class Draft {
     this.heats = heats;
     this.weights = weights;
     this.onProbation = onProbation;
+    grain = Grain.of(map.shardCount() / Math.max(1, available.size()));
     int typical = Member.typicalCapacity(available);
     available.forEach(member -> stations.put(member.node(), new Station(member, typical)));
     for (int shard = 0; shard < map.shardCount(); shard++) {
@@ -103,13 +105,19 @@ final class Draft {
     return Objects.requireNonNull(stations.get(voter.node()));
   }
 
+  /** See {@link Grain}. */
+  int grain() {
+    return grain;
+  }
+
   int weight(ShardMetadata record) {
-    return weights.getOrDefault(record.shard(), 1);
+    return 1 + (weights.getOrDefault(record.shard(), 1) - 1) * grain;
   }
 
   /** What a shard weighs beyond an idle one, as soon as its rate has risen. */
   int heat(ShardMetadata record) {
-    return Math.max(weight(record), heats.getOrDefault(record.shard(), 1)) - 1;
+    return Math.max(weights.getOrDefault(record.shard(), 1), heats.getOrDefault(record.shard(), 1))
+        - 1;
   }
 
   boolean hasHotShard() {

@@ -62,10 +62,13 @@ public final class Repair {
     List<Replica> changing =
         served(host.awakeReplicas()).filter(replica -> replica.record().isChanging()).toList();
     changing.forEach(this::callOffIfStuck);
-    if (changing.size() < CHANGES_MAX && hasSomewhereToGo(neighbours)) {
+    int changesMax =
+        CHANGES_MAX
+            * Grain.of(host.map().shardCount() / Math.max(1, host.roster().members().size()));
+    if (changing.size() < changesMax && hasSomewhereToGo(neighbours)) {
       List<Replica> needy = neediestFirst(isAnyNodeGoing() ? replicas : host.awakeReplicas());
       if (!needy.isEmpty()) {
-        replace(needy, CHANGES_MAX - changing.size());
+        replace(needy, changesMax - changing.size());
       }
     }
   }
