@@ -56,6 +56,22 @@ class CopiesTest {
   }
 
   @Test
+  void thatBoundDoesNotGrowWithTheShards() {
+    List<ReplicaLog> followed = IntStream.range(0, 1024).mapToObj(this::open).toList();
+
+    for (ReplicaLog copy : followed) {
+      while (!copies.isStoreBehind(copy)) {
+        copy.append(ENTRY);
+        copy.advanceCommitted(copy.log().end());
+        copies.tick();
+      }
+    }
+
+    assertThat(followed.stream().mapToLong(ReplicaLog::unappliedBytes).sum())
+        .isLessThan(6 * SHARD_BYTES_MAX);
+  }
+
+  @Test
   void pinnedEntriesOutlastTheBoundOnRetentionButLeaveMemoryAndStopNoWrite() {
     var archive =
         new LogArchive() {

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BalancingTest {
   private static final int SHARDS = 256;
 
-  private final ShardMap map = new ShardMap(SHARDS);
+  private ShardMap map = new ShardMap(SHARDS);
   private Set<NodeId> onProbation = Set.of();
 
   @Test
@@ -255,6 +255,28 @@ class BalancingTest {
     assertThat(map.record(7).owner().node()).isNotEqualTo(large);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1024,4", "4096,48", "1024,300", "4096,300"})
+  void threeNodesWithManyShardsGrowEvenlyInAFewRounds(int shards, int nodes) {
+    map = new ShardMap(shards);
+    found(members(3).stream().map(BalancingTest::inOneZone).toList());
+
+    Draft draft = settle(members(nodes).stream().map(BalancingTest::inOneZone).toList(), Map.of());
+
+    assertThat(draft.stations())
+        .allSatisfy(it -> assertThat(it.owned).hasSizeBetween(1, 3 * shards / nodes / 2));
+  }
+
+  @Test
+  void aHotShardsNeighboursAllLeaveHoweverManyTheyAre() {
+    map = new ShardMap(1024);
+    found(members(6));
+
+    Draft draft = settle(members(6), Map.of(7, Weights.of(20_000)));
+
+    assertThat(draft.stations()).anySatisfy(it -> assertThat(it.owned).containsOnly(map.record(7)));
+  }
+
   @Test
   void aNewClusterIsLeftAlone() {
     found(members(12));
@@ -292,7 +314,7 @@ class BalancingTest {
   }
 
   private void found(List<Member> members) {
-    Copysets.place(members, SHARDS, 3)
+    Copysets.place(members, map.shardCount(), 3)
         .forEach(record -> map.learn(ownedBy(record, record.voters().getFirst().node())));
   }
 
