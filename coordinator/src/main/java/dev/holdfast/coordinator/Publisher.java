@@ -1,5 +1,7 @@
 package dev.holdfast.coordinator;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.holdfast.coordinator.Bulletin.Listing;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
@@ -156,18 +158,20 @@ final class Publisher {
   }
 
   private void publishPages() throws KeeperException, InterruptedException {
+    Map<Integer, List<Listing>> nodesByPage =
+        nodes.values().stream().collect(groupingBy(it -> layout.pageOf(it.registrant().node())));
+    Map<Integer, List<ShardMetadata>> shardsByPage =
+        shards.values().stream().collect(groupingBy(it -> layout.pageOf(it.shard())));
     for (int page = 0; page < layout.pageCount(); page++) {
-      znodes.put(layout.page(page), page(page)::write);
+      var bulletin =
+          new Bulletin(
+              serial,
+              nodesByPage.getOrDefault(page, List.of()),
+              shardsByPage.getOrDefault(page, List.of()));
+      znodes.put(layout.page(page), bulletin::write);
     }
     pagesSerial = serial;
     itemsSincePages = 0;
-  }
-
-  private Bulletin page(int page) {
-    return new Bulletin(
-        serial,
-        nodes.values().stream().filter(n -> layout.pageOf(n.registrant().node()) == page).toList(),
-        shards.values().stream().filter(s -> layout.pageOf(s.shard()) == page).toList());
   }
 
   private static Stream<String> namesIn(Set<String> paths, String folder) {

@@ -6,6 +6,7 @@ import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,16 +82,17 @@ public final class Hearings {
     var hearing = new Hearing(from, frame, heartbeat, revision);
     hearing.heardAt = host.now();
     latest.put(from.node(), hearing);
+    var stillNamed = new BitSet();
     for (Message.Serving serving : heartbeat.serving()) {
       Replica replica = replicas.apply(serving.shard());
-      if (replica != null) {
+      if (replica != null && replica.onServing(from, serving, hearing)) {
         hearing.named.add(replica);
-        replica.onServing(from, serving, hearing);
+        stillNamed.set(serving.shard());
       }
     }
     if (last != null) {
       last.isReplaced = true;
-      last.named.forEach(Replica::wakeIfNeeded);
+      last.named.stream().filter(it -> !stillNamed.get(it.shard())).forEach(Replica::wakeIfNeeded);
       last.named.clear();
     }
   }

@@ -148,12 +148,16 @@ public final class Replica {
     }
   }
 
-  void onServing(Peer from, Message.Serving serving, Hearings.Hearing hearing) {
+  /** Returns whether the line is about this replica's epoch. */
+  boolean onServing(Peer from, Message.Serving serving, Hearings.Hearing hearing) {
     if (admitEpoch(from, serving.epoch())) {
       role.onOwnerHeard(hearing);
-    } else if (serving.epoch() < epoch()) {
+      return true;
+    }
+    if (serving.epoch() < epoch()) {
       host.hearings.listenAfresh(); // The news may be lost, and must then be told again.
     }
+    return false;
   }
 
   public long messagedAt() {

@@ -36,6 +36,9 @@ public final class Balancer {
   /** Rounds after a hot shard's last step. Its nodes have no strength for other moves till then. */
   private static final int HOT_CALM_ROUNDS = 4;
 
+  /** Evening out reads the whole map on a loop that serves, so a larger map is read less often. */
+  private static final int SHARDS_PER_ROUND = 8192;
+
   // Rounds that a report is believed for.
   private static final int ANNOUNCEMENT_ROUNDS = 5;
   private static final int DEMAND_ROUNDS = 2;
@@ -51,6 +54,7 @@ public final class Balancer {
   private List<Member> available = List.of();
   private long calmSince;
   private long hotMovedAt;
+  private long evenedOutAt;
   private long ranAt;
   private long glancedAt;
   private long reportedAt;
@@ -130,8 +134,10 @@ public final class Balancer {
       Map<Integer, Integer> before = weights.steady();
       weights.onRound(heats);
       hasNews |= !weights.steady().equals(before) || !onProbation().equals(lastOnProbation);
-      if (hasNews || hasHotNews || hasFlared(heats)) {
-        balance(heats, isCalm());
+      boolean evensOut = isCalm() && isDueToEvenOut();
+      boolean isAnyBusy = !heats.isEmpty() || !lastHeats.isEmpty() || !weights.steady().isEmpty();
+      if ((hasNews && (evensOut || isAnyBusy)) || hasHotNews || hasFlared(heats)) {
+        balance(heats, evensOut);
       }
     }
   }
@@ -139,6 +145,10 @@ public final class Balancer {
   private boolean isCalm() {
     return host.hasPassed(CALM_ROUNDS * roundNanos, calmSince)
         && host.hasPassed(HOT_CALM_ROUNDS * roundNanos, hotMovedAt);
+  }
+
+  private boolean isDueToEvenOut() {
+    return host.hasPassed(host.map().shardCount() / SHARDS_PER_ROUND * roundNanos, evenedOutAt);
   }
 
   private void glance() {
@@ -212,6 +222,7 @@ public final class Balancer {
       proposals.addAll(new ReplicaMoves(draft).propose());
       proposals.addAll(new OwnerMoves(draft).propose());
       lastOnProbation = onProbation;
+      evenedOutAt = host.now();
     }
     lastHeats = heats;
     // A proposal may be lost or declined, so only a calm round with none lets the balancer rest.

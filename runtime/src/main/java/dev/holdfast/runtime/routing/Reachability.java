@@ -132,10 +132,13 @@ public final class Reachability {
 
   private Set<NodeId> findPeers() {
     var peers = new LinkedHashSet<NodeId>();
-    replicator.records().forEach(shard -> peers.addAll(votersOf(shard)));
+    long all = roster.members().keySet().stream().filter(it -> !roster.isBarred(it)).count();
+    replicator.records().stream()
+        .takeWhile(_ -> peers.size() != all)
+        .forEach(shard -> peers.addAll(votersOf(shard)));
     int wanted = peers.size() + OTHER_PEERS;
     allShards()
-        .takeWhile(_ -> peers.size() < wanted)
+        .takeWhile(_ -> peers.size() < wanted && peers.size() != all)
         .forEach(shard -> peers.addAll(votersOf(shard)));
     return peers;
   }
