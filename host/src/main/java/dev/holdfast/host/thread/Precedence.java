@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * <p>Making the others nice is not enough. A thread that wakes is often put on a busy core though
  * others are idle, and waits there until a nicer one's time slice ends. So those that carry
  * requests ask for short slices, which lets them cut in, and keep off the cores that {@link
- * Interrupts} fill. Bulk work keeps to a corner of a large host.
+ * Interrupts} fill. Bulk work keeps to a corner of a large host, and has it to itself on a very
+ * large one.
  */
 public final class Precedence {
   /** Stands for the id of a thread, where there is none to be had. */
@@ -24,6 +25,8 @@ public final class Precedence {
   private static final Logger log = LoggerFactory.getLogger(Precedence.class);
   private static final Path THREAD_SELF = Path.of("/proc/thread-self");
   private static final Path THREADS = Path.of("/proc/self/task");
+
+  private static final String COMPILERS = "C[12] Compiler.*";
 
   private static final long SHORT_SLICE_NANOS = 200_000;
 
@@ -35,6 +38,9 @@ public final class Precedence {
 
   /** Enough for a node's feeds, which have the most threads. */
   private static final int CORNER_CORES_MIN = 4;
+
+  /** Requests leave the corner to bulk work where that leaves them a core for each thread. */
+  private static final int ROOMY_CORES = 16;
 
   /** Set on a thread that has yielded to requests, and on all that descend from it. */
   private static final ThreadLocal<Boolean> YIELDS = new InheritableThreadLocal<>();
@@ -83,7 +89,18 @@ public final class Precedence {
     retire(Kernel.THIS_THREAD);
   }
 
-  /** The same for RocksDB's own workers, which can be found only by their names. */
+  /**
+   * Confines the calling thread, those that it starts and the compilers to the corner, if requests
+   * keep out of that. Warming up then takes no core from the nodes that serve on the same machine.
+   */
+  public static void warmUpApart() {
+    if (isRoomy(allowedCores())) {
+      corner(Kernel.THIS_THREAD);
+      forThreadsNamed(COMPILERS, Precedence::corner);
+    }
+  }
+
+  /** Has RocksDB's own workers work in bulk. They can be found only by their names. */
   public static void retireRocksThreads() {
     forThreadsNamed("rocksdb:.*", Precedence::retire);
   }
@@ -95,7 +112,7 @@ public final class Precedence {
   public static void demoteCompilers() {
     // A small host that is full because its code is cold would only stay so for longer.
     if (Runtime.getRuntime().availableProcessors() >= 2 * CORNER_CORES_MIN) {
-      forThreadsNamed("C[12] Compiler.*", threadId -> Kernel.setNice(threadId, BULK));
+      forThreadsNamed(COMPILERS, threadId -> Kernel.setNice(threadId, BULK));
     }
   }
 
@@ -108,11 +125,18 @@ public final class Precedence {
     return corner;
   }
 
-  /** Leaves the interrupted cores out, unless the host is too small to spare them. */
+  /** Leaves out the corner and the interrupted cores, as far as the host can spare them. */
   static BitSet quietOf(BitSet allowed, BitSet interrupted) {
     var quiet = (BitSet) allowed.clone();
     quiet.andNot(interrupted);
+    if (isRoomy(allowed)) {
+      quiet.andNot(cornerOf(allowed));
+    }
     return quiet.cardinality() >= 2 * CORNER_CORES_MIN ? quiet : allowed;
+  }
+
+  private static boolean isRoomy(BitSet allowed) {
+    return allowed.cardinality() - cornerOf(allowed).cardinality() >= ROOMY_CORES;
   }
 
   private static void retire(int threadId) {

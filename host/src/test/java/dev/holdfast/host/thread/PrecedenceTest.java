@@ -56,9 +56,15 @@ class PrecedenceTest {
 
   @Test
   void requestsKeepOffAnInterruptedCoreUnlessTheHostIsSmall() {
-    assertThat(Precedence.quietOf(cores(0, 32), cores(31, 32))).isEqualTo(cores(0, 31));
+    assertThat(Precedence.quietOf(cores(0, 24), cores(23, 24))).isEqualTo(cores(0, 23));
     assertThat(Precedence.quietOf(cores(0, 16), cores(31, 32))).isEqualTo(cores(0, 16));
     assertThat(Precedence.quietOf(cores(0, 8), cores(7, 8))).isEqualTo(cores(0, 8));
+  }
+
+  @Test
+  void andOutOfTheCornerIfSixteenCoresAreLeft() {
+    assertThat(Precedence.quietOf(cores(0, 32), cores(0, 1))).isEqualTo(cores(1, 20));
+    assertThat(Precedence.quietOf(cores(0, 25), new BitSet())).isEqualTo(cores(0, 16));
   }
 
   private static BitSet cores(int from, int to) {

@@ -91,6 +91,7 @@ final class Assembly {
   private final Pulse pulse = new Pulse(loop, Settings.TICK_NANOS);
   private final Workers workers;
   private @Nullable DataFolder data;
+  private boolean isFounder;
 
   /** The latest first, which is the order in which they are closed. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -125,6 +126,11 @@ final class Assembly {
     return Objects.requireNonNull(data);
   }
 
+  /** Whether it joined as one of a new cluster's first nodes, which all start together. */
+  boolean isFounder() {
+    return isFounder;
+  }
+
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */
   Engine join(Membership membership, Jars jars, Predicate<String> isStateChecked)
       throws IOException, InterruptedException {
@@ -153,6 +159,7 @@ final class Assembly {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    isFounder = registration.isNew() && !registration.records().isEmpty();
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);
     instruments.watch(folder.store());

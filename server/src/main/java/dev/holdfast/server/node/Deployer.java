@@ -244,7 +244,7 @@ final class Deployer implements AutoCloseable {
             config.withRehearsal(usual.compareTo(REHEARSAL_MAX) < 0 ? usual : REHEARSAL_MAX));
     rehearsal = runner;
     try {
-      runner.rehearse(next.classes().appDefinition(), format.getAsInt());
+      runner.rehearse(next.classes().appDefinition(), format.getAsInt(), /* clusterServes= */ true);
     } finally {
       rehearsal = null;
     }

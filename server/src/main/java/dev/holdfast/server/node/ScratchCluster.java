@@ -70,6 +70,10 @@ final class ScratchCluster {
   private final List<Assembly> nodes = new ArrayList<>();
   private final Map<Assembly, Engine> engines = new ConcurrentHashMap<>();
 
+  interface Scene {
+    void play() throws InterruptedException;
+  }
+
   /** Of the real node's configuration it takes only timings, bounds and credentials. */
   ScratchCluster(NodeConfig real, Path folder, boolean cramped) {
     this(real, folder, cramped, sharedSockets());
@@ -111,6 +115,21 @@ final class ScratchCluster {
     var replicator = Objects.requireNonNull(engines.get(last)).node().replicator();
     int shard = ThreadLocalRandom.current().nextInt(NODES);
     last.loop().execute(() -> replicator.expect(shard, RUSH_WRITES_PER_SECOND, GRACE_NANOS));
+  }
+
+  /** Runs {@code scene} while no socket is left, so that dials and watchers are turned away. */
+  void withoutSpareSockets(Scene scene) throws InterruptedException {
+    int spare = -sockets.excess();
+    for (int i = 0; i < spare; i++) {
+      sockets.take();
+    }
+    try {
+      scene.play();
+    } finally {
+      for (int i = 0; i < spare; i++) {
+        sockets.giveBack();
+      }
+    }
   }
 
   /** One node gives its shards away. */

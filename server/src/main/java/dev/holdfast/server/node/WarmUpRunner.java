@@ -54,15 +54,22 @@ final class WarmUpRunner {
   private final Password password = new Password();
   private long answered;
   private int format;
+  private boolean standsBack;
 
   WarmUpRunner(NodeConfig config) {
     this.config = config;
     folder = config.data().resolve("rehearsal");
   }
 
-  /** A failure only leaves the node cold. The caller must hold the data folder's lock. */
-  void rehearse(AppDefinition application, int storedFormat) throws InterruptedException {
+  /**
+   * A failure only leaves the node cold. The caller must hold the data folder's lock.
+   *
+   * @param clusterServes whether clients may be waiting for this node, or for others on its machine
+   */
+  void rehearse(AppDefinition application, int storedFormat, boolean clusterServes)
+      throws InterruptedException {
     format = storedFormat;
+    standsBack = clusterServes;
     Thread stage = Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(application));
     curtain.await();
     // A throw-away node that has failed may never finish starting, or stopping.
@@ -82,6 +89,9 @@ final class WarmUpRunner {
     Thread.currentThread().setContextClassLoader(application.classLoader());
     // The real node is a replica already, and live writes wait for it.
     Precedence.yieldToRequests();
+    if (standsBack) {
+      Precedence.warmUpApart();
+    }
     try {
       Folders.deleteTree(folder);
       if (application.rehearsal().isPresent() && config.rehearsal().isPositive()) {
@@ -136,7 +146,9 @@ final class WarmUpRunner {
       try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {
         if (withMishaps) {
           cluster.expectRush();
-          playPart(cluster, endNanos, 2);
+          playPart(cluster, endNanos, 3);
+          cluster.withoutSpareSockets(() -> playPart(cluster, endNanos, 6));
+          playPart(cluster, endNanos, 5);
           cluster.handOverFirst();
           playPart(cluster, endNanos, 2);
           crowd.moveTo(nodes.subList(0, nodes.size() - 1));
