@@ -1,55 +1,50 @@
 package dev.holdfast.runtime.routing;
 
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.port.Refusal;
-import dev.holdfast.runtime.routing.Outcome.Refused;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Delays the refusal of a request that a backlogged object has refused before. Such an object gets
- * no {@link Throttle}, since it must go on answering reads. But each refusal takes one of its
- * turns, so clients that ignore {@code Retry-After} would take the time that it needs to catch up.
- * What waits here still counts against its {@link Route}'s room.
+ * Delays the refusal of a request that an object with a full backlog or disk has refused before.
+ * That costs no credit, since the object must go on answering reads and other callers. But it takes
+ * a turn, so clients that ignore {@code Retry-After} would take the time that the object needs.
  */
 final class RepeatedRefusals {
   private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int REMEMBERED_BITS = 18;
 
-  private record Delayed(PendingInvocation invocation, long sinceNanos) {}
+  private record Delayed(Runnable refusal, long sinceNanos) {}
 
-  private final Shedder shedder;
-  private final BiConsumer<PendingInvocation, Outcome> finish;
   private final ArrayDeque<Delayed> delayed = new ArrayDeque<>(0);
 
-  RepeatedRefusals(Shedder shedder, BiConsumer<PendingInvocation, Outcome> finish) {
-    this.shedder = shedder;
-    this.finish = finish;
-  }
+  /** The hashes of keys that were refused. A collision only changes when a client is told. */
+  private int[] refused = {};
 
-  boolean isEmpty() {
-    return delayed.isEmpty();
-  }
-
-  /** Returns whether it keeps an invocation that has ended so, to finish it later. */
-  boolean delays(PendingInvocation invocation, Outcome outcome, long nowNanos) {
-    ObjectRequest request = invocation.request();
-    if (!(outcome instanceof Refused(Refusal reason)
-        && reason == Refusal.BACKLOGGED
-        && Shedder.hasClientsKey(request))) {
-      return false;
-    } else if (!shedder.wasRefused(request)) {
-      shedder.onRefused(request);
-      return false;
+  /** Runs a request's refusal, now or later. */
+  void add(@Nullable ObjectRequest request, Runnable refusal, long nowNanos) {
+    String key = request != null && request.mayHaveDuplicates() ? request.idempotencyKey() : null;
+    if (key != null && isRepeat(key.hashCode())) {
+      delayed.add(new Delayed(refusal, nowNanos));
+    } else {
+      refusal.run();
     }
-    delayed.add(new Delayed(invocation, nowNanos));
-    return true;
   }
 
-  void drain(long nowNanos) {
+  void tick(long nowNanos) {
     while (!delayed.isEmpty() && nowNanos - delayed.element().sinceNanos >= DELAY_NANOS) {
-      PendingInvocation invocation = delayed.remove().invocation;
-      finish.accept(invocation, invocation.refusal(Refusal.BACKLOGGED));
+      delayed.remove().refusal.run();
     }
+  }
+
+  private boolean isRepeat(int hash) {
+    if (refused.length == 0) {
+      refused = new int[1 << REMEMBERED_BITS];
+    }
+    // Fibonacci hashing, since keys that count upward have hashes that do.
+    int slot = (hash * 0x9E3779B9) >>> (Integer.SIZE - REMEMBERED_BITS);
+    boolean isRepeat = refused[slot] == hash;
+    refused[slot] = hash;
+    return isRepeat;
   }
 }
