@@ -1,6 +1,7 @@
 # The slow seconds of a calm sale
 
 **Decision.** Threads that carry requests keep off a core that device interrupts fill. A busy node seldom trims its native heap. A rehearsal stores the cluster's format.
+Where sixteen cores are left beside the corner, requests keep to those, and a node that warms up beside a serving cluster keeps to the corner.
 
 ## The problem
 
@@ -37,3 +38,48 @@ With no profiler, the first three seconds had 147, 326 and 243 before, and 104, 
 **Wrong guess: nice compilers.** We had thought that the show's thread waits for locks that they hold. It does wait for the compile queue's, for 7 or 8 ms, but only in the first second, and a loop waited as long with no thread nice.
 
 **The collector.** No safepoint took over 3 ms, and no allocation stalled.
+
+## The three fixes together
+
+These and all later runs had 32 quiet cores of a slower EPYC, with the two builds in turn, and no profiler. They were ended before their audits. `bench/switches.py` in 2c2cffae made them.
+
+| | p99 of seconds 1 and 2 | the worst of seconds 3 to 13 |
+|---|---|---|
+| before (4c11e297) | 41, 140; 26, 87; 185, 225 | 75; 24; 14 |
+| after (af5a5b3f) | 28, 8; 18, 9; 20, 12 | 12; 14; 155 |
+
+They were not timed apart there. We do not know the cause of the 155.
+
+## Priorities and cores
+
+In the traces a loop waited over a millisecond for its core about ten times a second, while two fifths of the machine were idle. What ran instead was another loop, a turn, a feed or the calls.
+A script changed the settings of the requests' threads every two seconds, in a drawn order, in three sales of 100 s.
+
+| | the median second's p99 |
+|---|---|
+| any core | 6.7; 11.8; 8.5 |
+| not the disk's core | 12.2; 7.3; 7.8 |
+| **nor the corner** | 6.2; 6.1; 8.1 |
+| not the disk's core, and nice -15 | 6.6; 9.7; 7.2 |
+| not the disk's core, and the show's thread pinned | 6.4; 7.2; 6.7 |
+| not the disk's core, and real-time loops, logs and show | 178; 244; 138 |
+
+Real-time threads starved the generator, whose own lag rose to 30 to 60. Their backlog also spoilt the next seconds, so the other rows are noisy, and only hint at a gain.
+A negative nice value needs a privilege, and gained nothing clear. Pinning needs the processes of a machine to agree on cores.
+
+## A node that restarts
+
+A restarted node rehearses for 15 s, and took up to ten cores from the others on its machine, although it is nice. We first thought of slowing its rehearsal, or of the idle scheduling class.
+The first leaves it cold. In the second a starved thread holds up safepoints, and so the real replica in the same process. With requests out of the corner, confining the rehearsal and the compilers to it is enough.
+A new cluster's nodes all start together and nobody waits, so they use every core.
+
+Sales at the full rate, with `--at 26s:kill-follower:3s`. The node rehearsed from about second 38 to 53.
+
+| | worst second meanwhile | seconds over 100 | requests rehearsed | steal, core-seconds |
+|---|---|---|---|---|
+| before (2dc870d4) | 1,925; 328; 197 | 12; 9; 5 | 32,000; 37,000; 53,000 | 57; 3; 5 |
+| after | 91; 70; 45 | 0; 0; 0 | 22,000; 21,000; 41,000 | 28; 9; 2 |
+
+The price is a colder node. Its first clients gave the sale one second of 31 to 51, against 34 to 80 before. A longer rehearsal would make clients wait for longer when a whole cluster restarts, so we kept its length.
+
+The same commit has the rehearsal run out of sockets for a moment. A sale's owner does that within 50 ms, and met about ten traps there. The first seconds were no better for it: 29, 27 and 75, against 46, 23 and 30.
