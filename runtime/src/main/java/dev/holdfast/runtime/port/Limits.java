@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param objectCacheBytes what one object may keep of the state that it has read or written
  * @param nodeCacheBytes the size of all objects in memory, past which the least used are evicted
  * @param idleNanos how long an unused object stays in memory
- * @param windowBytes what a node may have under way of one kind of call, and of its messages
+ * @param windowBytes what a node may have under way of one kind of call. It holds the seconds for
+ *     which a busy object's calls may wait
  * @param nodeWindowBytes the same for all its calls; messages may have a quarter of that
  * @param nodeViewBytes the size of all feeds' views, past which no further feed is taken on
  * @param feedFanOut to how many others a node sends each push of a feed; they pass it on to the
@@ -41,6 +42,9 @@ public record Limits(
   /** How many turns a node runs at once, if that many block or spin. Each needs a thread. */
   public static final int TURNS_AT_ONCE_MAX = 5000;
 
+  /** See {@link #busyRows}. */
+  public static final int BUSY_ROWS_MAX = 256;
+
   /** Keys are promised for an hour; the rest is slack for the wait at the gate and clock drift. */
   public static final Limits DEFAULTS =
       new Limits(
@@ -51,7 +55,7 @@ public record Limits(
           32 << 20,
           256 << 20,
           TimeUnit.MINUTES.toNanos(10),
-          24 << 20,
+          96 << 20,
           128 << 20,
           128 << 20,
           20,
@@ -63,9 +67,27 @@ public record Limits(
     return nodeWindowBytes / 2;
   }
 
+  /** Returns what a node may have under way of its messages. */
+  public long messageWindowBytes() {
+    return Math.min(Math.min(windowBytes, 24 << 20), nodeWindowBytes / 4);
+  }
+
   /** Returns what one object's filters may take. With its cache, that leaves others a fifth. */
   public long objectFilterBytes() {
     return Math.max(nodeCacheBytes / 5 * 4 - objectCacheBytes, nodeCacheBytes / 2);
+  }
+
+  /** Returns what one object may keep of timers that it is likely to cancel soon. */
+  public long objectYoungTimerBytes() {
+    return objectCacheBytes / 2;
+  }
+
+  /**
+   * Returns after how many writes a table counts as busy, and is given memory to make them cheap.
+   * It follows the cache, so that small limits reach what only large loads do otherwise.
+   */
+  public int busyRows() {
+    return Math.clamp(objectCacheBytes >> 15, 1, BUSY_ROWS_MAX);
   }
 
   /** Returns the size of all alarms of objects that are not in memory. */
