@@ -47,6 +47,10 @@ for l in b.stdout:
 if not L: sys.exit(last)
 stolen=steal()-s0; runs=[n['run'] for n in nodes()]
 reh=[m for f in sorted(glob.glob(W+'/*/logs/n*')) for m in re.findall(r'Rehearsed (\d+)\d\d\d',open(f).read())]
+import datetime
+zero=time.time()-time.monotonic()+min(T)
+marks=sorted((round(datetime.datetime.fromisoformat(t).timestamp()-zero,1),f[-6:-4],w) for f in glob.glob(W+'/*/logs/n*') for t,w in re.findall(r'(?m)^(\S+)Z INFO .*?(Starting|Rehearsing|is ready)',open(f).read()))
+print(*[f'{n}:{w}@{t}' for t,n,w in marks if t>0])
 for p in kids(b.pid)+[b.pid]:
     try: os.kill(int(p),9)
     except OSError: pass
@@ -58,3 +62,5 @@ print('steal',round(stolen),'reh',*reh,'p50',st.median(p(f,'p50') for f in free)
 for m in modes if plan else []:
     x=[f for s,f in L.items() if plan.get(s)==m]
     print(m,'p50 %.2f'%st.median(p(f,'p50') for f in x),'own %.2f'%st.median(p(f,'own') for f in x),*sorted(round(p(f),1) for f in x))
+other=lambda f:p(f[f.index('others'):])
+print('slow (second: hot/others/gate/own)',*[f"{s}:{p(f):.0f}/{other(f):.0f}/{p(f,'gate'):.0f}/{p(f,'own'):.0f}" for s,f in L.items() if p(f)>15][:45])
