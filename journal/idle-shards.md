@@ -29,6 +29,49 @@ An engine never rests for longer than it has been quiet, or than 10 s.
 
 **Takeovers go by recency.** A dead owner's shards used to be claimed in the order of their numbers, so the one with the sale might be the thousandth.
 
+**The node's bound on unapplied entries** excused any shard with under 1 MB, which for 4,096 shards was no bound. That share now shrinks with their number.
+The backlogs of calls and messages are still bounded for each shard. They are on disk.
+
+## Figures
+
+Three nodes and their coordinator shared four cores of a busy machine, with the quick compiler alone. One run each. The stall is that of the slowest of 100 objects after a `kill -9`.
+
+| shards | | idle cores for each node | resident MB | live heap MB | start, s | stall, s |
+|---|---|---|---|---|---|---|
+| 64 | before | 0.04 | 390 | 87 | 6.0 | 0.13 |
+| 64 | after | 0.04 | 370 | 87 | | 0.21 |
+| 1,024 | after | 0.035 | 410 | 94 | 6.4 | 0.24 |
+| 4,096 | before | 0.31 | 615 | 116 | 10.6 | 1.43 |
+| 4,096 | after, under a profiler | 0.05 | 530 | 120 | 13.8 | 0.84 |
+| 65,536 | after, under a profiler | 0.22 | 1,820 | 587 | 133 | 7.3 |
+| 65,536 | with the three changes below, likewise | 0.29, of which the loop 0.05 | 1,760 | 607 | 83 | 2.2 |
+
+With no profiler, 65,536 opened in 74 s, where the goal was a minute. While they opened, three walks of the map took most of the time. They were removed together.
+
+- The balancer drafted the whole cluster each second, even when it could propose nothing: 23% of the loop.
+- The search for peers read every record although it had found all three nodes: 19%.
+- The publisher read all records for each of its 66 pages.
+
+What is left is spread out. A fifth is heartbeats, which are read whole while each differs from the last.
+
+## The default stays
+
+4,096 misses the goals of 100 MB and half a second more than 64. So we timed 1,024, which meets those, in the sale: `bench sale --duration 20s`, five nodes on 32 cores, in turn.
+A sale's first seconds set the p99 of one so short.
+
+| shards | buyers' p50 | buyers' p99 | other shows' p99 | nodes' cores | shards left on the show's owner |
+|---|---|---|---|---|---|
+| 64 | 3.6; 3.4; 3.8 | 142; 162; 164 | 35; 13; 16 | 14.5; 14.4; 14.5 | 1 |
+| 1,024 | 20; 7.5; 13 | 647; 326; 237 | 72; 43; 87 | 15.6; 14.7; 15.2 | 135 |
+
+The CPU is within a tenth, but the waits are not, so **the default is still 16 for each node, and at least 64.**
+
+The last column may be much of the reason, and not thinner batches. The balancer weighs an idle shard like 250 writes a second, however small a part of the objects it has.
+So the show's owner kept an eighth of all other work. Moves were bounded for a few large shards too: four copies and eight handovers for each node in a round.
+Now several of a node's many shards count as one, in weights and in those bounds (`Grain`). In `BalancingTest` the hot shard's neighbours then all leave, and three nodes with 1,024 or 4,096 shards grow evenly to 300.
+
+**The sale has not been timed since that change,** nor have the fleet and holds over many shows at 1,024. Do that before raising the default.
+
 ## What we got wrong
 
 - A resting owner's clocks stood for waiting: its shard would have been at a standstill after 3 s, and its followers late. Waking resets them.
