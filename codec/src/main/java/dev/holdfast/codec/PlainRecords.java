@@ -7,10 +7,12 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
@@ -19,12 +21,23 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /**
- * Tells whether a record's constructor does only what the compiler's own does. Such a record reads
- * back as it was written, so no value of it needs to be tried.
+ * Tells whether a record's constructor does only what the compiler's own does, but for a few common
+ * steps that leave their own results alone. Such a record reads back as it was written, so no value
+ * of it needs to be tried.
  */
 final class PlainRecords {
+  /** Refusing a null, putting a constant in its place, and copying a list. */
+  private static final Pattern SETTLED_STEP =
+      Pattern.compile(
+          """
+          load \\d+;(constant;)?call java/util/Objects.requireNonNull;POP;\
+          |load (\\d+);(constant;call java/util/Objects.requireNonNullElse;CHECKCAST\
+          |call java/util/List.copyOf);store \\2;\
+          """);
+
   private PlainRecords() {}
 
   /** Returns false too if the record's class file cannot be read. */
@@ -66,7 +79,8 @@ final class PlainRecords {
       slot += TypeKind.from(component.getType()).slotSize();
     }
     constructor.add("return");
-    return codeOf(file, ConstantDescs.INIT_NAME, constructorType).equals(constructor);
+    String code = String.join(";", codeOf(file, ConstantDescs.INIT_NAME, constructorType));
+    return SETTLED_STEP.matcher(code).replaceAll("").equals(String.join(";", constructor));
   }
 
   private static List<String> codeOf(ClassModel file, String name, MethodType type) {
@@ -83,6 +97,8 @@ final class PlainRecords {
   private static String describe(Instruction instruction) {
     return switch (instruction) {
       case LoadInstruction load -> "load " + load.slot();
+      case StoreInstruction store -> "store " + store.slot();
+      case ConstantInstruction _ -> "constant";
       case FieldInstruction field -> field.opcode() + " " + field.name().stringValue();
       case InvokeInstruction call ->
           "call " + call.owner().asInternalName() + "." + call.name().stringValue();
