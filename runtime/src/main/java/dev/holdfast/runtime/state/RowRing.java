@@ -22,7 +22,6 @@ public final class RowRing {
   private static final int OFFSET_BITS = 14;
   private static final int CHUNK_BYTES_MAX = 1 << OFFSET_BITS;
   private static final int CHUNK_BYTES_MIN = 256;
-  private static final long CHUNK_BYTES_PER_BUCKET = 16;
   private static final int BUCKETS_MIN = 8;
   private static final int EMPTY_BYTES = 160;
 
@@ -50,7 +49,6 @@ public final class RowRing {
   private Chunk open = NO_CHUNK;
   private long chunkBytes;
   private int size;
-  private long droppedSinceBusy;
 
   private long[] buckets = new long[BUCKETS_MIN];
   private boolean isIndexed = true;
@@ -201,10 +199,7 @@ public final class RowRing {
     open = firstChunk == endChunk ? NO_CHUNK : open;
     chunkBytes -= chunk.bytes.length;
     size -= chunk.records;
-    // A store that applies in steps empties the ring again and again, and it soon fills as before.
-    droppedSinceBusy = size < buckets.length / 16 ? droppedSinceBusy + chunk.records : 0;
-    if (buckets.length > BUCKETS_MIN && (size == 0 || droppedSinceBusy > buckets.length)) {
-      droppedSinceBusy = 0;
+    if (buckets.length > BUCKETS_MIN && size < buckets.length / 16) {
       reindex();
     }
   }
@@ -255,7 +250,7 @@ public final class RowRing {
       }
       chunks = larger;
     }
-    int usual = Math.clamp(CHUNK_BYTES_PER_BUCKET * buckets.length, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX);
+    int usual = Math.clamp(chunkBytes / 4, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX);
     var chunk = new Chunk(Math.max(usual, recordBytes));
     chunks[(int) endChunk++ & (chunks.length - 1)] = chunk;
     open = chunk;
