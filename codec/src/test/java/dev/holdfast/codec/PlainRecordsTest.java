@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class PlainRecordsTest {
-  private record Settled(long count, String name, String note, String more, List<String> tags) {
+  record Settled(long count, String name, String note, String more, List<String> tags) {
     Settled {
       Objects.requireNonNull(name);
       Objects.requireNonNull(more, "more");
@@ -16,19 +16,19 @@ class PlainRecordsTest {
     }
   }
 
-  private record Crossed(String first, String second) {
+  record Crossed(String first, String second) {
     Crossed {
       first = Objects.requireNonNullElse(second, "");
     }
   }
 
-  private record Growing(String name) {
+  record Growing(String name) {
     Growing {
       name = Objects.requireNonNullElse(name, "") + "!";
     }
   }
 
-  private record Choosy(String name, String other) {
+  record Choosy(String name, String other) {
     Choosy {
       if (other == null) {
         name = Objects.requireNonNullElse(name, "");
