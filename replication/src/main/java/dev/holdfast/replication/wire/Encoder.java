@@ -1,6 +1,5 @@
 package dev.holdfast.replication.wire;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 
@@ -134,7 +133,14 @@ public final class Encoder {
 
   /** A full buffer needs no copy, since a further write would move to a larger one. */
   public byte[] toBytes() {
-    return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
+    return size == buffer.length ? buffer : bytesFrom(0);
+  }
+
+  /** Returns a copy of what has been written from {@code start} on. */
+  public byte[] bytesFrom(int start) {
+    var copy = new byte[size - start];
+    System.arraycopy(buffer, start, copy, 0, copy.length);
+    return copy;
   }
 
   /** Returns what has been written, and begins anew with no buffer. */

@@ -1,8 +1,7 @@
 package dev.holdfast.runtime.serving.feed;
 
 import dev.holdfast.replication.wire.Encoder;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +15,15 @@ final class ChangeTail {
   private static final int BYTES_MIN = 32 << 10;
 
   private static final int BYTES_MAX = 1 << 20;
-  private static final int OVERHEAD_BYTES = 24;
+  private static final int OVERHEAD_BYTES = 23;
 
-  private final List<byte[]> changes = new ArrayList<>();
-  private long bytes;
+  /**
+   * Each with its length, and packed, since every node's probe would otherwise fetch each again.
+   */
+  private Encoder changes = new Encoder();
+
+  private int[] starts = new int[8];
+  private int count;
   private long bytesMax = BYTES_MIN;
   private long keptUntilNanos;
 
@@ -33,24 +37,36 @@ final class ChangeTail {
   }
 
   void add(byte[] change) {
-    changes.add(change);
-    bytes += change.length + OVERHEAD_BYTES;
-    if (bytes > bytesMax) {
+    if (changes.size() != starts[count]) {
+      // The handler's stack overflowed in the middle of the last one.
+      changes = new Encoder();
+      count = 0;
+    }
+    if (count + 1 == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * starts.length);
+    }
+    starts[count + 1] = changes.bytes(change).size();
+    count++;
+    if (weightFrom(0) > bytesMax) {
       int dropped = 0;
-      while (bytes > bytesMax / 4 * 3) {
-        bytes -= changes.get(dropped++).length + OVERHEAD_BYTES;
+      while (weightFrom(dropped) > bytesMax / 4 * 3) {
+        dropped++;
       }
-      changes.subList(0, dropped).clear();
+      int from = starts[dropped];
+      changes = new Encoder(changes.size()).raw(changes.bytesFrom(from));
+      count -= dropped;
+      for (int i = 0; i <= count; i++) {
+        starts[i] = starts[dropped + i] - from;
+      }
     }
   }
 
-  /** Returns the last {@code count} changes, each with its length, or null if it lacks any. */
-  byte @Nullable [] last(long count) {
-    if (count < 0 || count > changes.size()) {
-      return null;
-    }
-    var out = new Encoder();
-    changes.subList(changes.size() - (int) count, changes.size()).forEach(out::bytes);
-    return out.toBytes();
+  /** Returns the last few changes, each with its length, or null if it lacks any. */
+  byte @Nullable [] last(long wanted) {
+    return wanted < 0 || wanted > count ? null : changes.bytesFrom(starts[count - (int) wanted]);
+  }
+
+  private long weightFrom(int first) {
+    return starts[count] - starts[first] + (long) OVERHEAD_BYTES * (count - first);
   }
 }
