@@ -32,7 +32,7 @@ class PackagesTest {
   /** A module's layers run from the bottom up. A package may use only those that come before it. */
   @ParameterizedTest
   @CsvSource({
-    "runtime, guard port app state admission object queue routing work serving upgrade legacy node",
+    "runtime, guard port app state backup admission object queue routing work serving upgrade legacy node",
     "host, thread log release folder security",
     "server, metrics process store disk loop turn link call http feed socket backup admin rehearsal"
         + " node"

@@ -1,4 +1,5 @@
 package dev.holdfast.replication;
+import java.util.Optional;
 
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Peer;
@@ -74,4 +75,9 @@ public interface Ownership {
    * them then believes itself the owner, and no earlier member can still start a call.
    */
   boolean isFollowedByAll();
+
+  /** The log itself, for a continuous backup, unless it is of a kind that cannot have one. */
+  default Optional<OwnedLog> log() {
+    return Optional.empty();
+  }
 }

@@ -277,6 +277,11 @@ public final class Replicator {
     host.setDiskHung(isHung);
   }
 
+  /** Has each ownership keep its log until {@link OwnedLog#keepAfter} says otherwise. */
+  public void keepLogsForBackup() {
+    host.setBackedUp();
+  }
+
   /** Gives away every shard that another voter is fit to take, now and from now on. */
   public void handOverAll() {
     host.leave();

@@ -19,9 +19,9 @@ import java.util.Properties;
  */
 public record Build(String release, String commit, Versions links, Versions formats) {
   /** Frames changed within versions 8 and 9, which no release has as its newest. */
-  private static final Versions LINKS = new Versions(10, 12);
+  private static final Versions LINKS = new Versions(10, 13);
 
-  private static final Versions FORMATS = new Versions(6, 8);
+  private static final Versions FORMATS = new Versions(6, 9);
 
   public static final Build CURRENT = current();
 

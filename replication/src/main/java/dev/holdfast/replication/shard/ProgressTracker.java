@@ -33,6 +33,7 @@ final class ProgressTracker {
 
   private final Replica replica;
   private final Host host;
+  private final OwnersLog log;
 
   /** Those whose acknowledgments have last made a majority come first. */
   private final SequencedMap<NodeId, FollowerProgress> byNode = new LinkedHashMap<>();
@@ -45,7 +46,8 @@ final class ProgressTracker {
   private long countedAt;
   private boolean isBusy;
 
-  ProgressTracker(Replica replica) {
+  ProgressTracker(Replica replica, OwnersLog log) {
+    this.log = log;
     this.replica = replica;
     this.host = replica.host;
     unheard = new ArrayList<>(replica.record().members());
@@ -149,7 +151,7 @@ final class ProgressTracker {
   void tick() {
     ReplicaLog copy = replica.copy;
     countWrites(copy.log().totalWeight());
-    long retainAfter = copy.committed();
+    long retainAfter = Math.min(copy.committed(), log.keptAfter());
     long pinAfter = RetainedLog.NO_PIN;
     long writableBytes = ReplicaLog.NO_LIMIT;
     for (FollowerProgress follower : byNode.values()) {

@@ -1,4 +1,6 @@
 package dev.holdfast.runtime.node;
+import dev.holdfast.runtime.backup.upload.Site;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
@@ -53,6 +55,7 @@ public final class Node {
   private final Shards shards;
   private final Ingress ingress;
   private final Feeds feeds;
+  private final Ports ports;
 
   /** Makes a node from what the coordinator told it and what it found on its disk. */
   public Node(
@@ -64,6 +67,7 @@ public final class Node {
       RuntimePorts runtimePorts,
       Limits limits) {
     this.application = application;
+    this.ports = ports;
     replicator =
         new Replicator(
             registration,
@@ -99,6 +103,12 @@ public final class Node {
             limits);
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
     ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
+  }
+
+  /** Has the node upload its shards' logs. Call it before the start. */
+  public void backUpTo(Site site) {
+    replicator.keepLogsForBackup();
+    shards.backup().uploadTo(site, ports.store(), this::tellPeers);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -157,6 +167,7 @@ public final class Node {
     switch (new Decoder(frame).tag()) {
       case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
       case Detours.PROTOCOL -> detours.onFrame(from, frame);
+      case ContinuousBackup.PROTOCOL -> shards.backup().onFrame(frame);
       default -> onRuntimeFrame(from, frame);
     }
   }
@@ -175,7 +186,7 @@ public final class Node {
    */
   public long nanosUntilTick() {
     boolean awaited = shards.isWaiting() || feeds.hasWatchers();
-    return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, replicator.restNanos());
+    return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, Math.min(replicator.restNanos(), shards.backup().nanosUntilTick()));
   }
 
   /** Call this as often as {@link #nanosUntilTick} says. */
@@ -187,6 +198,7 @@ public final class Node {
     if (isCutOff()) {
       feeds.dismissAll();
     }
+    shards.backup().tick(isCutOff());
     feeds.tick();
     feeds.dismissStranded(reachability::isCutOffFrom);
     shards.socketSessions().awaitOwners(reachability::lacksOnlyAnOwner);
@@ -226,6 +238,14 @@ public final class Node {
   /** Returns how much the runtime holds now. */
   public RuntimeStats stats() {
     return shards.stats();
+  }
+
+  private void tellPeers(byte[] frame) {
+    for (NodeId peer : replicator.roster().members().keySet()) {
+      if (!peer.equals(replicator.self().node()) && ports.network().speaks(peer, ContinuousBackup.LINK_VERSION)) {
+        ports.network().sendLingering(peer, frame);
+      }
+    }
   }
 
   private void onDetouredFrame(Peer from, byte[] frame) {

@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.routing;
+import dev.holdfast.runtime.backup.upload.Mark;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -42,7 +43,8 @@ public sealed interface Invocation {
    */
   static Invocation read(Decoder in, @Nullable Invocation before) {
     return switch (in.tag()) {
-      case 0 -> Delivery.read(in, before instanceof Delivery like ? like.envelope : null);
+      case 0 -> Delivery.read(null, in, before);
+      case Delivery.MARKED -> Delivery.read(Mark.read(in), in, before);
       case 1 -> Request.read(in, before instanceof Request(var like) ? like : null);
       case 2 -> new Answer(ObjectAddress.read(in), in.bytes(), in.bytes());
       default -> throw new MalformedException("unknown kind of errand");
@@ -143,10 +145,14 @@ public sealed interface Invocation {
    * @param predecessor the last earlier message between the same two objects for which the sender
    *     has no receipt as it makes this attempt, or {@link ItemNumber#NONE}
    * @param canWait whether the receiver's entry may wait to share a sync
+   * @param mark is there if the cluster has a continuous backup
    */
-  record Delivery(Envelope envelope, ItemNumber predecessor, boolean canWait)
+  record Delivery(Envelope envelope, ItemNumber predecessor, boolean canWait, @Nullable Mark mark)
       implements Invocation {
-    private static Delivery read(Decoder in, @Nullable Envelope like) {
+    private static final int MARKED = 20;
+
+    private static Delivery read(@Nullable Mark mark, Decoder in, @Nullable Invocation before) {
+      Envelope like = before instanceof Delivery last ? last.envelope : null;
       var envelope =
           new Envelope(
               like == null ? ObjectAddress.read(in) : ObjectAddress.read(in, like.sender()),
@@ -156,7 +162,7 @@ public sealed interface Invocation {
               like == null ? in.text() : in.text(like.handler()),
               in.bytes(),
               in.flag() ? Trace.read(in) : null);
-      return new Delivery(envelope, ItemNumber.decode(in), in.flag());
+      return new Delivery(envelope, ItemNumber.decode(in), in.flag(), mark);
     }
 
     @Override
@@ -176,7 +182,7 @@ public sealed interface Invocation {
 
     @Override
     public void write(Encoder out) {
-      envelope.sender().write(out.tag(0));
+      envelope.sender().write(mark == null ? out.tag(0) : mark.write(out.tag(MARKED)));
       envelope.receiver().write(out);
       envelope.number().encode(out).choice(envelope.kind());
       out.text(envelope.handler()).bytes(envelope.payload()).flag(envelope.trace() != null);

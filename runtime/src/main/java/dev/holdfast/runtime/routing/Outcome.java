@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.routing;
+import dev.holdfast.runtime.backup.upload.Mark;
 
 import dev.holdfast.api.Headers;
 import dev.holdfast.replication.wire.Decoder;
@@ -23,6 +24,9 @@ public sealed interface Outcome {
     FAILED
   }
 
+  /** {@link Receipt#ACCEPTED}, in a cluster that has a continuous backup. */
+  record Accepted(Mark mark) implements Outcome {}
+
   /** It was not run, and will not be. */
   record Refused(Refusal reason) implements Outcome {}
 
@@ -42,6 +46,7 @@ public sealed interface Outcome {
       case 2 -> in.choice(Miss.values());
       case 3 -> new Refused(in.choice(Refusal.values()));
       case 4 -> new Answered(new Response(readStatus(in), in.bytes(), HeaderCodec.read(in)));
+      case 20 -> new Accepted(Mark.read(in));
       default -> throw new MalformedException("unknown kind of outcome");
     };
   }
@@ -54,6 +59,7 @@ public sealed interface Outcome {
       case Answered(Response response) ->
           out.tag(0).number(response.status()).bytes(response.body());
       case Receipt receipt -> out.tag(1).choice(receipt);
+      case Accepted(Mark mark) -> mark.write(out.tag(20));
       case Refused(Refusal reason) -> out.tag(3).choice(reason);
       case Miss miss -> out.tag(2).choice(miss);
     }

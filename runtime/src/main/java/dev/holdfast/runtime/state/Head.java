@@ -46,6 +46,15 @@ public final class Head {
         .toList();
   }
 
+  /** Returns, in order, the records under {@code prefix}. */
+  public List<Decoder> recordsUnder(Key prefix) {
+    return records.entrySet().stream()
+        .filter(row -> row.getKey().startsWith(prefix))
+        .sorted(Map.Entry.comparingByKey())
+        .map(row -> new Decoder(row.getValue()))
+        .toList();
+  }
+
   /** Returns the stored restriction of each object that is suspect or stopped. */
   public Map<ObjectAddress, byte[]> restrictions() {
     return restrictions;

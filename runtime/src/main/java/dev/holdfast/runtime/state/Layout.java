@@ -46,6 +46,18 @@ public final class Layout {
   /** The dates of all the dated request keys that the shard has ever had. From format 8. */
   public static final Key KEY_DATES = HEAD.tag(12);
 
+  /** What a continuous backup keeps in a shard's head. A restore leaves it out. From format 9. */
+  public static final Key BACKUP = HEAD.tag(0x20);
+
+  /** The time of the last entry. */
+  public static final Key BACKUP_CLOCK = BACKUP.tag(0);
+
+  /** How far the shard has been uploaded. */
+  public static final Key BACKUP_LEDGER = BACKUP.tag(1);
+
+  /** Shard, epoch: word of a new owner that this shard has heard from. */
+  public static final Key BACKUP_NOTICES = BACKUP.tag(2);
+
   /** What a load reads, in this order, as far as the object is small. */
   public static final Key STATE = space(8);
 

@@ -60,9 +60,9 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
         .collect(Collectors.joining("."));
   }
 
-  /** Returns the log entry that records this origin. */
+  /** Returns the log entry that records this origin, and forgets the last cluster's uploads. */
   public byte[] toEntry() {
-    return putInto(new Changes()).toBytes();
+    return putInto(new Changes().deleteRange(Layout.BACKUP.bytes(), Layout.BACKUP.end().bytes())).toBytes();
   }
 
   /** Returns the log entry that deletes all of a shard's keys, and records that it was emptied. */

@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.node.shard;
+import dev.holdfast.runtime.backup.upload.DatedShard;
 
 import dev.holdfast.api.Cell;
 import dev.holdfast.codec.Schema;
@@ -60,6 +61,7 @@ public final class ShardEngine {
   private final long timelineEpoch;
   private final String timeline;
   private final Origin origin;
+  private final DatedShard dated;
   private final ObjectHost objects;
   private final ParkedEvents parked;
   private final RequestKeys keys;
@@ -84,6 +86,7 @@ public final class ShardEngine {
     epoch = ownership.epoch();
     timelineEpoch = node.timelineEpochOf(ownership.shard());
     origin = Origin.of(head);
+    dated = node.backup().open(ownership, head, timelineEpoch);
     timeline = origin.timeline(timelineEpoch, node.timelineGeneration());
     objects =
         new ObjectHost(
@@ -111,7 +114,7 @@ public final class ShardEngine {
     queues = new ShardQueues(objects, origin.ordinalOf(ownership), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
     timers = new ShardTimers(parked, node.ports().clock());
-    messages = new ShardMessages(objects, queues, node.forwarder(), node.messages());
+    messages = new ShardMessages(objects, queues, node.forwarder(), node.messages(), dated);
   }
 
   /** Returns what runs the shard's objects. */
@@ -166,7 +169,7 @@ public final class ShardEngine {
       case Invocation.Delivery delivery ->
           objects.offer(
               delivery.object(),
-              new DeliveryEvent(delivery, parked, objects.ports().format().getAsInt(), done));
+              new DeliveryEvent(delivery, parked, objects.ports().format().getAsInt(), messages.onDelivery(delivery, done)));
       case Invocation.Answer passedOn ->
           done.accept(
               calls.take(passedOn)
@@ -203,6 +206,7 @@ public final class ShardEngine {
   }
 
   void fence() {
+    dated.fence();
     objects.fence();
     shardLister.fence();
     confirmations.fence();

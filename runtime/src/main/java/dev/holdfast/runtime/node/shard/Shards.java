@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.node.shard;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
@@ -70,6 +71,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final ReplyNotifier replyNotifier;
   private final SocketSessions socketSessions;
   private final NodeMessages messages;
+  private final ContinuousBackup backup;
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
   private Set<Integer> shortOfDisk = Set.of();
@@ -95,6 +97,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     activations = new Activations(limits);
+    backup = new ContinuousBackup(self, map, ports);
     refusalRoom = new RefusalRoom(limits.keyLifeNanos(), ports.clock().nanos());
     messages = new NodeMessages(limits, ports.clock().nanos());
     forwarder = new Forwarder(self, map, network, this, ports, limits);
@@ -267,6 +270,11 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   /** Returns the engine of an object's shard, if this node is serving it. */
   public Optional<ShardEngine> engineOf(ObjectAddress object) {
     return Optional.ofNullable(serving(object.shard(map)));
+  }
+
+  /** Returns the node's part in the continuous backup. */
+  public ContinuousBackup backup() {
+    return backup;
   }
 
   /** Begins a backup of the shards that are being served now. */

@@ -1,4 +1,6 @@
 package dev.holdfast.runtime.work.message;
+import dev.holdfast.runtime.backup.upload.DatedShard;
+import dev.holdfast.runtime.backup.upload.Mark;
 
 import dev.holdfast.runtime.object.turn.MailboxSender;
 import dev.holdfast.runtime.object.turn.ObjectHost;
@@ -50,6 +52,7 @@ final class MessageDispatcher {
   private final Forwarder forwarder;
   private final SendBudget sendBudget;
   private final Pace nodePace;
+  private final DatedShard dated;
   private final ArrayDeque<Shipment> held = new ArrayDeque<>();
   private final SequencedSet<Shipment> underWay = new LinkedHashSet<>();
   private final ArrayDeque<Source> toPostAtFlush = new ArrayDeque<>();
@@ -170,15 +173,24 @@ final class MessageDispatcher {
     void send() {
       sentAtNanos = host.ports().clock().nanos();
       underWay.add(this);
+      Mark mark = dated.mark();
       host.ports().metrics().count(RuntimeMetrics.Count.SENT_MESSAGES, attempts.length);
       for (int i = 0; i < attempts.length; i++) {
         int place = i;
         Outgoing attempt = Objects.requireNonNull(attempts[i]);
         cancellers.add(
             forwarder.carry(
-                new Invocation.Delivery(attempt.envelope(), attempt.predecessor(), canWait),
-                outcome -> finish(place, outcome == Outcome.Receipt.ACCEPTED)));
+                new Invocation.Delivery(attempt.envelope(), attempt.predecessor(), canWait, mark),
+                outcome -> finish(place, isAccepted(attempt, outcome))));
       }
+    }
+
+    private boolean isAccepted(Outgoing attempt, Outcome outcome) {
+      if (outcome instanceof Outcome.Accepted(Mark mark)) {
+        dated.hear(mark, attempt.envelope().receiver());
+        return true;
+      }
+      return outcome == Outcome.Receipt.ACCEPTED;
     }
 
     void giveUp() {
@@ -200,7 +212,8 @@ final class MessageDispatcher {
     }
   }
 
-  MessageDispatcher(ObjectHost host, Forwarder forwarder, NodeMessages node) {
+  MessageDispatcher(ObjectHost host, Forwarder forwarder, NodeMessages node, DatedShard dated) {
+    this.dated = dated;
     this.host = host;
     this.forwarder = forwarder;
     sendBudget = node.sendBudget;

@@ -1,4 +1,9 @@
 package dev.holdfast.runtime.work.message;
+import java.util.function.Consumer;
+import dev.holdfast.runtime.routing.Outcome;
+import dev.holdfast.runtime.routing.Invocation;
+import dev.holdfast.runtime.backup.upload.Mark;
+import dev.holdfast.runtime.backup.upload.DatedShard;
 
 import dev.holdfast.runtime.object.turn.ObjectHost;
 import dev.holdfast.runtime.object.turn.Turn;
@@ -25,13 +30,15 @@ public final class ShardMessages implements QueueConsumer.Factory {
   private final SendBudget sendBudget;
   private final MessageDispatcher dispatcher;
   private final MessageBacklog backlog;
+  private final DatedShard dated;
 
   /** Makes the messages of a shard. */
   public ShardMessages(
-      ObjectHost host, ShardQueues queues, Forwarder forwarder, NodeMessages node) {
+      ObjectHost host, ShardQueues queues, Forwarder forwarder, NodeMessages node, DatedShard dated) {
+    this.dated = dated;
     this.host = host;
     sendBudget = node.sendBudget;
-    dispatcher = new MessageDispatcher(host, forwarder, node);
+    dispatcher = new MessageDispatcher(host, forwarder, node, dated);
     backlog =
         new MessageBacklog(
             host.limits().messageBacklog(), queues.tallyOf(sendBudget.destination()));
@@ -50,6 +57,17 @@ public final class ShardMessages implements QueueConsumer.Factory {
   @Override
   public QueueConsumer open(ObjectQueues object, Lane lane, SendBudget sendBudget) {
     return new MessageLane(object, lane, sendBudget, this);
+  }
+
+  /** Notes a message that has come, and returns the way for its outcome. */
+  public Consumer<Outcome> onDelivery(Invocation.Delivery delivery, Consumer<Outcome> done) {
+    if (delivery.mark() != null) {
+      dated.hear(delivery.mark(), delivery.envelope().sender());
+    }
+    return outcome -> {
+      Mark mark = outcome == Outcome.Receipt.ACCEPTED ? dated.mark() : null;
+      done.accept(mark == null ? outcome : new Outcome.Accepted(mark));
+    };
   }
 
   /** Does whatever has come due. */

@@ -1,0 +1,27 @@
+package dev.holdfast.runtime.backup.file;
+
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
+import java.io.IOException;
+
+/** The file that says from which moment on a backup is whole. It is written before any removal. */
+public final class Horizon {
+  private static final String NAME = "horizon";
+
+  private Horizon() {}
+
+  /** Returns 0 if nothing has been removed. */
+  public static long of(Bucket bucket, Compression compression) throws IOException {
+    byte[] bytes = bucket.get(NAME, 0, 1024);
+    try {
+      return bytes == null ? 0 : new Decoder(Sealed.open(NAME, bytes, compression)).number();
+    } catch (DamagedFileException _) {
+      return 0; // It only explains why a moment is gone, which the other files show anyway.
+    }
+  }
+
+  /** Records the horizon. */
+  public static void write(Bucket bucket, Compression compression, long millis) throws IOException {
+    bucket.put(NAME, Sealed.seal(NAME, new Encoder().number(millis).toBytes(), compression));
+  }
+}

@@ -1,0 +1,160 @@
+package dev.holdfast.runtime.backup.read;
+
+import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.LogFile;
+import dev.holdfast.runtime.backup.file.LogName;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the headers of a backup's files say, for one stretch of time. */
+public final class Catalog {
+  private static final int HEADERS_AHEAD = 64;
+
+  private final Archive archive;
+  private final List<ShardChain> chains;
+  private final List<Flaw> flaws = new ArrayList<>();
+  private final Map<LogName, LogFile.Header> headers = new LinkedHashMap<>();
+  private final Map<String, RunReader> readers = new HashMap<>();
+  private final Map<String, LogName> lastRead = new HashMap<>();
+
+  /**
+   * A file that is missing or damaged.
+   *
+   * @param millis it has nothing that is dated later
+   */
+  record Flaw(long millis, String text) {}
+
+  private record Found(@Nullable LogFile file, String damage) {}
+
+  private Catalog(Archive archive) {
+    this.archive = archive;
+    chains = Stream.generate(ShardChain::new).limit(archive.marker().shards()).toList();
+  }
+
+  /**
+   * Reads the headers that bear on the moments between two times.
+   *
+   * <p>A listing takes time, and may show an effect but miss the earlier notice of its cause's
+   * owner. So there is a second one, whose new files count only for their notices.
+   */
+  public static Catalog read(Archive archive, long fromMillis, long throughMillis)
+      throws IOException {
+    var catalog = new Catalog(archive);
+    var lastSeen = new HashMap<String, Long>();
+    for (LogName name : catalog.list(fromMillis, throughMillis)) {
+      lastSeen.put(name.run(), name.number());
+    }
+    catalog.readAll(
+        catalog.list(fromMillis, throughMillis),
+        name -> name.number() <= lastSeen.getOrDefault(name.run(), -1L));
+    return catalog;
+  }
+
+  /** Returns what is known of a shard. */
+  public ShardChain chainOf(int shard) {
+    return chains.get(shard);
+  }
+
+  List<Flaw> flaws() {
+    return flaws;
+  }
+
+  Map<LogName, LogFile.Header> headers() {
+    return headers;
+  }
+
+  /** Returns the newest moment up to {@code millis} that all these shards have. */
+  long newestUpTo(long millis, List<Integer> shards) {
+    long moment = millis;
+    int agreeing = 0;
+    for (int i = 0; agreeing < shards.size() && moment != ShardChain.NONE; i++) {
+      long own = chainOf(shards.get(i % shards.size())).newestUpTo(moment);
+      agreeing = own == moment ? agreeing + 1 : 1;
+      moment = own;
+    }
+    return moment;
+  }
+
+  long claimedThrough(List<Integer> shards) {
+    return shards.stream().mapToLong(it -> chainOf(it).claimedThrough()).min().orElseThrow();
+  }
+
+  /** Goes on as if a file had never been written. */
+  void discard(DamagedFileException damage) {
+    flaws.add(new Flaw(0, String.valueOf(damage.getMessage())));
+    for (int shard = 0; shard < chains.size(); shard++) {
+      int own = shard;
+      chainOf(shard)
+          .discard(
+              base ->
+                  IntStream.range(0, base.parts())
+                      .anyMatch(it -> base.nameOf(archive.marker(), own, it).equals(damage.file())),
+              block -> damage.file().contains(block.file().run()) && block.file().toString().equals(damage.file()));
+    }
+  }
+
+  /** Each run's files begin with its last roll before the stretch. */
+  private List<LogName> list(long fromMillis, long throughMillis) throws IOException {
+    var all = new ArrayList<LogName>();
+    long earliest = fromMillis - 2 * LogName.ROLL_MILLIS_MAX;
+    archive.readAll(
+        archive.runs(),
+        HEADERS_AHEAD,
+        run -> LogName.list(archive.bucket(), run, earliest, throughMillis),
+        (_, names) -> {
+          int first = 0;
+          for (int i = 0; i < names.size() && names.get(i).millis() <= fromMillis; i++) {
+            first = names.get(i).isRoll() ? i : first;
+          }
+          all.addAll(names.subList(first, names.size()));
+        });
+    return all;
+  }
+
+  private void readAll(List<LogName> names, Predicate<LogName> counts) throws IOException {
+    archive.readAll(
+        names,
+        HEADERS_AHEAD,
+        this::find,
+        (name, found) -> {
+          if (found.file != null) {
+            found.file.header().notices().forEach(it -> chainOf(it.shard()).add(it));
+          }
+          if (counts.test(name)) {
+            add(name, found);
+          }
+        });
+  }
+
+  private Found find(LogName name) throws IOException {
+    try {
+      return new Found(LogFile.read(archive.bucket(), name, archive.compression()), "");
+    } catch (DamagedFileException damage) {
+      return new Found(null, String.valueOf(damage.getMessage()));
+    }
+  }
+
+  private void add(LogName name, Found found) {
+    RunReader run = readers.computeIfAbsent(name.run(), _ -> new RunReader(this::chainOf));
+    LogName before = lastRead.put(name.run(), name);
+    if (before != null && name.number() != before.number() + 1) {
+      flaws.add(new Flaw(name.millis(), "the file after " + before + " is missing"));
+      run.skip();
+    }
+    if (found.file == null) {
+      flaws.add(new Flaw(name.millis(), found.damage));
+      run.skip();
+    } else {
+      headers.put(name, found.file.header());
+      run.add(found.file);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.holdfast.runtime.backup.read;
+
+import dev.holdfast.runtime.backup.file.Base;
+import dev.holdfast.runtime.backup.file.LogFile;
+import dev.holdfast.runtime.backup.file.LogName;
+import dev.holdfast.runtime.backup.file.Sealed;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * One moment of a continuous backup, and the way to make some shards as they were then. Together
+ * they are a consistent cut: it has each message exactly once, if it has the turn that sent it.
+ */
+public final class Moment {
+  private static final int READS_AHEAD = 16;
+
+  private final Archive archive;
+  private final Catalog catalog;
+  private final long millis;
+  private final SortedMap<Integer, ShardChain.Recipe> recipes = new TreeMap<>();
+
+  /** Applies entries to a shard's rows, as a node's store does. */
+  public interface Fold {
+    /** Applies some encoded changes, in order. The shard is empty before the first. */
+    void apply(int shard, List<byte[]> changes) throws IOException;
+  }
+
+  private record Part(int shard, String name) {}
+
+  Moment(Archive archive, Catalog catalog, long millis, List<Integer> shards) {
+    this.archive = archive;
+    this.catalog = catalog;
+    this.millis = millis;
+    shards.forEach(shard -> recipes.put(shard, catalog.chainOf(shard).recipeFor(millis)));
+  }
+
+  /** Returns its time. */
+  public long millis() {
+    return millis;
+  }
+
+  /** Returns how each of its shards is made. */
+  public SortedMap<Integer, ShardChain.Recipe> recipes() {
+    return Collections.unmodifiableSortedMap(recipes);
+  }
+
+  /** Returns the stored format that its rows may have reached. */
+  public int format() {
+    return headersInUse().mapToInt(LogFile.Header::format).max().orElseThrow();
+  }
+
+  /** Returns encoded histories of the jars that had run by then, to be merged. */
+  public List<byte[]> schemas() {
+    return headersInUse().map(LogFile.Header::schemas).filter(it -> it.length > 0).toList();
+  }
+
+  /**
+   * Makes the shards, and returns the position that each has reached.
+   *
+   * @throws DamagedFileException if a file is not as it was written. See {@link Moments#without}.
+   */
+  public SortedMap<Integer, Long> fold(Fold fold) throws IOException {
+    var parts = new ArrayList<Part>();
+    var replay = new Replay(archive, millis);
+    recipes.forEach((shard, recipe) -> {
+      Base base = recipe.footing().base();
+      for (int part = 0; part < base.parts(); part++) {
+        parts.add(new Part(shard, base.nameOf(archive.marker(), shard, part)));
+      }
+      replay.add(shard, base.position(), recipe.position(), recipe.pieces());
+    });
+    archive.readAll(
+        parts,
+        READS_AHEAD,
+        part -> Sealed.read(archive.bucket(), part.name, archive.compression()),
+        (part, puts) -> fold.apply(part.shard, List.of(puts)));
+    return replay.run((shard, _, entries) -> fold.apply(shard, entries));
+  }
+
+  
+
+  /** A jar that came later must not keep the one before it from running on the restored data. */
+  private Stream<LogFile.Header> headersInUse() {
+    Set<LogName> read = new HashSet<>();
+    recipes.values().forEach(it -> it.pieces().forEach(piece -> read.add(piece.block().file())));
+    var lastOfRun = new HashMap<String, Long>();
+    read.forEach(name -> lastOfRun.merge(name.run(), name.number(), Math::max));
+    List<LogFile.Header> inUse =
+        catalog.headers().entrySet().stream()
+            .filter(it ->
+                it.getValue().schemasSinceMillis() <= millis
+                    || it.getKey().number() <= lastOfRun.getOrDefault(it.getKey().run(), -1L))
+            .map(Map.Entry::getValue)
+            .toList();
+    return inUse.isEmpty() ? catalog.headers().values().stream() : inUse.stream();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.holdfast.runtime.backup.upload;
+
+import dev.holdfast.runtime.backup.file.Bucket;
+import dev.holdfast.runtime.backup.file.Compression;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Where a node's continuous backup goes, and what it needs of the world to get there.
+ *
+ * @param threads runs what may block. It is given up to three tasks at a time.
+ * @param toPuts turns the rows of a store's export into encoded puts, on any thread
+ * @param schemas gives the encoded history of the cluster's jars, on the loop
+ */
+public record Site(
+    String cluster,
+    Bucket bucket,
+    Compression compression,
+    Executor threads,
+    UnaryOperator<byte[]> toPuts,
+    Supplier<byte[]> schemas,
+    BackupSettings settings) {}
