@@ -66,6 +66,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--losses", description = "Lose majorities, accept that, and check messages.")
   private boolean losses;
 
+  @Option(names = "--backups", description = "Back up continuously, and restore random moments.")
+  private boolean backups;
+
   @Option(names = "--threads", paramLabel = "N", description = "Seeds at once (one for each core).")
   private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -91,9 +94,10 @@ public final class Main implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     require(seeds > 0 && threads > 0 && failuresMax > 0, "Counts must be at least 1.");
     require(seed != null || !(trace || frames), "--trace and --frames need --seed.");
+    require(!(losses && backups), "Give --losses or --backups, not both.");
     PrintWriter out = spec.commandLine().getOut();
     var options = new Options(!outsideOnly, trace || frames ? out::println : null, frames);
-    Sweep.Scenario scenario = losses ? LossSimulation::run : Simulation::run;
+    Sweep.Scenario scenario = losses ? LossSimulation::run : backups ? BackupSimulation::run : Simulation::run;
     var sweep =
         seed == null
             ? new Sweep(scenario, from, seeds, options, failuresMax)
@@ -106,7 +110,7 @@ public final class Main implements Callable<Integer> {
     if (seed == null && !sweep.failures().isEmpty()) {
       out.printf(
           "To see why: ./holdfast simulate %s--trace --seed %s%n",
-          losses ? "--losses " : "", sweep.failures().firstKey());
+          losses ? "--losses " : backups ? "--backups " : "", sweep.failures().firstKey());
     }
     out.println(sweep.summary((System.nanoTime() - began) / 1e9));
     return sweep.failures().isEmpty() ? 0 : 1;

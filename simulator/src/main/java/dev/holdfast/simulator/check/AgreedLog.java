@@ -81,6 +81,10 @@ final class AgreedLog {
     }
   }
 
+  List<Entry> entries() {
+    return path.stream().skip(1).map(it -> new Entry(it.point().epoch(), entry(it.point()).changes())).toList();
+  }
+
   long digestAt(long position) {
     return path.get((int) position).digest();
   }

@@ -1,4 +1,5 @@
 package dev.holdfast.simulator.check;
+import dev.holdfast.replication.log.Entry;
 
 import static dev.holdfast.simulator.core.Promise.NO_ANSWER_WITHOUT_A_MAJORITY;
 import static dev.holdfast.simulator.core.Promise.ONE_OWNER_FOR_EACH_EPOCH;
@@ -65,6 +66,11 @@ public final class Oracle implements Insight {
       logs.add(new AgreedLog(shard));
       reigns.add(new ArrayList<>());
     }
+  }
+
+  /** Returns a shard's entries, from the first, as far as anyone has called them committed. */
+  public List<Entry> committedLog(int shard) {
+    return logs.get(shard).entries();
   }
 
   @Override

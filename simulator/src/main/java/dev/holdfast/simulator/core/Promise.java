@@ -40,6 +40,8 @@ public enum Promise {
 
   /** After an accepted loss, all that objects send each other arrives once and in order. */
   MESSAGES_OUTLIVE_A_LOSS,
+  /** Each moment of a continuous backup is a consistent cut, and the backup catches up. */
+  EVERY_MOMENT_RESTORES,
   /** A socket's writes, and what they send, happen once and in order. Its close is handled once. */
   SOCKETS,
   /**

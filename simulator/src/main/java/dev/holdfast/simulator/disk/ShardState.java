@@ -1,4 +1,6 @@
 package dev.holdfast.simulator.disk;
+import java.util.Collections;
+import java.util.SortedMap;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
@@ -27,6 +29,10 @@ public final class ShardState implements Changes.Visitor {
 
   public byte @Nullable [] firstKeyFrom(byte[] from) {
     return values.ceilingKey(from);
+  }
+
+  public SortedMap<byte[], byte[]> rows() {
+    return Collections.unmodifiableSortedMap(values);
   }
 
   public long digest() {

@@ -95,6 +95,7 @@ public final class NodeProcess {
             runtimePorts(),
             cluster.layout.limits());
     cluster.restore.ifPresent(node.shards()::requireRestore);
+    cluster.backups.ifPresent(it -> node.backUpTo(it.siteOf(registration.self(), loop)));
     reporter = new Reporter(cluster, node.replicator());
     loop.afterEachBurst(this::flush, reporter::checkCommitted);
     if (registration.previousRun() > 0) {

@@ -1,0 +1,201 @@
+package dev.holdfast.simulator;
+import dev.holdfast.runtime.backup.read.Moment;
+
+import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
+import static dev.holdfast.simulator.core.Promise.PROGRESS;
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+
+import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.backup.read.Archive;
+import dev.holdfast.runtime.backup.read.Moments;
+import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.simulator.backup.FakeSite.Trouble;
+import dev.holdfast.simulator.backup.FakeSite;
+import dev.holdfast.simulator.backup.RestoreAudit;
+import dev.holdfast.simulator.backup.Restored;
+import dev.holdfast.simulator.check.Clocks;
+import dev.holdfast.simulator.check.Oracle;
+import dev.holdfast.simulator.check.Rest;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Story;
+import dev.holdfast.simulator.faults.Storm;
+import dev.holdfast.simulator.mail.Mail;
+import dev.holdfast.simulator.mail.MailAudit;
+import dev.holdfast.simulator.users.Correspondents;
+import dev.holdfast.simulator.users.Internet;
+import dev.holdfast.simulator.users.Provider;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+
+/**
+ * One seed of {@code simulate --backups}. Objects send each other messages through a storm, while
+ * the nodes upload to a bucket that fails too. At random times the newest moment and an earlier one
+ * are restored, and compared with the true logs. Some are then loaded into a new cluster, where
+ * every message must arrive once.
+ */
+final class BackupSimulation {
+  private static final long TIMEOUT = seconds(120);
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private final Scheduler scheduler = new Scheduler();
+  private final Mail mail = new Mail();
+  private final Dice dice;
+  private final Story story;
+  private final Cluster cluster;
+  private final Clocks clocks;
+  private final BackupSettings settings;
+  private final FakeSite site;
+  private final RestoreAudit audit;
+  private final List<String> mailboxes;
+  private final Correspondents clients;
+  private final List<Restored> restores = new ArrayList<>();
+
+  private BackupSimulation(long seed, Options options) {
+    dice = new Dice(seed);
+    story = new Story(scheduler, options.trace(), options.frames());
+    Layout layout = Layout.draw(dice.fork()).withShape(dice.between(3, 6), 3, dice.between(2, 6));
+    settings =
+        new BackupSettings(
+            dice.chance(0.5) ? DAY_MILLIS : dice.between(4_000, 12_000),
+            millis(dice.scaled(30, 500)),
+            (int) dice.scaled(1 << 10, 1 << 20),
+            dice.scaled(1 << 10, 1 << 20),
+            dice.scaled(500, 10_000));
+    story.tell("seed " + seed, () -> layout + " " + settings);
+    AppDefinition application = AppDefinition.of(mail, Map.of());
+    cluster = new Cluster(layout, scheduler, dice.fork(), story, application, (_, _) -> {});
+    var oracle = new Oracle(cluster);
+    cluster.admit(oracle);
+    site = new FakeSite(scheduler, dice.fork(), settings);
+    cluster.backUpTo(site);
+    clocks = new Clocks(cluster);
+    audit = new RestoreAudit(cluster, oracle, clocks);
+    mailboxes = IntStream.range(0, dice.between(2, 8)).mapToObj(i -> "m" + i).toList();
+    var internet = new Internet(cluster, application.router(), dice.fork());
+    clients = new Correspondents(internet, mailboxes, dice.fork());
+  }
+
+  static Simulation.Outcome run(long seed, Options options) {
+    var simulation = new BackupSimulation(seed, options);
+    return Simulation.Outcome.of(seed, simulation.story, simulation.scheduler, simulation::play);
+  }
+
+  private void play() {
+    cluster.machines().forEach(Machine::start);
+    if (dice.chance(0.5)) {
+      cluster.machines().forEach(it -> clocks.set(it, dice.between(-2_000, 2_000)));
+    }
+    clients.arrive();
+    var provider = new Provider(scheduler, dice.fork(), story, Map.of());
+    var storm = new Storm(cluster, provider, clocks, dice.fork());
+    scheduler.runFor(dice.between(0, seconds(2)));
+    storm.begin();
+    double failing = dice.pick(List.of(0.0, 0.2, 0.5));
+    for (int left = dice.between(15, 40); left > 0; left--) {
+      if (dice.chance(failing)) {
+        troubleBucket();
+      }
+      scheduler.runFor(dice.between(0, millis(600)));
+      audit.note(mail.lastSerial());
+      restoreSome();
+    }
+    storm.end();
+    clocks.agree();
+    cluster.machines().forEach(it -> site.set(it.id(), Trouble.NONE));
+    clients.leave();
+    PROGRESS.check(
+        scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT),
+        () -> "the cluster is not at full strength:" + cluster.describe());
+    awaitWhole();
+    Rest.await(cluster);
+    dice.shuffled(restores).stream().limit(2).forEach(this::reopen);
+  }
+
+  private void troubleBucket() {
+    Trouble trouble = dice.chance(0.3) ? Trouble.NONE : dice.pick(List.of(Trouble.values()));
+    for (Machine machine : dice.chance(0.2) ? cluster.machines() : List.of(dice.pick(cluster.machines()))) {
+      story.tell(machine, () -> "finds the bucket " + trouble);
+      site.set(machine.id(), trouble);
+    }
+  }
+
+  private void restoreSome() {
+    restore(moments -> moments.newest(cluster.wallMillis()))
+        .map(newest -> newest.millis() - dice.scaled(1, 10_000))
+        .ifPresent(earlier -> restore(moments -> moments.at(earlier)).ifPresent(restores::add));
+  }
+
+  /** The backup must catch up by itself, with all that the mailboxes end up having. */
+  private void awaitWhole() {
+    long deadline = scheduler.now() + TIMEOUT;
+    while (true) {
+      scheduler.runFor(seconds(1));
+      SortedMap<String, Mail.Contents> live = clients.readAll();
+      live.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
+      Optional<Restored> newest = restore(moments -> moments.newest(cluster.wallMillis()));
+      if (newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
+          && new MailAudit().findMissing(live).isEmpty()) {
+        return;
+      }
+      EVERY_MOMENT_RESTORES.check(scheduler.now() < deadline, () -> "the backup never catches up");
+    }
+  }
+
+  /** Nothing damages a file here, so a moment that is found must be whole. */
+  private Optional<Restored> restore(Archive.Read<Moments, Moment> choice) {
+    try {
+      Optional<Archive> archive = site.bucket().open();
+      if (archive.isEmpty()) {
+        return Optional.empty();
+      }
+      var restored = new Restored(choice.of(Moments.of(archive.get())));
+      story.tell("operator", () -> "restores " + restored.millis() + ": " + restored.positions());
+      audit.check(restored);
+      return Optional.of(restored);
+    } catch (NoSuchMomentException refusal) {
+      story.tell("operator", () -> "is told that " + refusal.getMessage());
+      return Optional.empty();
+    } catch (IOException failure) {
+      throw EVERY_MOMENT_RESTORES.broken(failure.toString(), failure);
+    }
+  }
+
+  private void reopen(Restored restored) {
+    var time = new Scheduler();
+    AppDefinition application = AppDefinition.of(mail, Map.of());
+    Layout layout = Layout.ordinary(cluster.layout().shards());
+    var next = new Cluster(layout, time, dice.fork(), new Story(time, null, false), application, (_, _) -> {});
+    next.requireRestore(restored, cluster.wallMillis());
+    next.machines().forEach(Machine::start);
+    var readers = new Correspondents(new Internet(next, application.router(), dice.fork()), mailboxes, dice.fork());
+    while (next.nodes().stream().mapToInt(it -> it.shards().served().size()).sum() < layout.shards()) {
+      PROGRESS.check(time.now() < TIMEOUT, () -> "a restored shard never opens");
+      restored.loadSomeInto(next);
+      time.runFor(millis(100));
+    }
+    var letters = new MailAudit();
+    for (var before = readers.readAll(); ; ) {
+      time.runFor(millis(500));
+      var now = readers.readAll();
+      Optional<Mail.Letter> missing = letters.findMissing(now);
+      if (now.equals(before) && missing.isEmpty()) {
+        letters.checkReceived(now);
+        return;
+      }
+      EVERY_MOMENT_RESTORES.check(
+          time.now() < TIMEOUT, () -> "after a restore to " + restored.millis() + ", " + missing + " never arrives");
+      before = now;
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.holdfast.simulator.backup;
+
+import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.runtime.backup.file.Bucket;
+import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.runtime.backup.upload.Site;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.core.Loop;
+import dev.holdfast.simulator.core.Scheduler;
+import dev.holdfast.simulator.core.Time;
+import dev.holdfast.simulator.world.Cluster;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A bucket for each generation of a cluster, and each node's unreliable way to it. */
+public final class FakeSite implements Cluster.Backups {
+  private final Scheduler scheduler;
+  private final Dice dice;
+  private final BackupSettings settings;
+  private final SortedMap<Long, MemoryBucket> buckets = new TreeMap<>();
+  private final Map<NodeId, Trouble> troubles = new HashMap<>();
+
+  /** What is wrong with one node's way to the bucket. */
+  public enum Trouble {
+    NONE,
+    AWAY,
+    SLOW,
+    /** Some requests fail. A write may take effect all the same, at once or seconds later. */
+    FLAKY
+  }
+
+  public FakeSite(Scheduler scheduler, Dice dice, BackupSettings settings) {
+    this.scheduler = scheduler;
+    this.dice = dice;
+    this.settings = settings;
+  }
+
+  /** That of the newest generation. */
+  public MemoryBucket bucket() {
+    return buckets.isEmpty() ? new MemoryBucket() : buckets.lastEntry().getValue();
+  }
+
+  public void set(NodeId node, Trouble trouble) {
+    troubles.put(node, trouble);
+  }
+
+  @Override
+  public Site siteOf(Peer self, Loop loop) {
+    MemoryBucket bucket = buckets.computeIfAbsent(Generation.numberOf(self.run()), _ -> new MemoryBucket());
+    Executor threads =
+        task -> loop.offLoop(dice.scaled(Time.millis(1), Time.millis(troubleOf(self.node()) == Trouble.SLOW ? 3000 : 40)), task);
+    return new Site(
+        "simulated", new Way(self.node(), bucket), MemoryBucket.PLAIN, threads, rows -> rows, () -> new byte[] {1}, settings);
+  }
+
+  private Trouble troubleOf(NodeId node) {
+    return troubles.getOrDefault(node, Trouble.NONE);
+  }
+
+  private final class Way implements Bucket {
+    private final NodeId node;
+    private final MemoryBucket bucket;
+
+    Way(NodeId node, MemoryBucket bucket) {
+      this.node = node;
+      this.bucket = bucket;
+    }
+
+    @Override
+    public void put(String name, byte[] bytes) throws IOException {
+      if (troubleOf(node) == Trouble.FLAKY && dice.chance(0.3)) {
+        scheduler.after(dice.scaled(1, Time.seconds(3)), () -> bucket.put(name, bytes));
+        throw new IOException("no answer");
+      }
+      reached().put(name, bytes);
+    }
+
+    @Override
+    public void putIfAbsent(String name, byte[] bytes) throws IOException {
+      reached().putIfAbsent(name, bytes);
+    }
+
+    @Override
+    public byte @Nullable [] get(String name, long offset, int length) throws IOException {
+      return reached().get(name, offset, length);
+    }
+
+    @Override
+    public List<String> list(String folder, String after) throws IOException {
+      return reached().list(folder, after);
+    }
+
+    @Override
+    public List<String> folders(String folder) throws IOException {
+      return reached().folders(folder);
+    }
+
+    @Override
+    public void delete(List<String> names) throws IOException {
+      reached().delete(names);
+    }
+
+    private MemoryBucket reached() throws IOException {
+      Trouble trouble = troubleOf(node);
+      if (trouble == Trouble.AWAY || (trouble == Trouble.FLAKY && dice.chance(0.1))) {
+        throw new IOException("the bucket is away");
+      }
+      return bucket;
+    }
+  }
+}

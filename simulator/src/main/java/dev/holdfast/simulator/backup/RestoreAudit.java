@@ -1,0 +1,107 @@
+package dev.holdfast.simulator.backup;
+import dev.holdfast.replication.log.Entry;
+
+import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
+
+import dev.holdfast.json.Json;
+import dev.holdfast.runtime.backup.file.Stamps;
+import dev.holdfast.runtime.node.inspect.StoredValue;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.simulator.check.Clocks;
+import dev.holdfast.simulator.check.Oracle;
+import dev.holdfast.simulator.core.Promise;
+import dev.holdfast.simulator.disk.ShardState;
+import dev.holdfast.simulator.mail.Mail.Letter;
+import dev.holdfast.simulator.mail.Mail;
+import dev.holdfast.simulator.mail.MailAudit;
+import dev.holdfast.simulator.world.Cluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Compares a restored moment with the shards' true logs, and its mailboxes with each other. */
+public final class RestoreAudit {
+  private final Cluster cluster;
+  private final Oracle oracle;
+  private final Clocks clocks;
+
+  /** By true time: the last letter that had been written. */
+  private final NavigableMap<Long, Long> serials = new TreeMap<>();
+
+  public RestoreAudit(Cluster cluster, Oracle oracle, Clocks clocks) {
+    this.cluster = cluster;
+    this.oracle = oracle;
+    this.clocks = clocks;
+  }
+
+  public void note(long lastSerial) {
+    serials.put(cluster.wallMillis(), lastSerial);
+  }
+
+  public void check(Restored restored) {
+    restored.positions().forEach((shard, position) -> checkShard(restored, shard, position));
+    SortedMap<String, Mail.Contents> mailboxes = mailboxesOf(restored);
+    try {
+      new MailAudit().checkReceived(mailboxes);
+    } catch (Promise.Broken broken) {
+      throw EVERY_MOMENT_RESTORES.broken("at " + restored.millis() + ", " + broken.getMessage(), broken);
+    }
+    long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
+    var later = serials.higherEntry(restored.millis() - slowestMillis + 1);
+    for (Mail.Contents contents : mailboxes.values()) {
+      for (Letter letter : contents.sent()) {
+        EVERY_MOMENT_RESTORES.check(
+            later == null || letter.serial() <= later.getValue(),
+            () -> letter + " was written after " + restored.millis());
+      }
+    }
+  }
+
+  /** Returns what each mailbox had sent and received. */
+  public static SortedMap<String, Mail.Contents> mailboxesOf(Restored restored) {
+    var all = new TreeMap<String, Mail.Contents>();
+    for (StoredValue value : restored.values()) {
+      if (value.value() instanceof Map<?, ?> fields) {
+        Mail.Contents contents =
+            all.computeIfAbsent(value.object().id(), _ -> new Mail.Contents(new ArrayList<>(), new ArrayList<>()));
+        (value.name().equals("sent") ? contents.sent() : contents.received())
+            .add(Json.read(Json.write(fields), Letter.class));
+      }
+    }
+    return all;
+  }
+
+  /** Only an owner whom the backup has not heard of yet may have written what the moment lacks. */
+  private void checkShard(Restored restored, int shard, long position) {
+    List<Entry> log = oracle.committedLog(shard);
+    EVERY_MOMENT_RESTORES.check(
+        position <= log.size(), () -> "shard " + shard + " has entries that were never committed");
+    var truth = new ShardState();
+    log.subList(0, (int) position).forEach(entry -> truth.apply(entry.changes()));
+    EVERY_MOMENT_RESTORES.check(
+        digestOf(truth) == digestOf(restored.stateOf(shard)),
+        () -> "shard %d at %d is not what its log says at %d".formatted(shard, restored.millis(), position));
+    long millis = 0;
+    for (int at = 0; at < log.size() && millis <= restored.millis(); at++) {
+      byte[] changes = log.get(at).changes();
+      millis = Stamps.millisOf(changes, millis);
+      boolean isDue = millis <= restored.millis();
+      boolean isExcused = Stamps.isVoid(changes) || (isDue && log.get(at).epoch() > restored.epochOf(shard));
+      int next = at + 1;
+      EVERY_MOMENT_RESTORES.check(
+          isDue == (at < position) || isExcused,
+          () -> "shard %d at %d is cut at %d, on the wrong side of %d".formatted(shard, restored.millis(), position, next));
+    }
+  }
+
+  /** The backup's own rows change in entries that it does not upload. */
+  private static long digestOf(ShardState state) {
+    var copy = new ShardState();
+    state.rows().forEach(copy::put);
+    copy.deleteRange(Layout.BACKUP.bytes(), Layout.BACKUP.end().bytes());
+    return copy.digest();
+  }
+}
