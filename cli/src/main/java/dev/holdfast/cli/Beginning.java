@@ -1,4 +1,5 @@
 package dev.holdfast.cli;
+import dev.holdfast.cli.operate.BackupSource;
 
 import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a new cluster starts from: a backup, or nothing. */
 record Beginning(@Nullable Manifest manifest) {
-  static Beginning of(@Nullable Path backup) throws IOException {
-    return new Beginning(backup == null ? null : new BackupFolder(backup).manifest());
+  static Beginning of(@Nullable BackupSource backup) throws IOException {
+    return new Beginning(backup == null ? null : backup.manifest());
   }
 
   /** The backup's id, or empty. */

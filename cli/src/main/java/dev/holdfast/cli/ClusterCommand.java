@@ -1,4 +1,8 @@
 package dev.holdfast.cli;
+import java.nio.file.Files;
+import java.time.Instant;
+import dev.holdfast.server.bucket.Location;
+import dev.holdfast.cli.operate.BackupSource;
 
 import dev.holdfast.cli.operate.ApplicationOptions;
 import dev.holdfast.cli.operate.ApplicationSettings;
@@ -66,8 +70,20 @@ final class ClusterCommand implements Callable<Integer> {
       description = "TLS on every port, and an admin token. The files are made in DIR/tls.")
   boolean tls;
 
-  @Option(names = "--restore", paramLabel = "DIR", description = "Start from this backup.")
-  @Nullable Path restore;
+  @Option(names = "--restore", paramLabel = "BACKUP", description = "Start from this backup.")
+  @Nullable Location restore;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the newest.")
+  @Nullable Instant at;
+
+  @Option(
+      names = "--backup",
+      paramLabel = "PLACE",
+      description = "Back up continuously to this folder, or to s3://BUCKET/PREFIX.")
+  @Nullable Location backup;
 
   @Mixin ApplicationOptions application;
 
@@ -100,8 +116,10 @@ final class ClusterCommand implements Callable<Integer> {
     Map<String, String> settings = application.settings();
     boolean demo = application.isLarkfield() && !settings.containsKey(ApplicationSettings.PAYMENTS);
     try (var folder = new ClusterFolder(dir)) {
-      var beginning = Beginning.of(restore);
-      Shape shape = shape(folder.savedShape(), beginning);
+      Shape saved = folder.savedShape();
+      BackupSource source = BackupSource.of(restore, at, "--restore");
+      var beginning = Beginning.of(source == null || saved == null ? source : source.forBackup(saved.backup()));
+      Shape shape = shape(saved, beginning);
       shape.check();
       Ports.checkFreeOnLoopback(shape.basePort(), shape.portCount());
       folder.save(shape);
@@ -110,6 +128,12 @@ final class ClusterCommand implements Callable<Integer> {
             ApplicationSettings.PAYMENTS, LarkfieldDemo.startProvider(shape.providerPort()));
       }
       application.secretFlags().forEach(nodeOptions::add);
+      if (backup != null) {
+        nodeOptions.add("--backup=" + backup);
+      }
+      if (backup instanceof Location.Folder(Path path)) {
+        Files.createDirectories(path);
+      }
       Path credentials = tls ? folder.issueCredentials() : null;
       HeapSize size = givenHeap.orElse(HeapSize.sharedBy(shape.nodes()));
       var recipes =
@@ -121,8 +145,8 @@ final class ClusterCommand implements Callable<Integer> {
         InetSocketAddress admin =
             Ports.onLoopback(URI.create(running.nodes().getFirst().admin()).getPort());
         String invitation = "";
-        if (restore != null) {
-          RestoreCommand.restore(restore, application, admin, credentials);
+        if (source != null) {
+ RestoreCommand.restore(source, application, admin, credentials);
         }
         if (!shape.backup().isEmpty() && RestoreCommand.isUnfinished(admin, credentials)) {
           invitation =

@@ -1,4 +1,9 @@
 package dev.holdfast.cli;
+import dev.holdfast.cli.operate.BackupSource;
+import java.time.format.DateTimeParseException;
+import java.time.OffsetDateTime;
+import java.time.Instant;
+import dev.holdfast.server.bucket.Location;
 
 import dev.holdfast.cli.operate.AcceptLossCommand;
 import dev.holdfast.cli.operate.BackupCommand;
@@ -95,6 +100,8 @@ public final class Commands {
         .registerConverter(String.class, Commands::text)
         .registerConverter(Duration.class, Commands::duration)
         .registerConverter(Path.class, Commands::path)
+        .registerConverter(Location.class, Commands::location)
+        .registerConverter(Instant.class, Commands::moment)
         .setExpandAtFiles(false)
         .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler((failure, _) -> badUsage(failure))
@@ -133,8 +140,25 @@ public final class Commands {
     return Path.of(text);
   }
 
+  private static Location location(String text) {
+    try {
+      return Location.parse(text(text));
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static Instant moment(String text) {
+    try {
+      Instant moment = OffsetDateTime.parse(text).toInstant();
+      return Instant.ofEpochMilli(moment.toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw new TypeConversionException("'" + text + "' is not a time " + BackupSource.TIME);
+    }
+  }
+
   private static Duration duration(String text) {
-    Matcher parts = Pattern.compile("(\\d{1,6})(ms|s|m|h)").matcher(text);
+    Matcher parts = Pattern.compile("(\\d{1,6})(ms|s|m|h|d)").matcher(text);
     if (!parts.matches()) {
       throw new TypeConversionException("'" + text + "' is not a time such as 500ms, 30s or 5m");
     }
@@ -143,7 +167,8 @@ public final class Commands {
       case "ms" -> Duration.ofMillis(amount);
       case "s" -> Duration.ofSeconds(amount);
       case "m" -> Duration.ofMinutes(amount);
-      default -> Duration.ofHours(amount);
+      case "h" -> Duration.ofHours(amount);
+      default -> Duration.ofDays(amount);
     };
   }
 

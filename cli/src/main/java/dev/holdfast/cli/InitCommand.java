@@ -1,4 +1,7 @@
 package dev.holdfast.cli;
+import java.time.Instant;
+import dev.holdfast.server.bucket.Location;
+import dev.holdfast.cli.operate.BackupSource;
 
 import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.coordinator.Founding;
@@ -47,15 +50,21 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(
       names = "--restore",
-      paramLabel = "DIR",
+      paramLabel = "BACKUP",
       description =
           "A backup, which sets the number of shards. The cluster serves nobody until holdfast"
               + " restore has loaded it.")
-  @Nullable Path restore;
+  @Nullable Location restore;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the newest.")
+  @Nullable Instant at;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var beginning = Beginning.of(restore);
+    var beginning = Beginning.of(BackupSource.of(restore, at, "--restore"));
     var wanted = ClusterSettings.ofNewCluster(beginning.shards(shards, nodes), replicas, nodes);
     ClusterSettings made =
         Founding.initialise(

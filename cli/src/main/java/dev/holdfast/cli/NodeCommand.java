@@ -1,4 +1,7 @@
 package dev.holdfast.cli;
+import java.util.Optional;
+import dev.holdfast.server.backup.BackupTarget;
+import dev.holdfast.server.bucket.Location;
 
 import dev.holdfast.cli.operate.ApplicationOptions;
 import dev.holdfast.coordinator.Applicant;
@@ -49,6 +52,8 @@ import picocli.CommandLine.Option;
     })
 final class NodeCommand implements Callable<Integer> {
   static final int PORTS = 3;
+
+  private static final Duration RETENTION_MIN = Duration.ofSeconds(30);
 
   /** As much as leaves a restart under ten seconds, where cores are plenty. */
   static final Duration REHEARSAL = Duration.ofSeconds(7);
@@ -188,6 +193,25 @@ final class NodeCommand implements Callable<Integer> {
               + " may call it. --insecure implies this.")
   boolean allowsAnonymous;
 
+  /**
+   * Lets the cluster survive its site, and go back to any moment. It is off because only an operator
+   * knows a place for it. See journal/continuous-backup.md.
+   */
+  @Option(
+      names = "--backup",
+      paramLabel = "PLACE",
+      description =
+          "Back up continuously to s3://BUCKET/PREFIX, or to a folder that exists and that all nodes"
+              + " share. Give every node the same.")
+  @Nullable Location backup;
+
+  @Option(
+      names = "--backup-retention",
+      paramLabel = "TIME",
+      showDefaultValue = Visibility.NEVER,
+      description = "How far back that backup can be restored. The default is 7d.")
+  Duration retention = Duration.ofDays(7);
+
   @Mixin SecurityOptions guard;
 
   @Mixin LogOptions logs;
@@ -230,6 +254,12 @@ final class NodeCommand implements Callable<Integer> {
     if (repairRate < 1) {
       throw new IllegalArgumentException("--repair-rate must be at least 1");
     }
+    if (retention.compareTo(RETENTION_MIN) < 0) {
+      throw new IllegalArgumentException("--backup-retention must be at least 30s");
+    }
+    if (backup instanceof Location.Folder(Path folder) && folder.startsWith(dataFolder.normalize())) {
+      throw new IllegalArgumentException("--backup must not be within the data folder");
+    }
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     NativeLibraries.load(List.of(temporary, dataFolder));
     Security security = guard.load();
@@ -256,7 +286,8 @@ final class NodeCommand implements Callable<Integer> {
         application.settingsWithSecrets(),
         heap.fit(Settings.DEFAULTS.withRepair(repairGrace.toNanos(), (long) repairRate << 20)),
         heap.fit(Limits.DEFAULTS),
-        rehearsal);
+        rehearsal,
+        Optional.ofNullable(backup).map(it -> new BackupTarget(it, retention)));
   }
 
   private String defaultHost(Security security) throws IOException {

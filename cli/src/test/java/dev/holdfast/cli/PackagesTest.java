@@ -34,7 +34,7 @@ class PackagesTest {
   @CsvSource({
     "runtime, guard port app state backup admission object queue routing work serving upgrade legacy node",
     "host, thread log release folder security",
-    "server, metrics process store disk loop turn link call http feed socket backup admin rehearsal"
+    "server, metrics process store disk loop turn link call http feed socket bucket backup admin rehearsal"
         + " node"
   })
   void aPackageUsesOnlyTheLayersBelowIt(String module, String order) {
@@ -84,6 +84,7 @@ class PackagesTest {
     "org.apache.zookeeper.., dev.holdfast.coordinator..",
     "org.apache.curator.., dev.holdfast.coordinator..",
     "org.rocksdb.., dev.holdfast.server.store..",
+    "software.amazon.., dev.holdfast.server.bucket..",
     "picocli.., dev.holdfast.cli.."
   })
   void aLibraryStaysInItsPackage(String library, String home) {

@@ -1,4 +1,6 @@
 package dev.holdfast.simulator;
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.simulator.backup.MemoryBucket;
 import dev.holdfast.runtime.backup.read.Moment;
 
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
@@ -60,6 +62,7 @@ final class BackupSimulation {
   private final List<String> mailboxes;
   private final Correspondents clients;
   private final List<Restored> restores = new ArrayList<>();
+  private @Nullable MemoryBucket restorable;
 
   private BackupSimulation(long seed, Options options) {
     dice = new Dice(seed);
@@ -131,8 +134,14 @@ final class BackupSimulation {
   }
 
   private void restoreSome() {
-    restore(moments -> moments.newest(cluster.wallMillis()))
-        .map(newest -> newest.millis() - dice.scaled(1, 10_000))
+    Optional<Restored> newest = restore(moments -> moments.newest(cluster.wallMillis()));
+    EVERY_MOMENT_RESTORES.check(
+        newest.isPresent() || site.bucket() != restorable, () -> "the backup has lost all its moments");
+    if (newest.isPresent()) {
+      restorable = site.bucket();
+      restores.add(newest.get());
+    }
+    newest.map(it -> it.millis() - dice.scaled(1, 10_000))
         .ifPresent(earlier -> restore(moments -> moments.at(earlier)).ifPresent(restores::add));
   }
 

@@ -62,6 +62,13 @@ final class AdminPort {
 
   private record Problem(String detail) {}
 
+  /** A node was reached, and does not have the route. */
+  static final class NoRouteException extends IOException {
+    NoRouteException(String message) {
+      super(message);
+    }
+  }
+
   synchronized Http http() throws IOException {
     if (http == null) {
       http = new Http(tls);
@@ -176,6 +183,7 @@ final class AdminPort {
   private byte[] ask(List<InetSocketAddress> nodes, String method, String path, byte[] body)
       throws IOException, InterruptedException {
     var failures = new LinkedHashSet<String>();
+    boolean lacksRoute = false;
     for (InetSocketAddress address : nodes) {
       String origin = http().origin(address);
       HttpResponse<byte[]> response;
@@ -197,9 +205,10 @@ final class AdminPort {
         throw new IOException(explain(origin, response));
       }
       failures.add(explain(origin, response));
+      lacksRoute |= Arrays.equals(response.body(), Problems.NO_ROUTE.body());
     }
-    throw new IOException(
-        failures.stream().limit(FAILURES_SHOWN_MAX).collect(Collectors.joining("\n")));
+    String why = failures.stream().limit(FAILURES_SHOWN_MAX).collect(Collectors.joining("\n"));
+    throw lacksRoute ? new NoRouteException(why) : new IOException(why);
   }
 
   /**

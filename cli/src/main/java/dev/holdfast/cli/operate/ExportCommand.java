@@ -1,4 +1,5 @@
 package dev.holdfast.cli.operate;
+import dev.holdfast.server.bucket.Location;
 
 import dev.holdfast.json.Json;
 import dev.holdfast.runtime.node.inspect.ShardValues;
@@ -75,7 +76,7 @@ public final class ExportCommand implements Callable<Integer> {
               .insist(admin.nodesUp(), "nothing was exported", this::exportCluster);
       requireWritten();
     } else {
-      try (var readable = ReadableBackup.of(new BackupFolder(backup), application)) {
+      try (var readable = ReadableBackup.of(new BackupSource(new Location.Folder(backup), null), application)) {
         exportBackup(readable.folder());
       }
     }

@@ -1,4 +1,5 @@
 package dev.holdfast.cli.operate;
+import dev.holdfast.server.backup.History;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.server.backup.BackupFolder;
@@ -12,9 +13,10 @@ import java.nio.file.Files;
  */
 record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoCloseable {
 
-  static ReadableBackup of(BackupFolder named, ApplicationOptions application)
+  static ReadableBackup of(BackupSource source, ApplicationOptions application)
       throws IOException, InterruptedException {
-    if (!named.manifest().needsConverting()) {
+    BackupFolder named = source.snapshot().orElse(null);
+    if (named != null && !named.manifest().needsConverting()) {
       return new ReadableBackup(named, /* isTemporary= */ false);
     }
     var copy =
@@ -22,7 +24,13 @@ record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoC
             new BackupFolder(Files.createTempDirectory("holdfast-backup-")),
             /* isTemporary= */ true);
     try {
-      Format1Backup.convert(named, application.declarations(), copy.folder);
+      if (named != null) {
+        Format1Backup.convert(named, application.declarations(), copy.folder);
+      } else {
+        try (var history = History.open(source.location())) {
+          history.write(source.at(), copy.folder);
+        }
+      }
       return copy;
     } catch (IOException | InterruptedException | RuntimeException failure) {
       copy.close();

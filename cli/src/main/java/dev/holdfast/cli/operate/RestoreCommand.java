@@ -1,4 +1,7 @@
 package dev.holdfast.cli.operate;
+import picocli.CommandLine.Option;
+import java.time.Instant;
+import dev.holdfast.server.bucket.Location;
 
 import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.Roll;
@@ -19,7 +22,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Fill a new cluster from a backup. The cluster must have been made with holdfast init"
-          + " --restore DIR, and its nodes started. On one machine, holdfast cluster --restore DIR"
+          + " --restore BACKUP, and its nodes started. On one machine, holdfast cluster --restore BACKUP"
           + " does it all.",
       "A shard serves nobody until all its data is there. If this is interrupted, run it again.",
       "A backup of format 1 does not name its records' components, so it needs the application's"
@@ -29,6 +32,7 @@ import picocli.CommandLine.Parameters;
       "",
       "That jar must declare all that the backup holds, with components in their old order."
           + " The temporary folder then needs room for a copy.",
+      "For a continuous backup, the temporary folder needs room for two copies of the data.",
       "Run this from the nodes' release. It refuses a cluster that was not made for this"
           + " backup, and exits with 1 if a shard that had opened has since lost every copy."
     })
@@ -36,8 +40,14 @@ public final class RestoreCommand implements Callable<Integer> {
   private static final int LOOKS_MAX = 50;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  @Parameters(paramLabel = "DIR", description = "What holdfast backup wrote.")
-  Path dir;
+  @Parameters(paramLabel = "BACKUP", description = "What holdfast backup wrote, or where the nodes' --backup went.")
+  Location location;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the one that init chose.")
+  @Nullable Instant at;
 
   @Mixin AdminPort admin;
 
@@ -46,9 +56,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Does what the command does, for the launcher of a local cluster. */
   public static void restore(
-      Path backup, ApplicationOptions application, InetSocketAddress adminPort, @Nullable Path tls)
+      BackupSource backup, ApplicationOptions application, InetSocketAddress adminPort, @Nullable Path tls)
       throws IOException, InterruptedException {
-    run(adminAt(adminPort, tls), new BackupFolder(backup), application, new Report());
+    run(adminAt(adminPort, tls), backup, application, new Report());
   }
 
   /** For the same launcher: returns whether any shard is still waiting for a restore. */
@@ -76,15 +86,34 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return run(admin, new BackupFolder(dir), application, report) ? 0 : 1;
+    return run(admin, new BackupSource(location, at), application, report) ? 0 : 1;
   }
 
   private static boolean run(
-      AdminPort admin, BackupFolder backup, ApplicationOptions application, Report report)
+      AdminPort admin, BackupSource backup, ApplicationOptions application, Report report)
       throws IOException, InterruptedException {
-    try (var readable = ReadableBackup.of(backup, application)) {
+    BackupSource source = backup.snapshot().isPresent() ? backup : momentFor(admin, backup, report);
+    try (var readable = ReadableBackup.of(source, application)) {
       return new Restore(admin, readable.folder(), report, System::nanoTime).run();
     }
+  }
+
+  /** Folding takes long, so a cluster that was made for something else is refused first. */
+  private static BackupSource momentFor(AdminPort admin, BackupSource backup, Report report)
+      throws IOException, InterruptedException {
+    var target = admin.get("/restore", Imports.Standing.class);
+    BackupSource chosen = new BackupSource(backup.location(), null).forBackup(target.backup());
+    if (chosen.at() == null || (backup.at() != null && !backup.at().equals(chosen.at()))) {
+      throw new IOException(
+          "cluster %s was %s, and nothing was changed. Make a new one with holdfast init --restore %s%s"
+              .formatted(
+                  target.cluster(),
+                  chosen.at() == null ? "not made for this backup" : "made for the moment " + chosen.at(),
+                  backup.location(),
+                  backup.at() == null ? "" : " --at " + backup.at()));
+    }
+    report.progress("Reading the moment %s from %s.".formatted(chosen.at(), chosen.location()));
+    return chosen;
   }
 
   private static AdminPort adminAt(InetSocketAddress address, @Nullable Path tls) {

@@ -1,4 +1,5 @@
 package dev.holdfast.cli.operate;
+import dev.holdfast.server.admin.BackupHealth;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.host.release.Rollout;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Mixin;
           + " or the coordinator is out of reach,"
           + " 5 if short disks have writes refused,"
           + " an object is quarantined, suspended, stuck, backlogged or waiting, an"
-          + " event is parked or a node has lately run out of heap, and otherwise with 0.",
+          + " event is parked, the continuous backup is in trouble or a node has lately run out of heap, and otherwise with 0.",
       "It also reports outside calls that keep failing, and any zone or machine that holds a"
           + " shard's majority. Neither changes how it exits."
     })
@@ -41,7 +42,8 @@ public final class StatusCommand implements Callable<Integer> {
       @JsonUnwrapped ClusterHealth health,
       Parked application,
       Rollout releases,
-      List<TroubledCalls.Call> failingCalls) {}
+      List<TroubledCalls.Call> failingCalls,
+      BackupHealth backup) {}
 
   @Mixin AdminPort admin;
 
@@ -57,9 +59,10 @@ public final class StatusCommand implements Callable<Integer> {
         admin.get("/calls", TroubledCalls.class).calls().stream()
             .filter(it -> it.attempts() >= FAILED_ATTEMPTS_MIN)
             .toList();
+    BackupHealth backup = backupHealth();
     report.result(
-        new Status(health, parked, rollout, failing),
-        StatusText.of(health, rollout) + heldUp + textOf(failing));
+        new Status(health, parked, rollout, failing, backup),
+        StatusText.of(health, rollout) + heldUp + textOf(failing) + BackupText.of(backup));
     if (health.unservedShards() > 0) {
       return SHUT;
     }
@@ -69,7 +72,17 @@ public final class StatusCommand implements Callable<Integer> {
         || !health.startingOrStopping().isEmpty()) {
       return SHORT;
     }
-    return heldUp.isEmpty() && health.troubles().isEmpty() ? 0 : HELD_UP;
+    boolean isWell = heldUp.isEmpty() && health.troubles().isEmpty() && BackupText.troublesOf(backup).isEmpty();
+    return isWell ? 0 : HELD_UP;
+  }
+
+  /** A node of the last release has none to tell of. */
+  private BackupHealth backupHealth() throws IOException, InterruptedException {
+    try {
+      return admin.get("/continuous-backup", BackupHealth.class);
+    } catch (AdminPort.NoRouteException _) {
+      return new BackupHealth(List.of(), List.of());
+    }
   }
 
   private static String textOf(List<TroubledCalls.Call> failing) {

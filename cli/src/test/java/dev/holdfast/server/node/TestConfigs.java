@@ -1,4 +1,6 @@
 package dev.holdfast.server.node;
+import dev.holdfast.server.backup.BackupTarget;
+import java.util.Optional;
 
 import dev.holdfast.host.folder.RunFolders;
 import dev.holdfast.host.security.Security;
@@ -15,8 +17,12 @@ import java.util.function.IntUnaryOperator;
 /** Nodes n0, n1 and so on, on this machine. Each has three ports: public, admin and peer. */
 record TestConfigs(Path folder, String coordinator, int basePort, Build build) {
   /** How the nodes are built: each one's cores by its number, and the settings of all. */
-  record Build(IntUnaryOperator capacity, Settings replication) {
+  record Build(IntUnaryOperator capacity, Settings replication, Optional<BackupTarget> backup) {
     static final Build PLAIN = new Build(_ -> 1, Settings.DEFAULTS);
+
+    Build(IntUnaryOperator capacity, Settings replication) {
+      this(capacity, replication, Optional.empty());
+    }
   }
 
   TestConfigs(Path folder, String coordinator, int basePort) {
@@ -49,6 +55,7 @@ record TestConfigs(Path folder, String coordinator, int basePort, Build build) {
         destinations,
         build.replication,
         Limits.DEFAULTS,
-        rehearsal);
+        rehearsal,
+        build.backup);
   }
 }

@@ -147,6 +147,7 @@ public final class AdminService implements Service {
         "/objects" + NAME + NAME + "/expected/([0-9]{1,7})/minutes/([0-9]{1,5})",
         (at, it) -> at.inspector.expect(it.name(1), it.name(2), it.number(3), it.number(4)));
 
+    route("GET", "/continuous-backup", (at, _) -> at.inspector.backup());
     route("GET", "/schemas", (at, _) -> at.schemas.export());
 
     String backup = "/backups" + NAME;

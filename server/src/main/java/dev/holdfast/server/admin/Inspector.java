@@ -132,6 +132,10 @@ public final class Inspector {
     return lookout.parked();
   }
 
+  CompletableFuture<BackupHealth> backup() {
+    return lookout.backup(format());
+  }
+
   CompletableFuture<TroubledCalls> calls() {
     return lookout.calls();
   }

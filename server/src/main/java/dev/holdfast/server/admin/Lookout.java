@@ -1,4 +1,8 @@
 package dev.holdfast.server.admin;
+import java.util.Map;
+import java.util.TreeMap;
+import dev.holdfast.runtime.backup.upload.Mark;
+import dev.holdfast.runtime.backup.upload.BackupStanding;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
@@ -22,6 +26,7 @@ public final class Lookout {
   private static final byte VITALS = (byte) 254;
   private static final byte PARKED = (byte) 253;
   private static final byte CALLS = (byte) 250;
+  private static final byte BACKUP = (byte) 230;
   private static final int ASKINGS_MAX = 6;
   private static final Duration OUT_OF_MEMORY_SHOWN_FOR = Duration.ofMinutes(10);
 
@@ -30,6 +35,7 @@ public final class Lookout {
   private final Canvass<Vitals> vitals;
   private final Canvass<Parked> parked;
   private final Canvass<TroubledCalls> calls;
+  private final Canvass<Optional<BackupStanding>> backup;
   private final OwnerOrders ownerOrders;
   private final OwnerRequests stateQueries;
   private final long startedAtNanos = System.nanoTime();
@@ -53,6 +59,15 @@ public final class Lookout {
             reach,
             new Canvass.Question<>(
                 CALLS, ASKINGS_MAX, this::listCalls, TroubledCalls::write, TroubledCalls::read));
+    backup =
+        new Canvass<>(
+            reach,
+            new Canvass.Question<>(
+                BACKUP,
+                ASKINGS_MAX,
+                done -> done.accept(node.shards().backup().standing()),
+                BackupHealth::write,
+                BackupHealth::read));
     ownerOrders = new OwnerOrders(reach, node);
     stateQueries =
         new OwnerRequests(reach, StateReader.PROTOCOL, new StateReader(loop, node.shards()));
@@ -64,7 +79,8 @@ public final class Lookout {
       case VITALS,
           PARKED,
           CALLS,
-          OwnerOrders.PROTOCOL,
+ BACKUP,
+ OwnerOrders.PROTOCOL,
           OwnerOrders.UNANSWERED_PROTOCOL,
           StateReader.PROTOCOL ->
           true;
@@ -78,6 +94,7 @@ public final class Lookout {
       case VITALS -> vitals.onFrame(from, frame);
       case PARKED -> parked.onFrame(from, frame);
       case CALLS -> calls.onFrame(from, frame);
+      case BACKUP -> backup.onFrame(from, frame);
       case StateReader.PROTOCOL -> stateQueries.onFrame(from, frame);
       default -> ownerOrders.onFrame(from, frame);
     }
@@ -88,6 +105,7 @@ public final class Lookout {
     vitals.onLinkClosed(peer);
     parked.onLinkClosed(peer);
     calls.onLinkClosed(peer);
+    backup.onLinkClosed(peer);
   }
 
   /** Whether the node has lately shed a crowd, or stalled. */
@@ -103,6 +121,20 @@ public final class Lookout {
 
   CompletableFuture<Parked> parked() {
     return parked.take().thenApply(Parked::ofAll);
+  }
+
+  /** Before the format of continuous backups, a peer may not know the question. */
+  CompletableFuture<BackupHealth> backup(int format) {
+    if (format >= Mark.FIRST_FORMAT) {
+      return backup.take().thenApply(BackupHealth::of);
+    }
+    return reach
+        .loop()
+        .ask(() ->
+            BackupHealth.of(
+                new Canvass.Heard<>(
+                    List.of(),
+                    new TreeMap<>(Map.of(reach.self().node(), node.shards().backup().standing())))));
   }
 
   CompletableFuture<TroubledCalls> calls() {

@@ -95,6 +95,11 @@ public final class Schemas {
     return known.hasChecked(state);
   }
 
+  /** Returns the history that is on this node's disk. Any thread may ask. */
+  public byte[] encoded() {
+    return forPeers.encoded();
+  }
+
   /** Returns what the links need, for a node that runs {@code jar}. */
   public Jars jars(JarSchema jar) {
     return new Jars(

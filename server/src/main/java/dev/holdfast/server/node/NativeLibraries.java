@@ -1,4 +1,5 @@
 package dev.holdfast.server.node;
+import dev.holdfast.server.bucket.Zstandard;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.server.store.Databases;
@@ -31,6 +32,7 @@ public final class NativeLibraries {
     System.setProperty(NETTY_FOLDER, scratch.toString());
     try {
       Databases.loadLibrary(scratch);
+      Zstandard.loadLibrary(scratch);
       var _ = OpenSsl.isAvailable(); // Security warns if it is needed and missing.
       if (!Epoll.isAvailable()) {
         log.warn(
@@ -38,7 +40,7 @@ public final class NativeLibraries {
             Epoll.unavailabilityCause().toString());
       }
     } catch (UnsatisfiedLinkError e) {
-      throw new IOException("RocksDB does not load on this machine: " + e.getMessage(), e);
+      throw new IOException("RocksDB or Zstandard does not load on this machine: " + e.getMessage(), e);
     } finally {
       Folders.deleteTree(scratch);
     }

@@ -1,4 +1,6 @@
 package dev.holdfast.server.node;
+import dev.holdfast.server.backup.BackupTarget;
+import java.util.Optional;
 
 import dev.holdfast.coordinator.Addresses;
 import dev.holdfast.host.security.Security;
@@ -32,6 +34,7 @@ import java.util.Map;
  * @param replication the protocol's timings and bounds
  * @param limits the runtime's timings and bounds
  * @param rehearsal how long the node rehearses before it takes clients; zero for not at all
+ * @param backup where the node uploads its log, if anywhere
  */
 public record NodeConfig(
     NodeId name,
@@ -52,7 +55,8 @@ public record NodeConfig(
     Map<String, String> settings,
     Settings replication,
     Limits limits,
-    Duration rehearsal) {
+    Duration rehearsal,
+    Optional<BackupTarget> backup) {
   /** Where others are told to reach this node. */
   Addresses addresses() {
     String host = advertisedPeer.getHostString();

@@ -1,4 +1,5 @@
 package dev.holdfast.server.node;
+import java.util.Optional;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Settings;
@@ -198,6 +199,7 @@ final class ScratchCluster {
         Map.of(),
         hastened(real.replication()),
         withSmallCache(real.limits()),
-        real.rehearsal());
+        real.rehearsal(),
+        Optional.empty());
   }
 }

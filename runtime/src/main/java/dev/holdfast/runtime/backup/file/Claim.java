@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param ordinal see {@link dev.holdfast.runtime.state.Origin#ordinalOf}
  * @param base the newest, if there is one
  * @param changedMillis the time of the first file that has an entry after the base, or 0
+ * @param wholeSinceMillis every moment of the shard from then on has been uploaded. It is 0 while a
+ *     base is lacking.
  */
 public record Claim(
     int shard,
@@ -21,14 +23,15 @@ public record Claim(
     long ordinal,
     long position,
     @Nullable Base base,
-    long changedMillis) {
+    long changedMillis,
+    long wholeSinceMillis) {
   static Claim read(Decoder in) {
     return new Claim(
-        in.count(), in.number(), in.number(), in.number(), in.number(), Base.read(in), in.number());
+        in.count(), in.number(), in.number(), in.number(), in.number(), Base.read(in), in.number(), in.number());
   }
 
   void write(Encoder out) {
     out.number(shard).number(timeline).number(epoch).number(ordinal).number(position);
-    Base.write(base, out).number(changedMillis);
+    Base.write(base, out).number(changedMillis).number(wholeSinceMillis);
   }
 }

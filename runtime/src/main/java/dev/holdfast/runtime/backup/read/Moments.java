@@ -35,7 +35,7 @@ public final class Moments {
     long claimed = found.catalog.claimedThrough(shards);
     boolean isCutShort =
         found.catalog.flaws().stream().anyMatch(it -> found.millis < Math.max(claimed, it.millis()));
-    if (found.millis == ShardChain.NONE || isCutShort) {
+    if (found.millis < Horizon.of(archive.bucket(), archive.compression()) || isCutShort) {
       throw refusal(found, ENDLESS);
     }
     return new Moment(archive, found.catalog, found.millis, shards);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param backup the {@link Marker#id}
  * @param saved the position of the last entry that was uploaded
  * @param cursor the entries from there up to this position are {@linkplain Stamps#isVoid void}
- * @param isBroken whether entries since the base were lost before they could be uploaded
+ * @param wholeSinceMillis see {@link Claim#wholeSinceMillis}
  * @param loggedBytes how much has been uploaded since the base
  * @param changedMillis see {@link Claim#changedMillis}
  */
@@ -24,37 +24,42 @@ record Ledger(
     long saved,
     long cursor,
     @Nullable Base base,
-    boolean isBroken,
+    long wholeSinceMillis,
     long loggedBytes,
     long changedMillis) {
   static Ledger read(Decoder in) {
     return new Ledger(
-        in.number(), in.number(), in.number(), in.number(), Base.read(in), in.flag(), in.number(), in.number());
+        in.number(), in.number(), in.number(), in.number(), Base.read(in), in.number(), in.number(), in.number());
   }
 
   Changes toEntry() {
     var out = new Encoder().number(backup).number(timeline).number(saved).number(cursor);
-    Base.write(base, out).flag(isBroken).number(loggedBytes).number(changedMillis);
+    Base.write(base, out).number(wholeSinceMillis).number(loggedBytes).number(changedMillis);
     return new Changes().put(Layout.BACKUP_LEDGER.bytes(), out.toBytes());
   }
 
+  /** Whether there is no base, or entries since then were lost before they could be uploaded. */
+  boolean isBroken() {
+    return wholeSinceMillis == 0;
+  }
+
   Ledger passing(long position) {
-    return new Ledger(backup, timeline, saved, position, base, isBroken, loggedBytes, changedMillis);
+    return new Ledger(backup, timeline, saved, position, base, wholeSinceMillis, loggedBytes, changedMillis);
   }
 
   Ledger saving(long position, long bytes, long millis) {
     boolean isAfterBase = base == null || position > base.position();
     long changed = changedMillis == 0 && isAfterBase ? millis : changedMillis;
-    return new Ledger(backup, timeline, position, position, base, isBroken, loggedBytes + bytes, changed);
+    return new Ledger(backup, timeline, position, position, base, wholeSinceMillis, loggedBytes + bytes, changed);
   }
 
   Ledger brokenUpTo(long position) {
-    return new Ledger(backup, timeline, position, position, base, true, loggedBytes, changedMillis);
+    return new Ledger(backup, timeline, position, position, base, 0, loggedBytes, changedMillis);
   }
 
   /** {@code atStart} is this ledger as it was when the base was asked for. */
   Ledger basedOn(Base next, Ledger atStart) {
     long changed = saved > next.position() ? next.millis() : 0;
-    return new Ledger(backup, timeline, saved, cursor, next, false, loggedBytes - atStart.loggedBytes, changed);
+    return new Ledger(backup, timeline, saved, cursor, next, isBroken() ? next.millis() : wholeSinceMillis, loggedBytes - atStart.loggedBytes, changed);
   }
 }

@@ -9,6 +9,8 @@ import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,16 @@ final class Pruner {
   private @Nullable Long lastNanos;
   private String failure = "";
 
+  private record Rolled(Claim claim, long rollMillis, long frontierMillis) {
+    long neededFromMillis() {
+      return claim.changedMillis() > 0 ? claim.changedMillis() : rollMillis;
+    }
+
+    boolean supersedes(Base.Owner part) {
+      return claim.base() != null && part.millis() < claim.base().millis();
+    }
+  }
+
   Pruner(Site site, Errands errands) {
     this.site = site;
     this.errands = errands;
@@ -50,7 +62,8 @@ final class Pruner {
       lastNanos = nowNanos;
       errands.run(
           () -> {
-            prune(backup, nowMillis - site.settings().retentionMillis());
+            long wholeMillis = wholeMoment(backup, nowMillis);
+            prune(backup, Math.min(wholeMillis, nowMillis - site.settings().retentionMillis()));
             return "";
           },
           this::finish,
@@ -63,44 +76,59 @@ final class Pruner {
     failure = outcome;
   }
 
-  private void prune(Marker backup, long horizonMillis) throws IOException {
-    var runs = new TreeMap<String, List<LogName>>();
+  /** Returns a recent moment that can be restored, or 0. It must stay, however long uploads fail. */
+  private long wholeMoment(Marker backup, long nowMillis) throws IOException {
+    var files = new ArrayList<LogName>();
     for (String run : bucket.folders(LogName.FOLDER)) {
-      runs.put(run, LogName.list(bucket, run, 0, horizonMillis));
+      files.addAll(LogName.list(bucket, run, nowMillis - 3 * site.settings().rollMillis(), Long.MAX_VALUE));
     }
-    List<LogName> rolls =
-        runs.values().stream()
-            .flatMap(List::stream)
-            .filter(it -> it.isRoll() && it.run().endsWith(backup.suffix()))
-            .sorted(Comparator.comparingLong(LogName::millis).reversed())
-            .toList();
-    var baseMillis = new HashMap<Integer, Long>();
-    long neededMillis = horizonMillis;
-    for (int i = 0; i < rolls.size() && baseMillis.size() < backup.shards(); i++) {
-      for (Claim claim : claimsOf(rolls.get(i))) {
-        Base base = claim.base();
-        if (baseMillis.putIfAbsent(claim.shard(), base == null ? 0 : base.millis()) == null) {
-          long changed = claim.changedMillis();
-          neededMillis = Math.min(neededMillis, changed > 0 ? changed : rolls.get(i).millis());
-        }
-      }
+    Collection<Rolled> claims = lastClaims(backup, files).values();
+    long moment = claims.stream().mapToLong(Rolled::frontierMillis).min().orElse(0);
+    boolean isWhole =
+        claims.size() == backup.shards()
+            && claims.stream()
+                .mapToLong(it -> it.claim.wholeSinceMillis())
+                .allMatch(since -> since > 0 && since <= moment);
+    return isWhole ? moment : 0;
+  }
+
+  private void prune(Marker backup, long horizonMillis) throws IOException {
+    var runs = new ArrayList<List<LogName>>();
+    for (String run : bucket.folders(LogName.FOLDER)) {
+      runs.add(LogName.list(bucket, run, 0, horizonMillis));
     }
-    if (baseMillis.size() == backup.shards()) {
-      Horizon.write(bucket, site.compression(), horizonMillis);
-      long beforeMillis = neededMillis - Math.min(SLACK_MILLIS, site.settings().rollMillis());
-      for (List<LogName> files : runs.values()) {
+    Map<Integer, Rolled> claims = lastClaims(backup, runs.stream().flatMap(List::stream).toList());
+    if (claims.size() == backup.shards()) {
+      Horizon.write(bucket, site.compression(), Math.max(horizonMillis, Horizon.of(bucket, site.compression())));
+      long beforeMillis =
+          claims.values().stream().mapToLong(Rolled::neededFromMillis).min().orElseThrow()
+              - Math.min(SLACK_MILLIS, site.settings().rollMillis());
+      for (List<LogName> files : runs) {
         delete(needless(files, beforeMillis).stream().map(LogName::toString).toList());
       }
-      pruneBases(baseMillis);
+      pruneBases(claims);
     }
   }
 
-  private List<Claim> claimsOf(LogName roll) throws IOException {
-    try {
-      return LogFile.read(bucket, roll, site.compression()).header().claims();
-    } catch (DamagedFileException _) {
-      return List.of(); // An earlier roll does as well, and keeps more.
+  /** Reads rolls, newest first, until every shard has a claim. */
+  private Map<Integer, Rolled> lastClaims(Marker backup, List<LogName> files) throws IOException {
+    List<LogName> rolls =
+        files.stream()
+            .filter(it -> it.isRoll() && it.run().endsWith(backup.suffix()))
+            .sorted(Comparator.comparingLong(LogName::millis).reversed())
+            .toList();
+    var claims = new HashMap<Integer, Rolled>();
+    for (int i = 0; i < rolls.size() && claims.size() < backup.shards(); i++) {
+      try {
+        LogFile.Header header = LogFile.read(bucket, rolls.get(i), site.compression()).header();
+        for (Claim claim : header.claims()) {
+          claims.putIfAbsent(claim.shard(), new Rolled(claim, rolls.get(i).millis(), header.frontierMillis()));
+        }
+      } catch (DamagedFileException _) {
+        // An earlier roll does as well, and keeps more.
+      }
     }
+    return claims;
   }
 
   /** What is left of a run begins with a roll. A run that has ended goes altogether. */
@@ -121,14 +149,14 @@ final class Pruner {
     return files.subList(0, kept);
   }
 
-  private void pruneBases(Map<Integer, Long> baseMillis) throws IOException {
+  private void pruneBases(Map<Integer, Rolled> claims) throws IOException {
     for (String after = ""; ; ) {
       List<String> page = bucket.list(Base.FOLDER, after);
       delete(
           page.stream()
               .filter(name ->
                   Base.ownerOf(name)
-                      .filter(it -> it.millis() < baseMillis.getOrDefault(it.shard(), 0L))
+                      .filter(it -> claims.get(it.shard()) instanceof Rolled last && last.supersedes(it))
                       .isPresent())
               .toList());
       if (page.size() < Bucket.PAGE) {

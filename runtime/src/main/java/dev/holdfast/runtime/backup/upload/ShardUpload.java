@@ -41,7 +41,7 @@ final class ShardUpload {
   private @Nullable Ledger recorded;
 
   /** Its backup is 0 until the node has read the marker. */
-  private Ledger ledger = new Ledger(0, 0, 0, 0, null, true, 0, 0);
+  private Ledger ledger = new Ledger(0, 0, 0, 0, null, 0, 0, 0);
 
   private long target;
   private long breaks;
@@ -85,7 +85,7 @@ final class ShardUpload {
     long start = log.base();
     if (recorded == null || recorded.backup() != backup || recorded.timeline() != timeline) {
       Base empty = start == 0 ? new Base(beginning.epoch(), 0, nowMillis, 0, 0) : null;
-      ledger = new Ledger(backup, timeline, start, start, empty, empty == null, 0, 0);
+      ledger = new Ledger(backup, timeline, start, start, empty, empty == null ? 0 : nowMillis, 0, 0);
     } else {
       ledger = recorded.cursor() >= start ? recorded : recorded.brokenUpTo(start);
     }
@@ -173,7 +173,7 @@ final class ShardUpload {
     hasNewClaim = false;
     isClaimed = true;
     return new Claim(
-        shard, timeline, beginning.epoch(), ordinal, then.saved(), then.base(), then.changedMillis());
+        shard, timeline, beginning.epoch(), ordinal, then.saved(), then.base(), then.changedMillis(), then.wholeSinceMillis());
   }
 
   void onUploaded(Portion portion, long fileMillis) {

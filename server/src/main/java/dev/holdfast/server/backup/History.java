@@ -1,0 +1,226 @@
+package dev.holdfast.server.backup;
+
+import dev.holdfast.host.folder.Folders;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.backup.file.Bucket;
+import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.read.Archive;
+import dev.holdfast.runtime.backup.read.Moment;
+import dev.holdfast.runtime.backup.read.Moments;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
+import dev.holdfast.server.bucket.Location;
+import dev.holdfast.server.bucket.OpenBucket;
+import dev.holdfast.server.bucket.Zstandard;
+import dev.holdfast.server.store.PinnedStore;
+import dev.holdfast.server.store.ScratchStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's continuous backup, opened by a command. It needs no running cluster. */
+public final class History implements AutoCloseable {
+  private static final Pattern ID = Pattern.compile("(.+)@([0-9]{1,16})");
+
+  private final Location location;
+  private final OpenBucket bucket;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("download").daemon().factory());
+  private final Archive archive;
+
+  /** Reads some of a moment's shards, once they have been made. */
+  public interface Reading<T> {
+    T of(Moment moment, ScratchStore store) throws IOException, InterruptedException;
+  }
+
+  private History(Location location, OpenBucket bucket, Marker marker) {
+    this.location = location;
+    this.bucket = bucket;
+    archive = new Archive(bucket, marker, new Zstandard(), threads);
+  }
+
+  /** Returns whether a place holds what {@code holdfast backup} writes, or began to. */
+  public static boolean isSnapshot(Location location) {
+    return location instanceof Location.Folder(Path path)
+        && (Files.exists(path.resolve("backup.json")) || Files.exists(path.resolve("shards")));
+  }
+
+  /** Opens a cluster's own folder, or the place that the nodes were given if it has only one. */
+  public static History open(Location location) throws IOException {
+    return open(location, "");
+  }
+
+  /** The same, but of several clusters it takes the one that a backup's id names. */
+  public static History open(Location location, String backupId) throws IOException {
+    OpenBucket bucket = location.open();
+    try {
+      Optional<Marker> marker = markerOf(location, bucket);
+      if (marker.isPresent()) {
+        return new History(location, bucket, marker.get());
+      }
+      String cluster = onlyClusterIn(location, bucket, backupId);
+      bucket.close();
+      return open(location.resolve(cluster), backupId);
+    } catch (IOException | RuntimeException failure) {
+      bucket.close();
+      throw failure;
+    }
+  }
+
+  public Location location() {
+    return location;
+  }
+
+  public Archive archive() {
+    return archive;
+  }
+
+  /** Returns the moment that a backup's id stands for, if it is one of this backup's. */
+  public Optional<Instant> momentOf(String backupId) {
+    Matcher id = ID.matcher(backupId);
+    return id.matches() && id.group(1).equals(archive.marker().cluster())
+        ? Optional.of(Instant.ofEpochMilli(Long.parseLong(id.group(2))))
+        : Optional.empty();
+  }
+
+  /** Returns the shard of an object. */
+  public int shardOf(ObjectAddress object) {
+    return object.shard(new ShardMap(archive.marker().shards()));
+  }
+
+  /** Describes a moment, or the newest, and checks every file that it needs. It lists no bytes. */
+  public Manifest check(@Nullable Instant at) throws IOException {
+    Moments moments = Moments.of(archive);
+    for (Moment moment = find(moments, at); ; ) {
+      try {
+        moment.fold((_, _) -> {});
+        return manifestOf(moment, moment.recipes().keySet().stream().map(it -> new Manifest.Shard(it, 0, 0, "")).toList());
+      } catch (DamagedFileException damage) {
+        moment = moments.without(damage, moment);
+      }
+    }
+  }
+
+  /** Writes a moment, or the newest, into an empty folder as {@code holdfast backup} would have. */
+  public Manifest write(@Nullable Instant at, BackupFolder folder) throws IOException, InterruptedException {
+    folder.create();
+    Manifest manifest =
+        read(Moments.of(archive), at, (moment, store) -> manifestOf(moment, writeShards(moment, store, folder)));
+    folder.finish(manifest);
+    return manifest;
+  }
+
+  /** Makes the shards that {@code moments} looks at, in the temporary folder, and reads them. */
+  public <T> T read(Moments moments, @Nullable Instant at, Reading<T> reading)
+      throws IOException, InterruptedException {
+    Path scratch = Files.createTempDirectory("holdfast-fold-");
+    try {
+      for (Moment moment = find(moments, at); ; ) {
+        try (var store = new ScratchStore(scratch.resolve("store"))) {
+          moment.fold(store::apply);
+          return reading.of(moment, store);
+        } catch (DamagedFileException damage) {
+          moment = moments.without(damage, moment);
+        }
+      }
+    } finally {
+      Folders.deleteTree(scratch);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    bucket.close();
+  }
+
+  private static Moment find(Moments moments, @Nullable Instant at) throws IOException {
+    return at == null ? moments.newest(System.currentTimeMillis()) : moments.at(at.toEpochMilli());
+  }
+
+  private static Optional<Marker> markerOf(Location location, Bucket bucket) throws IOException {
+    try {
+      return Marker.of(bucket);
+    } catch (DamagedFileException damage) {
+      throw new IOException(location + "/" + damage.getMessage(), damage);
+    }
+  }
+
+  private static String onlyClusterIn(Location location, Bucket bucket, String backupId) throws IOException {
+    var clusters = new ArrayList<String>();
+    for (String folder : bucket.folders("")) {
+      if (bucket.get(folder + "/" + Marker.NAME, 0, 1) != null) {
+        clusters.add(folder);
+      }
+    }
+    List<String> named = clusters.stream().filter(it -> backupId.startsWith(it + "@")).toList();
+    if (clusters.isEmpty()) {
+      throw new IOException(
+          "%s holds no backup: it has no backup.json, and no file called %s is in it or in any of its folders"
+              .formatted(location, Marker.NAME));
+    } else if (clusters.size() > 1 && named.isEmpty()) {
+      throw new IOException(
+          clusters.stream()
+              .map(it -> "\n  " + location.resolve(it))
+              .collect(Collectors.joining("", location + " holds the backups of several clusters. Name one of them:", "")));
+    }
+    return (named.isEmpty() ? clusters : named).getFirst();
+  }
+
+  private static List<Manifest.Shard> writeShards(Moment moment, ScratchStore store, BackupFolder folder)
+      throws IOException, InterruptedException {
+    var shards = new ArrayList<Manifest.Shard>();
+    try (PinnedStore pinned = store.pin()) {
+      for (var recipe : moment.recipes().entrySet()) {
+        int shard = recipe.getKey();
+        shards.add(
+            folder.writeWith(
+                shard,
+                recipe.getValue().ordinal(),
+                chunks -> {
+                  for (byte[] from = pinned.holds(shard) ? new byte[0] : null; from != null; ) {
+                    PinnedStore.Chunk chunk = pinned.readChunk(shard, from, Exports.CHUNK_BYTES);
+                    chunks.accept(chunk.changes());
+                    from = chunk.next();
+                  }
+                }));
+      }
+    }
+    return shards;
+  }
+
+  private Manifest manifestOf(Moment moment, List<Manifest.Shard> shards) throws IOException {
+    requireReadable(moment);
+    SchemaHistory jars =
+        moment.schemas().stream().map(ByteBuffer::wrap).distinct().map(it -> SchemaHistory.decode(it.array())).reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
+    String cluster = archive.marker().cluster();
+    String time = Moments.textOf(moment.millis());
+    return new Manifest(
+        moment.format(),
+        cluster + "@" + moment.millis(),
+        cluster,
+        time,
+        time,
+        Base64.getEncoder().encodeToString(jars.encode()),
+        shards);
+  }
+
+  private void requireReadable(Moment moment) throws IOException {
+    if (moment.format() > Manifest.FORMAT) {
+      throw new IOException(
+          "%s has format %d, and this version reads only up to %d".formatted(location, moment.format(), Manifest.FORMAT));
+    }
+  }
+}

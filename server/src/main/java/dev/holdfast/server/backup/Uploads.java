@@ -1,0 +1,110 @@
+package dev.holdfast.server.backup;
+
+import dev.holdfast.host.thread.Precedence;
+import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.runtime.backup.upload.BackupStanding;
+import dev.holdfast.runtime.backup.upload.Site;
+import dev.holdfast.runtime.node.Node;
+import dev.holdfast.server.bucket.Location;
+import dev.holdfast.server.bucket.OpenBucket;
+import dev.holdfast.server.bucket.Zstandard;
+import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Metrics;
+import dev.holdfast.server.store.ScratchStore;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a node's continuous backup its bucket and its threads, and tells operators how it does. */
+public final class Uploads implements AutoCloseable {
+  private static final Logger log = LoggerFactory.getLogger(Uploads.class);
+  private static final Duration LOOK = Duration.ofSeconds(1);
+
+  /** One each for the log, the bases and the removal of old files. */
+  private static final int THREADS = 3;
+
+  private final Location location;
+  private final Loop loop;
+  private final Node node;
+  private final OpenBucket bucket;
+  private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, Uploads::thread);
+  private volatile BackupStanding standing = new BackupStanding(0, 0, 0, 0, "");
+
+  /** Has a node that has not started yet upload into the folder named after its cluster. */
+  public Uploads(BackupTarget target, String cluster, Loop loop, Node node, Supplier<byte[]> schemas) {
+    this.loop = loop;
+    this.node = node;
+    location = target.location().resolve(cluster);
+    bucket = target.location().open(cluster);
+    var site =
+        new Site(
+            cluster,
+            bucket,
+            new Zstandard(),
+            threads,
+            ScratchStore::putsOf,
+            schemas,
+            BackupSettings.keeping(target.retention().toMillis()));
+    loop.execute(() -> node.backUpTo(site));
+    loop.every(LOOK.toNanos(), this::look);
+    log.info("The continuous backup goes to {}", location);
+  }
+
+  /** Adds its gauges. */
+  public void reportTo(Metrics metrics) {
+    metrics.gauge(
+        "backup_lag_seconds",
+        "The age of the newest moment that the continuous backup has of all this node's shards.",
+        () -> standing.lagMillis() / 1e3);
+    metrics.gauge(
+        "backup_shards_without_base",
+        "Shards that the continuous backup cannot restore until they have been copied whole.",
+        () -> standing.shardsWithoutBase());
+    metrics.gauge("backup_failing", "1 if the last request to the bucket failed.", () -> standing.failure().isEmpty() ? 0 : 1);
+    metrics.counter("backup_bytes", "Bytes uploaded.", () -> standing.uploadedBytes());
+  }
+
+  /** For a node that is about to stop: waits a little for all that it has saved to be uploaded. */
+  public void flush(Duration patience) throws InterruptedException {
+    long beganNanos = System.nanoTime();
+    loop.execute(() -> node.shards().backup().hurry());
+    for (long waited = 0; waited < patience.toNanos(); waited = System.nanoTime() - beganNanos) {
+      BackupStanding now = loop.ask(() -> node.shards().backup().standing().orElseThrow()).join();
+      if (!now.failure().isEmpty() || TimeUnit.MILLISECONDS.toNanos(now.lagMillis() + 1) < waited) {
+        return;
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  /** The loop must have stopped. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    bucket.close();
+  }
+
+  private void look() {
+    BackupStanding now = node.shards().backup().standing().orElse(standing);
+    if (now.failure().isEmpty() && !standing.failure().isEmpty()) {
+      log.info("The continuous backup to {} works again", location);
+    } else if (!now.failure().isEmpty() && standing.failure().isEmpty()) {
+      log.warn("The continuous backup to {} is failing, and will keep trying: {}", location, now.failure());
+    }
+    standing = now;
+  }
+
+  private static Thread thread(Runnable work) {
+    return Thread.ofPlatform()
+        .name("upload")
+        .daemon()
+        .unstarted(() -> {
+          Precedence.yieldToRequests();
+          work.run();
+        });
+  }
+}

@@ -1,0 +1,172 @@
+package dev.holdfast.server.bucket;
+
+import dev.holdfast.host.folder.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A folder that every node sees, such as a network's file system. */
+final class FolderBucket implements OpenBucket {
+  private static final String DRAFT = ".draft";
+
+  private final Path given;
+  private final Path root;
+
+  /** It makes {@code root}, but never {@code given}, in which that lies. */
+  FolderBucket(Path given, Path root) {
+    this.given = given;
+    this.root = root;
+  }
+
+  @Override
+  public void put(String name, byte[] bytes) throws IOException {
+    Path file = root.resolve(name);
+    write(file, bytes, draft -> Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Override
+  public void putIfAbsent(String name, byte[] bytes) throws IOException {
+    Path file = root.resolve(name);
+    try {
+      write(file, bytes, draft -> Files.createLink(file, draft));
+    } catch (FileAlreadyExistsException _) {
+      // Another node was first.
+    } catch (FileSystemException | UnsupportedOperationException _) {
+      // This file system has no links. Nodes that race will agree at their next look.
+      put(name, bytes);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(String name, long offset, int length) throws IOException {
+    try (var file = FileChannel.open(root.resolve(name))) {
+      var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
+      while (bytes.hasRemaining()) {
+        if (file.read(bytes, offset + bytes.position()) < 0) {
+          return Arrays.copyOf(bytes.array(), bytes.position());
+        }
+      }
+      return bytes.array();
+    } catch (NoSuchFileException _) {
+      requireGiven();
+      return null;
+    }
+  }
+
+  @Override
+  public List<String> list(String folder, String after) throws IOException {
+    var names = new ArrayList<String>();
+    walk(folder + "/", after, names);
+    return names;
+  }
+
+  @Override
+  public List<String> folders(String folder) throws IOException {
+    return childrenOf(root.resolve(folder)).stream()
+        .filter(it -> Files.isDirectory(root.resolve(folder).resolve(it)))
+        .toList();
+  }
+
+  @Override
+  public void delete(List<String> names) throws IOException {
+    var folders = new LinkedHashSet<Path>();
+    for (String name : names) {
+      Files.deleteIfExists(root.resolve(name));
+      folders.add(root.resolve(name).getParent());
+    }
+    for (Path folder : folders) {
+      deleteWhileEmpty(folder);
+    }
+  }
+
+  private interface Publisher {
+    void publish(Path draft) throws IOException;
+  }
+
+  private void write(Path file, byte[] bytes, Publisher publisher) throws IOException {
+    requireGiven();
+    Path folder = Objects.requireNonNull(file.getParent());
+    
+    Path draft = folder.resolve(file.getFileName() + "." + UUID.randomUUID() + DRAFT);
+    try {
+      if (!Files.isDirectory(folder)) {
+        Folders.create(root);
+        Folders.create(folder);
+      }
+      Files.write(draft, bytes, StandardOpenOption.CREATE_NEW);
+      Folders.sync(draft);
+      publisher.publish(draft);
+      Folders.sync(folder);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  /** A slash sorts below every digit, so the order of each folder gives that of whole names. */
+  private void walk(String prefix, String after, List<String> names) throws IOException {
+    List<String> children =
+        childrenOf(root.resolve(prefix)).stream()
+            .filter(it -> !it.endsWith(DRAFT))
+            .map(it -> prefix + it)
+            .filter(it -> it.compareTo(after) > 0 || after.startsWith(it + "/"))
+            .toList();
+    for (int i = 0; i < children.size() && names.size() < PAGE; i++) {
+      if (Files.isDirectory(root.resolve(children.get(i)))) {
+        walk(children.get(i) + "/", after, names);
+      } else {
+        names.add(children.get(i));
+      }
+    }
+  }
+
+  private List<String> childrenOf(Path folder) throws IOException {
+    try (var children = Files.list(folder)) {
+      return children.map(it -> it.getFileName().toString()).sorted().toList();
+    } catch (NoSuchFileException _) {
+      requireGiven();
+      return List.of();
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  /** What a crash has left of a file goes with the last of its neighbours. */
+  private void deleteWhileEmpty(@Nullable Path start) throws IOException {
+    for (Path folder = start; folder != null && !folder.equals(root); folder = folder.getParent()) {
+      List<String> left = childrenOf(folder);
+      if (!left.stream().allMatch(it -> it.endsWith(DRAFT))) {
+        return;
+      }
+      try {
+        for (String draft : left) {
+          Files.deleteIfExists(folder.resolve(draft));
+        }
+        Files.deleteIfExists(folder);
+      } catch (DirectoryNotEmptyException _) {
+        return;
+      }
+    }
+  }
+
+  private void requireGiven() throws IOException {
+    if (!Files.isDirectory(given)) {
+      throw new IOException("there is no folder " + given);
+    }
+  }
+}
