@@ -63,6 +63,12 @@ class PlantsTest {
     assertThat(with(plant, "huntInWorkshops", true)).contains(complaint);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"unheard-time", "ignored-notice", "unpassed-notice", "uncommitted-upload"})
+  void restoresCatch(String plant) throws Exception {
+    assertThat(with(plant, "huntInBackups", true)).startsWith("seed ");
+  }
+
   @Test
   void withNoBarrierFigureEightChargesACardForAHoldThatIsLost() throws Exception {
     assertThat(with("no-barrier", "figureEight", false)).startsWith("NOBODY_SEES_A_LOST_WRITE");
@@ -107,6 +113,10 @@ class PlantsTest {
     var wanted =
         Set.of(Promise.CALLS_STOP_WHEN_TOLD, Promise.COMES_TO_REST, Promise.SUMMARIES_ARE_TRUE);
     return hunt(WorkshopSimulation::run, omniscient, wanted);
+  }
+
+  static String huntInBackups(boolean omniscient) throws InterruptedException {
+    return hunt(BackupSimulation::run, omniscient, Set.of(Promise.EVERY_MOMENT_RESTORES));
   }
 
   private static String hunt(boolean omniscient, Set<Promise> wanted) throws InterruptedException {

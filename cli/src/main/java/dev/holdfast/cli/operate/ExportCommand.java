@@ -1,4 +1,14 @@
 package dev.holdfast.cli.operate;
+import dev.holdfast.replication.port.StoreReader;
+import java.util.List;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.backup.read.Moments;
+import dev.holdfast.server.backup.History;
+import java.time.Instant;
 import dev.holdfast.server.bucket.Location;
 
 import dev.holdfast.json.Json;
@@ -34,17 +44,28 @@ import picocli.CommandLine.Parameters;
     })
 public final class ExportCommand implements Callable<Integer> {
   private static final int LAST_FORMAT_OF_THE_FORMER_LAYOUT = 5;
+  private static final int OUTPUT_BYTES = 64 << 10;
 
-  @Parameters(paramLabel = "TYPE", description = "Such as show.")
+  @Parameters(index = "0", paramLabel = "TYPE", description = "Such as show.")
   String type;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "ID", description = "Only this object.", showDefaultValue = Visibility.NEVER)
+  @Nullable String id;
 
   @Option(
       names = "--backup",
-      paramLabel = "DIR",
+      paramLabel = "BACKUP",
       showDefaultValue = Visibility.NEVER,
       description =
           "Read this backup, and not a running cluster. Only one of format 1 needs --app.")
-  @Nullable Path backup;
+  @Nullable Location backup;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      showDefaultValue = Visibility.NEVER,
+      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the newest.")
+  @Nullable Instant at;
 
   @Option(
       names = "--rate",
@@ -61,28 +82,32 @@ public final class ExportCommand implements Callable<Integer> {
   private final LongAdder lines = new LongAdder();
   private final Set<String> typesSeen = ConcurrentHashMap.newKeySet();
 
-  private record CellLine(String id, String cell, @Nullable Object value) {}
-
-  private record EntryLine(String id, String map, Object key, @Nullable Object value) {}
+  
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (rate < 1) {
       throw new IllegalArgumentException("--rate must be at least 1");
     }
-    if (backup == null) {
+    if (id != null) {
+      var _ = new ObjectAddress(type, id); // Refuses what is no id.
+    }
+    BackupSource source = BackupSource.of(backup, at, "--backup");
+    if (source == null) {
       var _ =
           new Attempts(admin, report, pause)
               .insist(admin.nodesUp(), "nothing was exported", this::exportCluster);
       requireWritten();
+    } else if (source.snapshot().isEmpty()) {
+      exportMoment(source);
     } else {
-      try (var readable = ReadableBackup.of(new BackupSource(new Location.Folder(backup), null), application)) {
+      try (var readable = ReadableBackup.of(source, application)) {
         exportBackup(readable.folder());
       }
     }
     report.progress(
-        typesSeen.contains(type)
-            ? "Exported %d lines.".formatted(lines.sum())
+        id != null || typesSeen.contains(type)
+ ? "Exported %d lines.".formatted(lines.sum())
             : "No object of the type %s has stored anything. These types have: %s"
                 .formatted(type, new TreeSet<>(typesSeen)));
     return 0;
@@ -121,6 +146,9 @@ public final class ExportCommand implements Callable<Integer> {
     Manifest manifest = folder.manifest();
     var progress = new Progress(report, manifest.shards().size());
     for (Manifest.Shard shard : manifest.shards()) {
+      if (id != null && new ObjectAddress(type, id).shard(new ShardMap(manifest.shards().size())) != shard.shard()) {
+        continue;
+      }
       BackupFolder.Verified file = folder.verify(shard);
       var values = new ShardValues(this::isWanted);
       if (manifest.format() <= LAST_FORMAT_OF_THE_FORMER_LAYOUT) {
@@ -137,6 +165,43 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
+  private void exportMoment(BackupSource source) throws IOException, InterruptedException {
+    ObjectAddress object = id == null ? null : new ObjectAddress(type, id);
+    Key rows = object == null ? Layout.STATE : Layout.qualify(object, Layout.STATE);
+    try (var history = History.open(source.location())) {
+      var _ =
+          history.read(
+              object == null ? Moments.of(history.archive()) : history.momentsOf(object),
+              source.at(),
+              (moment, store) -> {
+                report.progress("Exporting the moment " + Moments.textOf(moment.millis()) + ".");
+                for (int shard : moment.recipes().keySet()) {
+                  exportRows(new ShardStore(store.reader(), shard), rows);
+                }
+                return moment;
+              });
+    }
+  }
+
+  private void exportRows(ShardStore shard, Key prefix) throws IOException {
+    var values = new ShardValues(this::isWanted);
+    var text = new ByteArrayOutputStream();
+    shard.scan(
+        prefix,
+        prefix.end(),
+        (key, row) -> {
+          add(values.decode(key, row), text);
+          if (text.size() >= OUTPUT_BYTES) {
+            System.out.writeBytes(text.toByteArray());
+            text.reset();
+            return !System.out.checkError();
+          }
+          return true;
+        });
+    System.out.writeBytes(text.toByteArray());
+    requireWritten();
+  }
+
   private boolean isWanted(String found) {
     typesSeen.add(found);
     return found.equals(type);
@@ -145,28 +210,20 @@ public final class ExportCommand implements Callable<Integer> {
   /** A chunk's lines go out in one write, so that those of different nodes never mix. */
   private byte[] linesOf(ShardValues values, byte[] chunk) throws IOException {
     var text = new ByteArrayOutputStream();
-    Puts.forEach(
-        chunk,
-        (key, row) -> {
-          StoredValue found = values.decode(key, row);
-          if (found != null) {
-            text.writeBytes(Json.write(lineOf(found)));
-            text.write('\n');
-            lines.increment();
-          }
-        });
+    Puts.forEach(chunk, (key, row) -> add(values.decode(key, row), text));
     return text.toByteArray();
+  }
+
+  private void add(@Nullable StoredValue found, ByteArrayOutputStream text) {
+    if (found != null && (id == null || id.equals(found.object().id()))) {
+      ExportLine.write(found, text);
+      lines.increment();
+    }
   }
 
   private static void requireWritten() throws IOException {
     if (System.out.checkError()) {
       throw new IOException("cannot write to stdout, so the export is incomplete");
     }
-  }
-
-  private static Object lineOf(StoredValue it) {
-    return it.key() == null
-        ? new CellLine(it.object().id(), it.name(), it.value())
-        : new EntryLine(it.object().id(), it.name(), it.key(), it.value());
   }
 }

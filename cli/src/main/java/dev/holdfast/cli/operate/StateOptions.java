@@ -1,4 +1,12 @@
 package dev.holdfast.cli.operate;
+import dev.holdfast.json.Json;
+import dev.holdfast.runtime.node.inspect.ObjectView;
+import dev.holdfast.runtime.node.inspect.StateQuery;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.server.bucket.Location;
+import dev.holdfast.runtime.backup.read.Moments;
+import dev.holdfast.server.backup.History;
+import java.time.Instant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -47,17 +55,54 @@ final class StateOptions {
       description = "Entries of each map or kind, up to 1000.")
   int limit = 20;
 
+  @Option(
+      names = "--backup",
+      paramLabel = "PLACE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Read this continuous backup, and not a running cluster.")
+  @Nullable Location backup;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      showDefaultValue = Visibility.NEVER,
+      description = "Its moment, " + BackupSource.TIME + ". The default is the newest.")
+  @Nullable Instant at;
+
   void show(ObjectAddress object, AdminPort admin, Report report)
       throws IOException, InterruptedException {
+    BackupSource source = BackupSource.of(backup, at, "--backup");
+    byte[] json = source == null ? ask(object, admin) : read(object, source, report);
+    report.jsonResult(json, textOf(OwnJson.treeOf(json)));
+  }
+
+  private byte[] read(ObjectAddress object, BackupSource source, Report report)
+      throws IOException, InterruptedException {
+    if (source.snapshot().isPresent()) {
+      throw new IllegalArgumentException(
+          source.location() + " is a backup of one moment. Read it with holdfast export");
+    }
+    var query = new StateQuery(object, name, after == null ? null : keyOf(after), limit);
+    try (var history = History.open(source.location())) {
+      return history.read(
+          history.momentsOf(object),
+          source.at(),
+          (moment, store) -> {
+            report.progress("As of " + Moments.textOf(moment.millis()) + ":");
+            var shard = new ShardStore(store.reader(), moment.recipes().firstKey());
+            return Json.write(ObjectView.of(query, query.read(shard)));
+          });
+    }
+  }
+
+  private byte[] ask(ObjectAddress object, AdminPort admin) throws IOException, InterruptedException {
     String path =
         "/objects/%s/state?limit=%d&name=%s"
             .formatted(object, limit, URLEncoder.encode(name, UTF_8));
-    byte[] json =
-        admin.ask(
+    return admin.ask(
             "GET",
             after == null ? path : path + "&after=" + URLEncoder.encode(keyOf(after), UTF_8),
             "");
-    report.jsonResult(json, textOf(OwnJson.treeOf(json)));
   }
 
   private String textOf(JsonNode view) {

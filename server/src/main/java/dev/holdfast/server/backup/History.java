@@ -95,9 +95,9 @@ public final class History implements AutoCloseable {
         : Optional.empty();
   }
 
-  /** Returns the shard of an object. */
-  public int shardOf(ObjectAddress object) {
-    return object.shard(new ShardMap(archive.marker().shards()));
+  /** Returns the moments of an object's shard, for which no other shard's entries are read. */
+  public Moments momentsOf(ObjectAddress object) {
+    return new Moments(archive, List.of(object.shard(new ShardMap(archive.marker().shards()))));
   }
 
   /** Describes a moment, or the newest, and checks every file that it needs. It lists no bytes. */
@@ -129,6 +129,7 @@ public final class History implements AutoCloseable {
     try {
       for (Moment moment = find(moments, at); ; ) {
         try (var store = new ScratchStore(scratch.resolve("store"))) {
+          requireReadable(moment);
           moment.fold(store::apply);
           return reading.of(moment, store);
         } catch (DamagedFileException damage) {

@@ -1,4 +1,5 @@
 package dev.holdfast.server.store;
+import org.rocksdb.RocksDB;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.log.Changes;
@@ -29,6 +30,7 @@ public final class ScratchStore implements AutoCloseable {
   /** Makes an empty store in a folder that does not exist, and that goes when it is closed. */
   public ScratchStore(Path folder) throws IOException {
     this.folder = folder;
+    RocksDB.loadLibrary();
     store = new RocksStore(StoreCatalog.create(folder, 1), 0, Runnable::run, failure::completeExceptionally);
   }
 

@@ -45,7 +45,8 @@ class WireVersionTest {
           "a6f7f4ce",
           "cf563ee8",
           "a3770f02",
-          "a3770f02");
+          "a3770f02",
+ "TODO");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

@@ -1,0 +1,56 @@
+package dev.holdfast.server.bucket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.runtime.backup.file.Bucket;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FolderBucketTest extends BucketContract {
+  @TempDir Path folder;
+
+  @Override
+  Bucket bucket() {
+    return new Location.Folder(folder).open("cluster");
+  }
+
+  @Test
+  void aFolderThatIsGoneIsNeitherMadeNorTakenForEmpty() {
+    Bucket gone = new Location.Folder(folder.resolve("unmounted")).open("cluster");
+
+    assertThatThrownBy(() -> gone.put("a", new byte[1])).hasMessageContaining("no folder");
+    assertThatThrownBy(() -> gone.get("a", 0, 1)).hasMessageContaining("no folder");
+    assertThatThrownBy(() -> gone.list("log", "")).hasMessageContaining("no folder");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void whatACrashLeftIsNotListedAndGoesWithItsFolder() throws IOException {
+    bucket().put("log/run/1/a", new byte[1]);
+    Files.write(folder.resolve("cluster/log/run/1/b.draft"), new byte[1]);
+
+    assertThat(bucket().list("log", "")).containsExactly("log/run/1/a");
+    bucket().delete(List.of("log/run/1/a"));
+    assertThat(folder.resolve("cluster")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s3://shop, s3://shop", "s3://shop/, s3://shop", "s3://shop/a/b/, s3://shop/a/b", "/a/../b, /b"})
+  void aLocationHasOneSpelling(String given, String spelled) {
+    assertThat(Location.parse(given)).hasToString(spelled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "s3://", "s3://UPPER/x", "https://example.com/x", "gs://shop"})
+  void whatIsNoLocationIsRefused(String given) {
+    assertThatThrownBy(() -> Location.parse(given)).hasMessageContaining("s3://BUCKET/PREFIX");
+  }
+}
