@@ -184,6 +184,17 @@ groups:
           summary: "{{ $labels.instance }} is near its limit of open files."
           runbook: docs/runbook.md#holdfastoutofsockets
 
+      # A restore needs every shard, so one node that uploads nothing holds it back too.
+      - alert: HoldfastBackupBehind
+        expr: >
+          max by (job) (holdfast_backup_lag_seconds) > 60
+          or count by (job) (holdfast_backup_lag_seconds) < count by (job) (holdfast_shards)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The continuous backup lacks the last minute's writes, or more."
+          runbook: docs/runbook.md#holdfastbackupbehind
+
       - alert: HoldfastCertificateExpiring
         expr: holdfast_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         for: 1h

@@ -1,13 +1,11 @@
 package dev.holdfast.cli;
-import dev.holdfast.cli.operate.BackupSource;
 
+import dev.holdfast.cli.operate.BackupSource;
 import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.Schemas;
-import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Manifest;
 import java.io.IOException;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** What a new cluster starts from: a backup, or nothing. */

@@ -1,16 +1,16 @@
 package dev.holdfast.cli;
-import java.nio.file.Files;
-import java.time.Instant;
-import dev.holdfast.server.bucket.Location;
-import dev.holdfast.cli.operate.BackupSource;
 
 import dev.holdfast.cli.operate.ApplicationOptions;
 import dev.holdfast.cli.operate.ApplicationSettings;
+import dev.holdfast.cli.operate.BackupSource;
 import dev.holdfast.cli.operate.RestoreCommand;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,10 @@ final class ClusterCommand implements Callable<Integer> {
   @Option(
       names = "--at",
       paramLabel = "TIME",
-      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the newest.")
+      description =
+          "The moment of a continuous backup, "
+              + BackupSource.TIME
+              + ". The default is the newest.")
   @Nullable Instant at;
 
   @Option(
@@ -118,7 +121,8 @@ final class ClusterCommand implements Callable<Integer> {
     try (var folder = new ClusterFolder(dir)) {
       Shape saved = folder.savedShape();
       BackupSource source = BackupSource.of(restore, at, "--restore");
-      var beginning = Beginning.of(source == null || saved == null ? source : source.forBackup(saved.backup()));
+      var beginning =
+          Beginning.of(source == null || saved == null ? source : source.forBackup(saved.backup()));
       Shape shape = shape(saved, beginning);
       shape.check();
       Ports.checkFreeOnLoopback(shape.basePort(), shape.portCount());
@@ -146,7 +150,7 @@ final class ClusterCommand implements Callable<Integer> {
             Ports.onLoopback(URI.create(running.nodes().getFirst().admin()).getPort());
         String invitation = "";
         if (source != null) {
- RestoreCommand.restore(source, application, admin, credentials);
+          RestoreCommand.restore(source, application, admin, credentials);
         }
         if (!shape.backup().isEmpty() && RestoreCommand.isUnfinished(admin, credentials)) {
           invitation =

@@ -1,13 +1,13 @@
 package dev.holdfast.cli;
-import java.time.Instant;
-import dev.holdfast.server.bucket.Location;
-import dev.holdfast.cli.operate.BackupSource;
 
+import dev.holdfast.cli.operate.BackupSource;
 import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.coordinator.Founding;
 import dev.holdfast.host.security.Security;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -59,7 +59,10 @@ final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--at",
       paramLabel = "TIME",
-      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the newest.")
+      description =
+          "The moment of a continuous backup, "
+              + BackupSource.TIME
+              + ". The default is the newest.")
   @Nullable Instant at;
 
   @Override

@@ -1,7 +1,4 @@
 package dev.holdfast.cli;
-import java.util.Optional;
-import dev.holdfast.server.backup.BackupTarget;
-import dev.holdfast.server.bucket.Location;
 
 import dev.holdfast.cli.operate.ApplicationOptions;
 import dev.holdfast.coordinator.Applicant;
@@ -12,6 +9,8 @@ import dev.holdfast.host.security.WebNames;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.backup.BackupTarget;
+import dev.holdfast.server.bucket.Location;
 import dev.holdfast.server.node.NativeLibraries;
 import dev.holdfast.server.node.NodeConfig;
 import dev.holdfast.server.node.NodeServer;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -194,15 +194,15 @@ final class NodeCommand implements Callable<Integer> {
   boolean allowsAnonymous;
 
   /**
-   * Lets the cluster survive its site, and go back to any moment. It is off because only an operator
-   * knows a place for it. See journal/continuous-backup.md.
+   * Lets the cluster survive its site, and go back to any moment. It is off because only an
+   * operator knows a place for it. See journal/continuous-backup.md.
    */
   @Option(
       names = "--backup",
       paramLabel = "PLACE",
       description =
-          "Back up continuously to s3://BUCKET/PREFIX, or to a folder that exists and that all nodes"
-              + " share. Give every node the same.")
+          "Back up continuously to s3://BUCKET/PREFIX, or to a folder that exists and that all"
+              + " nodes share. Give every node the same.")
   @Nullable Location backup;
 
   @Option(
@@ -257,7 +257,8 @@ final class NodeCommand implements Callable<Integer> {
     if (retention.compareTo(RETENTION_MIN) < 0) {
       throw new IllegalArgumentException("--backup-retention must be at least 30s");
     }
-    if (backup instanceof Location.Folder(Path folder) && folder.startsWith(dataFolder.normalize())) {
+    if (backup instanceof Location.Folder(Path folder)
+        && folder.startsWith(dataFolder.normalize())) {
       throw new IllegalArgumentException("--backup must not be within the data folder");
     }
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));

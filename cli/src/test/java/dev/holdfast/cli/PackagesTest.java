@@ -32,10 +32,11 @@ class PackagesTest {
   /** A module's layers run from the bottom up. A package may use only those that come before it. */
   @ParameterizedTest
   @CsvSource({
-    "runtime, guard port app state backup admission object queue routing work serving upgrade legacy node",
+    "runtime, guard port app state backup admission object queue routing work serving upgrade"
+        + " legacy node",
     "host, thread log release folder security",
-    "server, metrics process store disk loop turn link call http feed socket bucket backup admin rehearsal"
-        + " node"
+    "server, metrics process store disk loop turn link call http feed socket bucket backup admin"
+        + " rehearsal node"
   })
   void aPackageUsesOnlyTheLayersBelowIt(String module, String order) {
     String prefix = "dev.holdfast." + module + ".";

@@ -1,8 +1,8 @@
 package dev.holdfast.replication;
-import java.util.Optional;
 
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Peer;
+import java.util.Optional;
 
 /**
  * One node's ownership of one shard for one epoch: all that the runtime needs to write and to gate.

@@ -1,7 +1,4 @@
 package dev.holdfast.simulator;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.simulator.backup.MemoryBucket;
-import dev.holdfast.runtime.backup.read.Moment;
 
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 import static dev.holdfast.simulator.core.Promise.PROGRESS;
@@ -10,11 +7,13 @@ import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.backup.read.Archive;
+import dev.holdfast.runtime.backup.read.Moment;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
-import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.backup.FakeSite;
+import dev.holdfast.simulator.backup.FakeSite.Trouble;
+import dev.holdfast.simulator.backup.MemoryBucket;
 import dev.holdfast.simulator.backup.RestoreAudit;
 import dev.holdfast.simulator.backup.Restored;
 import dev.holdfast.simulator.check.Clocks;
@@ -39,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed of {@code simulate --backups}. Objects send each other messages through a storm, while
@@ -127,7 +127,8 @@ final class BackupSimulation {
 
   private void troubleBucket() {
     Trouble trouble = dice.chance(0.3) ? Trouble.NONE : dice.pick(List.of(Trouble.values()));
-    for (Machine machine : dice.chance(0.2) ? cluster.machines() : List.of(dice.pick(cluster.machines()))) {
+    for (Machine machine :
+        dice.chance(0.2) ? cluster.machines() : List.of(dice.pick(cluster.machines()))) {
       story.tell(machine, () -> "finds the bucket " + trouble);
       site.set(machine.id(), trouble);
     }
@@ -136,12 +137,14 @@ final class BackupSimulation {
   private void restoreSome() {
     Optional<Restored> newest = restore(moments -> moments.newest(cluster.wallMillis()));
     EVERY_MOMENT_RESTORES.check(
-        newest.isPresent() || site.bucket() != restorable, () -> "the backup has lost all its moments");
+        newest.isPresent() || site.bucket() != restorable,
+        () -> "the backup has lost all its moments");
     if (newest.isPresent()) {
       restorable = site.bucket();
       restores.add(newest.get());
     }
-    newest.map(it -> it.millis() - dice.scaled(1, 10_000))
+    newest
+        .map(it -> it.millis() - dice.scaled(1, 10_000))
         .ifPresent(earlier -> restore(moments -> moments.at(earlier)).ifPresent(restores::add));
   }
 
@@ -184,11 +187,16 @@ final class BackupSimulation {
     var time = new Scheduler();
     AppDefinition application = AppDefinition.of(mail, Map.of());
     Layout layout = Layout.ordinary(cluster.layout().shards());
-    var next = new Cluster(layout, time, dice.fork(), new Story(time, null, false), application, (_, _) -> {});
+    var next =
+        new Cluster(
+            layout, time, dice.fork(), new Story(time, null, false), application, (_, _) -> {});
     next.requireRestore(restored, cluster.wallMillis());
     next.machines().forEach(Machine::start);
-    var readers = new Correspondents(new Internet(next, application.router(), dice.fork()), mailboxes, dice.fork());
-    while (next.nodes().stream().mapToInt(it -> it.shards().served().size()).sum() < layout.shards()) {
+    var readers =
+        new Correspondents(
+            new Internet(next, application.router(), dice.fork()), mailboxes, dice.fork());
+    while (next.nodes().stream().mapToInt(it -> it.shards().served().size()).sum()
+        < layout.shards()) {
       PROGRESS.check(time.now() < TIMEOUT, () -> "a restored shard never opens");
       restored.loadSomeInto(next);
       time.runFor(millis(100));
@@ -203,7 +211,8 @@ final class BackupSimulation {
         return;
       }
       EVERY_MOMENT_RESTORES.check(
-          time.now() < TIMEOUT, () -> "after a restore to " + restored.millis() + ", " + missing + " never arrives");
+          time.now() < TIMEOUT,
+          () -> "after a restore to " + restored.millis() + ", " + missing + " never arrives");
       before = now;
     }
   }

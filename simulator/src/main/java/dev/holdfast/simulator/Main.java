@@ -97,7 +97,8 @@ public final class Main implements Callable<Integer> {
     require(!(losses && backups), "Give --losses or --backups, not both.");
     PrintWriter out = spec.commandLine().getOut();
     var options = new Options(!outsideOnly, trace || frames ? out::println : null, frames);
-    Sweep.Scenario scenario = losses ? LossSimulation::run : backups ? BackupSimulation::run : Simulation::run;
+    Sweep.Scenario scenario =
+        losses ? LossSimulation::run : backups ? BackupSimulation::run : Simulation::run;
     var sweep =
         seed == null
             ? new Sweep(scenario, from, seeds, options, failuresMax)

@@ -17,8 +17,8 @@ import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.BackupStanding;
 import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.backup.FakeSite;
+import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.backup.RestoreAudit;
 import dev.holdfast.simulator.backup.Restored;
 import dev.holdfast.simulator.check.Clocks;
@@ -108,7 +108,9 @@ class BackupStoriesTest {
   @Test
   void aBucketThatIsAwayStopsNoWriteAndIsCaughtUpWithByNewBases() throws IOException {
     Layout usual = Layout.ordinary(4);
-    start(Tuning.with(usual, "settings", Tuning.withBounds(usual.settings(), 1 << 20, 20_000)), BackupSettings.keeping(DAY_MILLIS));
+    start(
+        Tuning.with(usual, "settings", Tuning.withBounds(usual.settings(), 1 << 20, 20_000)),
+        BackupSettings.keeping(DAY_MILLIS));
     write(seconds(2));
     setAll(Trouble.AWAY);
     long lastBefore = mail.lastSerial();
@@ -116,7 +118,8 @@ class BackupStoriesTest {
     write(seconds(20));
 
     assertThat(mail.lastSerial() - lastBefore).isGreaterThan(2_000);
-    assertThat(standings()).allMatch(it -> it.lagMillis() > 19_000 && it.failure().contains("away"));
+    assertThat(standings())
+        .allMatch(it -> it.lagMillis() > 19_000 && it.failure().contains("away"));
     assertThat(cluster.nodes()).allMatch(it -> it.archive().blockCount() < 20);
     setAll(Trouble.NONE);
     scheduler.runFor(seconds(5));
@@ -174,7 +177,9 @@ class BackupStoriesTest {
     start(Layout.ordinary(8), new BackupSettings(4_000, millis(200), 1 << 20, 1 << 20, 60_000));
     write(seconds(10));
     Machine pruner = cluster.candidateOf(0).orElseThrow();
-    site.set(cluster.machines().stream().filter(it -> it != pruner).findFirst().orElseThrow().id(), Trouble.AWAY);
+    site.set(
+        cluster.machines().stream().filter(it -> it != pruner).findFirst().orElseThrow().id(),
+        Trouble.AWAY);
     long failedAt = cluster.wallMillis();
     write(seconds(20));
 
@@ -193,7 +198,7 @@ class BackupStoriesTest {
       byte[] flipped = whole.clone();
       flipped[dice.below(whole.length)] ^= 1;
       for (byte[] damaged : Arrays.asList(null, flipped, Arrays.copyOf(whole, whole.length / 2))) {
-        
+
         files.compute(name, (_, _) -> damaged);
         try {
           audit.check(restoreDespiteDamage(wanted));
@@ -216,12 +221,16 @@ class BackupStoriesTest {
   void theNewestMomentIsNotSilentlyAnOlderOneWhenAFileIsMissing() throws IOException {
     start(Layout.ordinary(3), BackupSettings.keeping(DAY_MILLIS));
     write(seconds(6));
-    List<String> run = site.bucket().list(LogName.FOLDER + "/" + site.bucket().folders(LogName.FOLDER).getFirst(), "");
+    List<String> run =
+        site.bucket()
+            .list(LogName.FOLDER + "/" + site.bucket().folders(LogName.FOLDER).getFirst(), "");
 
     site.bucket().files().remove(run.get(run.size() / 2));
 
     assertThatThrownBy(this::newest)
-        .hasMessageContainingAll("the file after " + run.get(run.size() / 2 - 1), "The newest moment that can be restored is");
+        .hasMessageContainingAll(
+            "the file after " + run.get(run.size() / 2 - 1),
+            "The newest moment that can be restored is");
   }
 
   /** The old owner goes on vouching for a shard whose new owner cannot reach the bucket. */
@@ -231,7 +240,9 @@ class BackupStoriesTest {
     scheduler.runFor(seconds(2));
     Machine deposed = cluster.candidateOf(shardOf("m0")).orElseThrow();
     Runnable wake = deposed.pause();
-    cluster.machines().stream().filter(it -> it != deposed).forEach(it -> site.set(it.id(), Trouble.AWAY));
+    cluster.machines().stream()
+        .filter(it -> it != deposed)
+        .forEach(it -> site.set(it.id(), Trouble.AWAY));
     write(seconds(3));
     wake.run();
     for (Machine machine : cluster.machines()) {
@@ -287,7 +298,14 @@ class BackupStoriesTest {
 
   private void start(Layout layout, BackupSettings settings, boolean forgivesNoLoss) {
     AppDefinition application = AppDefinition.of(mail, Map.of());
-    cluster = new Cluster(layout, scheduler, dice.fork(), new Story(scheduler, null, false), application, (_, _) -> {});
+    cluster =
+        new Cluster(
+            layout,
+            scheduler,
+            dice.fork(),
+            new Story(scheduler, null, false),
+            application,
+            (_, _) -> {});
     var oracle = new Oracle(cluster);
     if (forgivesNoLoss) {
       cluster.admit(oracle);
@@ -295,7 +313,9 @@ class BackupStoriesTest {
     site = new FakeSite(scheduler, dice.fork(), settings);
     cluster.backUpTo(site);
     audit = new RestoreAudit(cluster, oracle, new Clocks(cluster));
-    clients = new Correspondents(new Internet(cluster, application.router(), dice.fork()), MAILBOXES, dice.fork());
+    clients =
+        new Correspondents(
+            new Internet(cluster, application.router(), dice.fork()), MAILBOXES, dice.fork());
     cluster.machines().forEach(Machine::start);
     assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(10))).isTrue();
     scheduler.runFor(seconds(2));
@@ -344,7 +364,9 @@ class BackupStoriesTest {
   }
 
   private List<BackupStanding> standings() {
-    return cluster.nodes().stream().map(it -> it.shards().backup().standing().orElseThrow()).toList();
+    return cluster.nodes().stream()
+        .map(it -> it.shards().backup().standing().orElseThrow())
+        .toList();
   }
 
   private long entriesWritten() {

@@ -64,7 +64,8 @@ class PlantsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"unheard-time", "ignored-notice", "unpassed-notice", "uncommitted-upload"})
+  @ValueSource(
+      strings = {"unheard-time", "ignored-notice", "unpassed-notice", "uncommitted-upload"})
   void restoresCatch(String plant) throws Exception {
     assertThat(with(plant, "huntInBackups", true)).startsWith("seed ");
   }

@@ -23,7 +23,8 @@ public record BackupSource(Location location, @Nullable Instant at) {
   }
 
   /** Returns null if no backup was given. */
-  public static @Nullable BackupSource of(@Nullable Location location, @Nullable Instant at, String option) {
+  public static @Nullable BackupSource of(
+      @Nullable Location location, @Nullable Instant at, String option) {
     if (location == null && at != null) {
       throw new IllegalArgumentException("--at needs " + option);
     }
@@ -47,7 +48,8 @@ public record BackupSource(Location location, @Nullable Instant at) {
       return this;
     }
     try (var history = History.open(location, id)) {
-      return new BackupSource(history.location(), at != null ? at : history.momentOf(id).orElse(null));
+      return new BackupSource(
+          history.location(), at != null ? at : history.momentOf(id).orElse(null));
     }
   }
 

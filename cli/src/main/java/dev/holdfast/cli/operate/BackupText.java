@@ -17,26 +17,38 @@ final class BackupText {
     if (health.nodes().isEmpty()) {
       return "";
     }
-    double lag = health.nodes().stream().mapToDouble(BackupHealth.Node::lagSeconds).max().orElseThrow();
+    double lag =
+        health.nodes().stream().mapToDouble(BackupHealth.Node::lagSeconds).max().orElseThrow();
     List<String> troubles = troublesOf(health);
     return String.format(Locale.ROOT, "\nThe continuous backup is %.1f s behind.", lag)
         + (troubles.isEmpty() ? "\n" : " See " + RUNBOOK + "\n")
-        + troubles.stream().map(it -> "  " + it.replaceAll("\\p{Cc}", " ") + "\n").collect(Collectors.joining());
+        + troubles.stream()
+            .map(it -> "  " + it.replaceAll("\\p{Cc}", " ") + "\n")
+            .collect(Collectors.joining());
   }
 
   static List<String> troublesOf(BackupHealth health) {
     var troubles = new ArrayList<String>();
     if (!health.nodes().isEmpty() && !health.without().isEmpty()) {
-      troubles.add("No new moment can be restored while these lack --backup: " + String.join(", ", health.without()));
+      troubles.add(
+          "No new moment can be restored while these lack --backup: "
+              + String.join(", ", health.without()));
     }
-    if (health.nodes().stream().map(BackupHealth.Node::backup).filter(it -> !it.isEmpty()).distinct().count() > 1) {
-      troubles.add("The nodes write to different places. They must all see one folder, or one bucket.");
+    if (health.nodes().stream()
+            .map(BackupHealth.Node::backup)
+            .filter(it -> !it.isEmpty())
+            .distinct()
+            .count()
+        > 1) {
+      troubles.add(
+          "The nodes write to different places. They must all see one folder, or one bucket.");
     }
     for (BackupHealth.Node node : health.nodes()) {
       if (!node.failure().isEmpty()) {
         troubles.add(node.name() + " is failing: " + node.failure());
       } else if (node.shardsWithoutBase() > 0) {
-        troubles.add("%s has yet to copy %d shards whole.".formatted(node.name(), node.shardsWithoutBase()));
+        troubles.add(
+            "%s has yet to copy %d shards whole.".formatted(node.name(), node.shardsWithoutBase()));
       } else if (node.lagSeconds() > BackupHealth.LAG_SECONDS_MAX) {
         troubles.add(node.name() + " is behind: the bucket is slow, or a shard has no majority.");
       }

@@ -1,27 +1,23 @@
 package dev.holdfast.cli.operate;
-import dev.holdfast.replication.port.StoreReader;
-import java.util.List;
-import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.runtime.state.ShardStore;
-import dev.holdfast.runtime.state.Layout;
-import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.runtime.backup.read.Moments;
-import dev.holdfast.server.backup.History;
-import java.time.Instant;
-import dev.holdfast.server.bucket.Location;
 
-import dev.holdfast.json.Json;
+import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.node.inspect.ShardValues;
 import dev.holdfast.runtime.node.inspect.StoredValue;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ShardStore;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;
+import dev.holdfast.server.backup.History;
 import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.backup.Puts;
+import dev.holdfast.server.bucket.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -49,7 +45,12 @@ public final class ExportCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "TYPE", description = "Such as show.")
   String type;
 
-  @Parameters(index = "1", arity = "0..1", paramLabel = "ID", description = "Only this object.", showDefaultValue = Visibility.NEVER)
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "ID",
+      description = "Only this object.",
+      showDefaultValue = Visibility.NEVER)
   @Nullable String id;
 
   @Option(
@@ -64,7 +65,10 @@ public final class ExportCommand implements Callable<Integer> {
       names = "--at",
       paramLabel = "TIME",
       showDefaultValue = Visibility.NEVER,
-      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the newest.")
+      description =
+          "The moment of a continuous backup, "
+              + BackupSource.TIME
+              + ". The default is the newest.")
   @Nullable Instant at;
 
   @Option(
@@ -81,8 +85,6 @@ public final class ExportCommand implements Callable<Integer> {
   private final Report report = Report.toStderr();
   private final LongAdder lines = new LongAdder();
   private final Set<String> typesSeen = ConcurrentHashMap.newKeySet();
-
-  
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -107,7 +109,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
     report.progress(
         id != null || typesSeen.contains(type)
- ? "Exported %d lines.".formatted(lines.sum())
+            ? "Exported %d lines.".formatted(lines.sum())
             : "No object of the type %s has stored anything. These types have: %s"
                 .formatted(type, new TreeSet<>(typesSeen)));
     return 0;
@@ -146,7 +148,9 @@ public final class ExportCommand implements Callable<Integer> {
     Manifest manifest = folder.manifest();
     var progress = new Progress(report, manifest.shards().size());
     for (Manifest.Shard shard : manifest.shards()) {
-      if (id != null && new ObjectAddress(type, id).shard(new ShardMap(manifest.shards().size())) != shard.shard()) {
+      if (id != null
+          && new ObjectAddress(type, id).shard(new ShardMap(manifest.shards().size()))
+              != shard.shard()) {
         continue;
       }
       BackupFolder.Verified file = folder.verify(shard);

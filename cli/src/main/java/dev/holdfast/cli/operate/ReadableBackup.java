@@ -1,9 +1,9 @@
 package dev.holdfast.cli.operate;
-import dev.holdfast.server.backup.History;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Format1Backup;
+import dev.holdfast.server.backup.History;
 import java.io.IOException;
 import java.nio.file.Files;
 

@@ -1,29 +1,28 @@
 package dev.holdfast.cli.operate;
-import picocli.CommandLine.Option;
-import java.time.Instant;
-import dev.holdfast.server.bucket.Location;
 
 import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.Roll;
-import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Imports;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "restore",
     description = {
       "Fill a new cluster from a backup. The cluster must have been made with holdfast init"
-          + " --restore BACKUP, and its nodes started. On one machine, holdfast cluster --restore BACKUP"
-          + " does it all.",
+          + " --restore BACKUP, and its nodes started. On one machine, holdfast cluster --restore"
+          + " BACKUP does it all.",
       "A shard serves nobody until all its data is there. If this is interrupted, run it again.",
       "A backup of format 1 does not name its records' components, so it needs the application's"
           + " jar and settings."
@@ -40,13 +39,18 @@ public final class RestoreCommand implements Callable<Integer> {
   private static final int LOOKS_MAX = 50;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  @Parameters(paramLabel = "BACKUP", description = "What holdfast backup wrote, or where the nodes' --backup went.")
+  @Parameters(
+      paramLabel = "BACKUP",
+      description = "What holdfast backup wrote, or where the nodes' --backup went.")
   Location location;
 
   @Option(
       names = "--at",
       paramLabel = "TIME",
-      description = "The moment of a continuous backup, " + BackupSource.TIME + ". The default is the one that init chose.")
+      description =
+          "The moment of a continuous backup, "
+              + BackupSource.TIME
+              + ". The default is the one that init chose.")
   @Nullable Instant at;
 
   @Mixin AdminPort admin;
@@ -56,7 +60,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Does what the command does, for the launcher of a local cluster. */
   public static void restore(
-      BackupSource backup, ApplicationOptions application, InetSocketAddress adminPort, @Nullable Path tls)
+      BackupSource backup,
+      ApplicationOptions application,
+      InetSocketAddress adminPort,
+      @Nullable Path tls)
       throws IOException, InterruptedException {
     run(adminAt(adminPort, tls), backup, application, new Report());
   }
@@ -108,7 +115,9 @@ public final class RestoreCommand implements Callable<Integer> {
           "cluster %s was %s, and nothing was changed. Make a new one with holdfast init --restore %s%s"
               .formatted(
                   target.cluster(),
-                  chosen.at() == null ? "not made for this backup" : "made for the moment " + chosen.at(),
+                  chosen.at() == null
+                      ? "not made for this backup"
+                      : "made for the moment " + chosen.at(),
                   backup.location(),
                   backup.at() == null ? "" : " --at " + backup.at()));
     }

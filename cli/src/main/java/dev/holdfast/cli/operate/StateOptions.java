@@ -1,20 +1,20 @@
 package dev.holdfast.cli.operate;
-import dev.holdfast.json.Json;
-import dev.holdfast.runtime.node.inspect.ObjectView;
-import dev.holdfast.runtime.node.inspect.StateQuery;
-import dev.holdfast.runtime.state.ShardStore;
-import dev.holdfast.server.bucket.Location;
-import dev.holdfast.runtime.backup.read.Moments;
-import dev.holdfast.server.backup.History;
-import java.time.Instant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.json.Json;
 import dev.holdfast.json.OwnJson;
+import dev.holdfast.runtime.backup.read.Moments;
+import dev.holdfast.runtime.node.inspect.ObjectView;
 import dev.holdfast.runtime.node.inspect.OpenWork;
+import dev.holdfast.runtime.node.inspect.StateQuery;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.server.backup.History;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -95,14 +95,15 @@ final class StateOptions {
     }
   }
 
-  private byte[] ask(ObjectAddress object, AdminPort admin) throws IOException, InterruptedException {
+  private byte[] ask(ObjectAddress object, AdminPort admin)
+      throws IOException, InterruptedException {
     String path =
         "/objects/%s/state?limit=%d&name=%s"
             .formatted(object, limit, URLEncoder.encode(name, UTF_8));
     return admin.ask(
-            "GET",
-            after == null ? path : path + "&after=" + URLEncoder.encode(keyOf(after), UTF_8),
-            "");
+        "GET",
+        after == null ? path : path + "&after=" + URLEncoder.encode(keyOf(after), UTF_8),
+        "");
   }
 
   private String textOf(JsonNode view) {

@@ -1,8 +1,8 @@
 package dev.holdfast.cli.operate;
-import dev.holdfast.server.admin.BackupHealth;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.host.release.Rollout;
+import dev.holdfast.server.admin.BackupHealth;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
 import dev.holdfast.server.admin.SteadyHealth;
@@ -19,11 +19,11 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
-      "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping"
-          + " or the coordinator is out of reach,"
-          + " 5 if short disks have writes refused,"
-          + " an object is quarantined, suspended, stuck, backlogged or waiting, an"
-          + " event is parked, the continuous backup is in trouble or a node has lately run out of heap, and otherwise with 0.",
+      "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping or"
+          + " the coordinator is out of reach, 5 if short disks have writes refused, an object is"
+          + " quarantined, suspended, stuck, backlogged or waiting, an event is parked, the"
+          + " continuous backup is in trouble or a node has lately run out of heap, and otherwise"
+          + " with 0.",
       "It also reports outside calls that keep failing, and any zone or machine that holds a"
           + " shard's majority. Neither changes how it exits."
     })
@@ -72,7 +72,8 @@ public final class StatusCommand implements Callable<Integer> {
         || !health.startingOrStopping().isEmpty()) {
       return SHORT;
     }
-    boolean isWell = heldUp.isEmpty() && health.troubles().isEmpty() && BackupText.troublesOf(backup).isEmpty();
+    boolean isWell =
+        heldUp.isEmpty() && health.troubles().isEmpty() && BackupText.troublesOf(backup).isEmpty();
     return isWell ? 0 : HELD_UP;
   }
 

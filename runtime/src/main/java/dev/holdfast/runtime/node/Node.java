@@ -1,6 +1,4 @@
 package dev.holdfast.runtime.node;
-import dev.holdfast.runtime.backup.upload.Site;
-import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
@@ -17,6 +15,8 @@ import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
+import dev.holdfast.runtime.backup.upload.Site;
 import dev.holdfast.runtime.node.shard.Shards;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -186,7 +186,11 @@ public final class Node {
    */
   public long nanosUntilTick() {
     boolean awaited = shards.isWaiting() || feeds.hasWatchers();
-    return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, Math.min(replicator.restNanos(), shards.backup().nanosUntilTick()));
+    return awaited
+        ? Settings.TICK_NANOS
+        : Math.max(
+            Settings.TICK_NANOS,
+            Math.min(replicator.restNanos(), shards.backup().nanosUntilTick()));
   }
 
   /** Call this as often as {@link #nanosUntilTick} says. */
@@ -242,7 +246,8 @@ public final class Node {
 
   private void tellPeers(byte[] frame) {
     for (NodeId peer : replicator.roster().members().keySet()) {
-      if (!peer.equals(replicator.self().node()) && ports.network().speaks(peer, ContinuousBackup.LINK_VERSION)) {
+      if (!peer.equals(replicator.self().node())
+          && ports.network().speaks(peer, ContinuousBackup.LINK_VERSION)) {
         ports.network().sendLingering(peer, frame);
       }
     }

@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.routing;
-import dev.holdfast.runtime.backup.upload.Mark;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.backup.upload.Mark;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.RequestDetails;

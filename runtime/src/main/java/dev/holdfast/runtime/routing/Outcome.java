@@ -1,10 +1,10 @@
 package dev.holdfast.runtime.routing;
-import dev.holdfast.runtime.backup.upload.Mark;
 
 import dev.holdfast.api.Headers;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.backup.upload.Mark;
 import dev.holdfast.runtime.port.HeaderCodec;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;

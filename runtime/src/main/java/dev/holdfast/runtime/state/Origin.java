@@ -62,7 +62,8 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
 
   /** Returns the log entry that records this origin, and forgets the last cluster's uploads. */
   public byte[] toEntry() {
-    return putInto(new Changes().deleteRange(Layout.BACKUP.bytes(), Layout.BACKUP.end().bytes())).toBytes();
+    return putInto(new Changes().deleteRange(Layout.BACKUP.bytes(), Layout.BACKUP.end().bytes()))
+        .toBytes();
   }
 
   /** Returns the log entry that deletes all of a shard's keys, and records that it was emptied. */

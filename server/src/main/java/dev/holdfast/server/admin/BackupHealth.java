@@ -22,7 +22,8 @@ public record BackupHealth(List<Node> nodes, List<String> without) {
    *
    * @param backup tells apart places that have the same name, or is empty if none has been reached
    */
-  public record Node(String name, String backup, double lagSeconds, int shardsWithoutBase, String failure) {}
+  public record Node(
+      String name, String backup, double lagSeconds, int shardsWithoutBase, String failure) {}
 
   static Optional<BackupStanding> read(Decoder in) {
     return in.flag() ? Optional.of(BackupStanding.read(in)) : Optional.empty();

@@ -1,14 +1,12 @@
 package dev.holdfast.server.admin;
-import java.util.Map;
-import java.util.TreeMap;
-import dev.holdfast.runtime.backup.upload.Mark;
-import dev.holdfast.runtime.backup.upload.BackupStanding;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.backup.upload.BackupStanding;
+import dev.holdfast.runtime.backup.upload.Mark;
 import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.node.inspect.ObjectView;
 import dev.holdfast.runtime.node.inspect.StateQuery;
@@ -16,7 +14,9 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -79,8 +79,8 @@ public final class Lookout {
       case VITALS,
           PARKED,
           CALLS,
- BACKUP,
- OwnerOrders.PROTOCOL,
+          BACKUP,
+          OwnerOrders.PROTOCOL,
           OwnerOrders.UNANSWERED_PROTOCOL,
           StateReader.PROTOCOL ->
           true;
@@ -134,7 +134,8 @@ public final class Lookout {
             BackupHealth.of(
                 new Canvass.Heard<>(
                     List.of(),
-                    new TreeMap<>(Map.of(reach.self().node(), node.shards().backup().standing())))));
+                    new TreeMap<>(
+                        Map.of(reach.self().node(), node.shards().backup().standing())))));
   }
 
   CompletableFuture<TroubledCalls> calls() {

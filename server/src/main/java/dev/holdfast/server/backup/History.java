@@ -37,7 +37,8 @@ public final class History implements AutoCloseable {
 
   private final Location location;
   private final OpenBucket bucket;
-  private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform().name("download").daemon().factory());
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("download").daemon().factory());
   private final Archive archive;
 
   /** Reads some of a moment's shards, once they have been made. */
@@ -106,7 +107,11 @@ public final class History implements AutoCloseable {
     for (Moment moment = find(moments, at); ; ) {
       try {
         moment.fold((_, _) -> {});
-        return manifestOf(moment, moment.recipes().keySet().stream().map(it -> new Manifest.Shard(it, 0, 0, "")).toList());
+        return manifestOf(
+            moment,
+            moment.recipes().keySet().stream()
+                .map(it -> new Manifest.Shard(it, 0, 0, ""))
+                .toList());
       } catch (DamagedFileException damage) {
         moment = moments.without(damage, moment);
       }
@@ -114,10 +119,14 @@ public final class History implements AutoCloseable {
   }
 
   /** Writes a moment, or the newest, into an empty folder as {@code holdfast backup} would have. */
-  public Manifest write(@Nullable Instant at, BackupFolder folder) throws IOException, InterruptedException {
+  public Manifest write(@Nullable Instant at, BackupFolder folder)
+      throws IOException, InterruptedException {
     folder.create();
     Manifest manifest =
-        read(Moments.of(archive), at, (moment, store) -> manifestOf(moment, writeShards(moment, store, folder)));
+        read(
+            Moments.of(archive),
+            at,
+            (moment, store) -> manifestOf(moment, writeShards(moment, store, folder)));
     folder.finish(manifest);
     return manifest;
   }
@@ -159,7 +168,8 @@ public final class History implements AutoCloseable {
     }
   }
 
-  private static String onlyClusterIn(Location location, Bucket bucket, String backupId) throws IOException {
+  private static String onlyClusterIn(Location location, Bucket bucket, String backupId)
+      throws IOException {
     var clusters = new ArrayList<String>();
     for (String folder : bucket.folders("")) {
       if (bucket.get(folder + "/" + Marker.NAME, 0, 1) != null) {
@@ -175,12 +185,17 @@ public final class History implements AutoCloseable {
       throw new IOException(
           clusters.stream()
               .map(it -> "\n  " + location.resolve(it))
-              .collect(Collectors.joining("", location + " holds the backups of several clusters. Name one of them:", "")));
+              .collect(
+                  Collectors.joining(
+                      "",
+                      location + " holds the backups of several clusters. Name one of them:",
+                      "")));
     }
     return (named.isEmpty() ? clusters : named).getFirst();
   }
 
-  private static List<Manifest.Shard> writeShards(Moment moment, ScratchStore store, BackupFolder folder)
+  private static List<Manifest.Shard> writeShards(
+      Moment moment, ScratchStore store, BackupFolder folder)
       throws IOException, InterruptedException {
     var shards = new ArrayList<Manifest.Shard>();
     try (PinnedStore pinned = store.pin()) {
@@ -205,7 +220,11 @@ public final class History implements AutoCloseable {
   private Manifest manifestOf(Moment moment, List<Manifest.Shard> shards) throws IOException {
     requireReadable(moment);
     SchemaHistory jars =
-        moment.schemas().stream().map(ByteBuffer::wrap).distinct().map(it -> SchemaHistory.decode(it.array())).reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
+        moment.schemas().stream()
+            .map(ByteBuffer::wrap)
+            .distinct()
+            .map(it -> SchemaHistory.decode(it.array()))
+            .reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
     String cluster = archive.marker().cluster();
     String time = Moments.textOf(moment.millis());
     return new Manifest(
@@ -221,7 +240,8 @@ public final class History implements AutoCloseable {
   private void requireReadable(Moment moment) throws IOException {
     if (moment.format() > Manifest.FORMAT) {
       throw new IOException(
-          "%s has format %d, and this version reads only up to %d".formatted(location, moment.format(), Manifest.FORMAT));
+          "%s has format %d, and this version reads only up to %d"
+              .formatted(location, moment.format(), Manifest.FORMAT));
     }
   }
 }

@@ -35,7 +35,8 @@ public final class Uploads implements AutoCloseable {
   private volatile BackupStanding standing = new BackupStanding(0, 0, 0, 0, "");
 
   /** Has a node that has not started yet upload into the folder named after its cluster. */
-  public Uploads(BackupTarget target, String cluster, Loop loop, Node node, Supplier<byte[]> schemas) {
+  public Uploads(
+      BackupTarget target, String cluster, Loop loop, Node node, Supplier<byte[]> schemas) {
     this.loop = loop;
     this.node = node;
     location = target.location().resolve(cluster);
@@ -64,7 +65,10 @@ public final class Uploads implements AutoCloseable {
         "backup_shards_without_base",
         "Shards that the continuous backup cannot restore until they have been copied whole.",
         () -> standing.shardsWithoutBase());
-    metrics.gauge("backup_failing", "1 if the last request to the bucket failed.", () -> standing.failure().isEmpty() ? 0 : 1);
+    metrics.gauge(
+        "backup_failing",
+        "1 if the last request to the bucket failed.",
+        () -> standing.failure().isEmpty() ? 0 : 1);
     metrics.counter("backup_bytes", "Bytes uploaded.", () -> standing.uploadedBytes());
   }
 
@@ -93,7 +97,10 @@ public final class Uploads implements AutoCloseable {
     if (now.failure().isEmpty() && !standing.failure().isEmpty()) {
       log.info("The continuous backup to {} works again", location);
     } else if (!now.failure().isEmpty() && standing.failure().isEmpty()) {
-      log.warn("The continuous backup to {} is failing, and will keep trying: {}", location, now.failure());
+      log.warn(
+          "The continuous backup to {} is failing, and will keep trying: {}",
+          location,
+          now.failure());
     }
     standing = now;
   }

@@ -102,7 +102,7 @@ final class FolderBucket implements OpenBucket {
   private void write(Path file, byte[] bytes, Publisher publisher) throws IOException {
     requireGiven();
     Path folder = Objects.requireNonNull(file.getParent());
-    
+
     Path draft = folder.resolve(file.getFileName() + "." + UUID.randomUUID() + DRAFT);
     try {
       if (!Files.isDirectory(folder)) {

@@ -57,7 +57,8 @@ final class S3Bucket implements OpenBucket {
     var _ =
         send(s3 -> {
           try {
-            s3.putObject(it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"), bodyOf(bytes));
+            s3.putObject(
+                it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"), bodyOf(bytes));
             return true;
           } catch (S3Exception refusal) {
             if (refusal.statusCode() != PRECONDITION_FAILED) {
@@ -71,19 +72,21 @@ final class S3Bucket implements OpenBucket {
   @Override
   public byte @Nullable [] get(String name, long offset, int length) throws IOException {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    return this.<Optional<byte[]>>send(s3 -> {
-          try {
-            return Optional.of(
-                s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range)).asByteArrayUnsafe());
-          } catch (NoSuchKeyException _) {
-            return Optional.empty();
-          } catch (S3Exception refusal) {
-            if (refusal.statusCode() != BEYOND_THE_END) {
-              throw refusal;
-            }
-            return Optional.of(new byte[0]);
-          }
-        })
+    return this.<Optional<byte[]>>send(
+            s3 -> {
+              try {
+                return Optional.of(
+                    s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range))
+                        .asByteArrayUnsafe());
+              } catch (NoSuchKeyException _) {
+                return Optional.empty();
+              } catch (S3Exception refusal) {
+                if (refusal.statusCode() != BEYOND_THE_END) {
+                  throw refusal;
+                }
+                return Optional.of(new byte[0]);
+              }
+            })
         .orElse(null);
   }
 
@@ -106,7 +109,8 @@ final class S3Bucket implements OpenBucket {
   public List<String> folders(String folder) throws IOException {
     String within = folder.isEmpty() ? prefix : prefix + folder + "/";
     return send(s3 ->
-        s3.listObjectsV2Paginator(it -> it.bucket(bucket).prefix(within).delimiter("/"))
+        s3
+            .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(within).delimiter("/"))
             .commonPrefixes()
             .stream()
             .map(it -> it.prefix().substring(within.length(), it.prefix().length() - 1))
@@ -118,7 +122,8 @@ final class S3Bucket implements OpenBucket {
     List<ObjectIdentifier> keys =
         names.stream().map(it -> ObjectIdentifier.builder().key(prefix + it).build()).toList();
     DeleteObjectsResponse answer =
-        send(s3 -> s3.deleteObjects(it -> it.bucket(bucket).delete(all -> all.objects(keys).quiet(true))));
+        send(s3 ->
+            s3.deleteObjects(it -> it.bucket(bucket).delete(all -> all.objects(keys).quiet(true))));
     if (!answer.errors().isEmpty()) {
       throw new IOException(location + ": " + answer.errors().getFirst().message());
     }
@@ -132,7 +137,8 @@ final class S3Bucket implements OpenBucket {
   }
 
   private static RequestBody bodyOf(byte[] bytes) {
-    return RequestBody.fromContentProvider(() -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
   }
 
   private <T> T send(Request<T> request) throws IOException {
@@ -148,7 +154,8 @@ final class S3Bucket implements OpenBucket {
     if (client == null) {
       // Stores of one's own seldom have a host name for each bucket, or Amazon's newest checksums.
       boolean isElsewhere =
-          Stream.of("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3").anyMatch(System.getenv()::containsKey);
+          Stream.of("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
+              .anyMatch(System.getenv()::containsKey);
       S3ClientBuilder builder =
           S3Client.builder()
               .forcePathStyle(isElsewhere)
@@ -156,7 +163,9 @@ final class S3Bucket implements OpenBucket {
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
               .overrideConfiguration(it -> it.apiCallTimeout(TIMEOUT.multipliedBy(6)))
               .httpClientBuilder(
-                  UrlConnectionHttpClient.builder().connectionTimeout(TIMEOUT).socketTimeout(TIMEOUT));
+                  UrlConnectionHttpClient.builder()
+                      .connectionTimeout(TIMEOUT)
+                      .socketTimeout(TIMEOUT));
       client = configuration.apply(builder).build();
     }
     return client;

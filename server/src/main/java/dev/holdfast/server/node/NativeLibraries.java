@@ -1,7 +1,7 @@
 package dev.holdfast.server.node;
-import dev.holdfast.server.bucket.Zstandard;
 
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.server.bucket.Zstandard;
 import dev.holdfast.server.store.Databases;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
@@ -40,7 +40,8 @@ public final class NativeLibraries {
             Epoll.unavailabilityCause().toString());
       }
     } catch (UnsatisfiedLinkError e) {
-      throw new IOException("RocksDB or Zstandard does not load on this machine: " + e.getMessage(), e);
+      throw new IOException(
+          "RocksDB or Zstandard does not load on this machine: " + e.getMessage(), e);
     } finally {
       Folders.deleteTree(scratch);
     }

@@ -1,6 +1,4 @@
 package dev.holdfast.server.node;
-import dev.holdfast.server.backup.BackupTarget;
-import java.util.Optional;
 
 import dev.holdfast.coordinator.Addresses;
 import dev.holdfast.host.security.Security;
@@ -8,10 +6,12 @@ import dev.holdfast.host.security.WebNames;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.backup.BackupTarget;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * All that an operator says about one node.

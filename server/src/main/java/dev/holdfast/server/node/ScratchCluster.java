@@ -1,5 +1,4 @@
 package dev.holdfast.server.node;
-import java.util.Optional;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.Settings;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,5 +1,4 @@
 package dev.holdfast.server.store;
-import org.rocksdb.RocksDB;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.log.Changes;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.rocksdb.RocksDB;
 
 /**
  * A node's store in a temporary folder, for a command that folds a backup's entries. It blocks, and
@@ -31,7 +31,9 @@ public final class ScratchStore implements AutoCloseable {
   public ScratchStore(Path folder) throws IOException {
     this.folder = folder;
     RocksDB.loadLibrary();
-    store = new RocksStore(StoreCatalog.create(folder, 1), 0, Runnable::run, failure::completeExceptionally);
+    store =
+        new RocksStore(
+            StoreCatalog.create(folder, 1), 0, Runnable::run, failure::completeExceptionally);
   }
 
   /** Turns the rows of an export of any store into encoded puts. */
@@ -43,9 +45,12 @@ public final class ScratchStore implements AutoCloseable {
 
   /** Begins to apply encoded changes, once those before them leave room. */
   public void apply(int shard, List<byte[]> changes) throws IOException {
-    int bytes = (int) Math.min(UNAPPLIED_BYTES_MAX, changes.stream().mapToLong(it -> it.length + 64L).sum());
+    int bytes =
+        (int)
+            Math.min(UNAPPLIED_BYTES_MAX, changes.stream().mapToLong(it -> it.length + 64L).sum());
     acquire(bytes);
-    store.apply(List.of(new Store.Apply(shard, changes, LogPoint.ORIGIN)), () -> room.release(bytes));
+    store.apply(
+        List.of(new Store.Apply(shard, changes, LogPoint.ORIGIN)), () -> room.release(bytes));
   }
 
   /** Waits for all that has been given to it, and returns what reads that. */
@@ -77,7 +82,8 @@ public final class ScratchStore implements AutoCloseable {
       throw new InterruptedIOException();
     }
     if (failure.isDone()) {
-      throw new IOException("cannot write to " + folder + ": " + failure.exceptionNow(), failure.exceptionNow());
+      throw new IOException(
+          "cannot write to " + folder + ": " + failure.exceptionNow(), failure.exceptionNow());
     }
   }
 }

@@ -43,7 +43,12 @@ class FolderBucketTest extends BucketContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"s3://shop, s3://shop", "s3://shop/, s3://shop", "s3://shop/a/b/, s3://shop/a/b", "/a/../b, /b"})
+  @CsvSource({
+    "s3://shop, s3://shop",
+    "s3://shop/, s3://shop",
+    "s3://shop/a/b/, s3://shop/a/b",
+    "/a/../b, /b"
+  })
   void aLocationHasOneSpelling(String given, String spelled) {
     assertThat(Location.parse(given)).hasToString(spelled);
   }

@@ -46,7 +46,7 @@ class WireVersionTest {
           "cf563ee8",
           "a3770f02",
           "a3770f02",
- "TODO");
+          "56381e26");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

@@ -54,11 +54,23 @@ public final class FakeSite implements Cluster.Backups {
 
   @Override
   public Site siteOf(Peer self, Loop loop) {
-    MemoryBucket bucket = buckets.computeIfAbsent(Generation.numberOf(self.run()), _ -> new MemoryBucket());
+    MemoryBucket bucket =
+        buckets.computeIfAbsent(Generation.numberOf(self.run()), _ -> new MemoryBucket());
     Executor threads =
-        task -> loop.offLoop(dice.scaled(Time.millis(1), Time.millis(troubleOf(self.node()) == Trouble.SLOW ? 3000 : 40)), task);
+        task ->
+            loop.offLoop(
+                dice.scaled(
+                    Time.millis(1),
+                    Time.millis(troubleOf(self.node()) == Trouble.SLOW ? 3000 : 40)),
+                task);
     return new Site(
-        "simulated", new Way(self.node(), bucket), MemoryBucket.PLAIN, threads, rows -> rows, () -> new byte[] {1}, settings);
+        "simulated",
+        new Way(self.node(), bucket),
+        MemoryBucket.PLAIN,
+        threads,
+        rows -> rows,
+        () -> new byte[] {1},
+        settings);
   }
 
   private Trouble troubleOf(NodeId node) {

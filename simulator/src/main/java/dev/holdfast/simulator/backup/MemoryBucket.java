@@ -62,7 +62,9 @@ public final class MemoryBucket implements Bucket {
     return file == null
         ? null
         : Arrays.copyOfRange(
-            file, (int) Math.min(offset, file.length), (int) Math.min(offset + length, file.length));
+            file,
+            (int) Math.min(offset, file.length),
+            (int) Math.min(offset + length, file.length));
   }
 
   @Override
@@ -72,7 +74,10 @@ public final class MemoryBucket implements Bucket {
 
   @Override
   public List<String> folders(String folder) {
-    return below(folder).map(name -> name.substring(folder.length() + 1).split("/", 2)[0]).distinct().toList();
+    return below(folder)
+        .map(name -> name.substring(folder.length() + 1).split("/", 2)[0])
+        .distinct()
+        .toList();
   }
 
   @Override

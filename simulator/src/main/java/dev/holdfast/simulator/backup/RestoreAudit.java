@@ -1,9 +1,9 @@
 package dev.holdfast.simulator.backup;
-import dev.holdfast.replication.log.Entry;
 
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 
 import dev.holdfast.json.Json;
+import dev.holdfast.replication.log.Entry;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.state.Layout;
@@ -11,8 +11,8 @@ import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.check.Oracle;
 import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.disk.ShardState;
-import dev.holdfast.simulator.mail.Mail.Letter;
 import dev.holdfast.simulator.mail.Mail;
+import dev.holdfast.simulator.mail.Mail.Letter;
 import dev.holdfast.simulator.mail.MailAudit;
 import dev.holdfast.simulator.world.Cluster;
 import java.util.ArrayList;
@@ -47,7 +47,8 @@ public final class RestoreAudit {
     try {
       new MailAudit().checkReceived(mailboxes);
     } catch (Promise.Broken broken) {
-      throw EVERY_MOMENT_RESTORES.broken("at " + restored.millis() + ", " + broken.getMessage(), broken);
+      throw EVERY_MOMENT_RESTORES.broken(
+          "at " + restored.millis() + ", " + broken.getMessage(), broken);
     }
     long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
     var later = serials.higherEntry(restored.millis() - slowestMillis + 1);
@@ -66,7 +67,8 @@ public final class RestoreAudit {
     for (StoredValue value : restored.values()) {
       if (value.value() instanceof Map<?, ?> fields) {
         Mail.Contents contents =
-            all.computeIfAbsent(value.object().id(), _ -> new Mail.Contents(new ArrayList<>(), new ArrayList<>()));
+            all.computeIfAbsent(
+                value.object().id(), _ -> new Mail.Contents(new ArrayList<>(), new ArrayList<>()));
         (value.name().equals("sent") ? contents.sent() : contents.received())
             .add(Json.read(Json.write(fields), Letter.class));
       }
@@ -83,17 +85,22 @@ public final class RestoreAudit {
     log.subList(0, (int) position).forEach(entry -> truth.apply(entry.changes()));
     EVERY_MOMENT_RESTORES.check(
         digestOf(truth) == digestOf(restored.stateOf(shard)),
-        () -> "shard %d at %d is not what its log says at %d".formatted(shard, restored.millis(), position));
+        () ->
+            "shard %d at %d is not what its log says at %d"
+                .formatted(shard, restored.millis(), position));
     long millis = 0;
     for (int at = 0; at < log.size() && millis <= restored.millis(); at++) {
       byte[] changes = log.get(at).changes();
       millis = Stamps.millisOf(changes, millis);
       boolean isDue = millis <= restored.millis();
-      boolean isExcused = Stamps.isVoid(changes) || (isDue && log.get(at).epoch() > restored.epochOf(shard));
+      boolean isExcused =
+          Stamps.isVoid(changes) || (isDue && log.get(at).epoch() > restored.epochOf(shard));
       int next = at + 1;
       EVERY_MOMENT_RESTORES.check(
           isDue == (at < position) || isExcused,
-          () -> "shard %d at %d is cut at %d, on the wrong side of %d".formatted(shard, restored.millis(), position, next));
+          () ->
+              "shard %d at %d is cut at %d, on the wrong side of %d"
+                  .formatted(shard, restored.millis(), position, next));
     }
   }
 

@@ -7,7 +7,6 @@ import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.node.shard.RestoreRegistry;
 import dev.holdfast.runtime.node.shard.SealedShard;
 import dev.holdfast.runtime.state.Key;
-import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.simulator.disk.ShardState;
 import dev.holdfast.simulator.world.Cluster;
@@ -60,7 +59,10 @@ public final class Restored implements RestoreRegistry {
     var all = new ArrayList<StoredValue>();
     for (ShardState state : shards.values()) {
       var values = new ShardValues(_ -> true);
-      state.rows().forEach((key, row) -> Optional.ofNullable(values.decode(new Key(key), row)).ifPresent(all::add));
+      state
+          .rows()
+          .forEach((key, row) ->
+              Optional.ofNullable(values.decode(new Key(key), row)).ifPresent(all::add));
     }
     return all;
   }
@@ -93,10 +95,13 @@ public final class Restored implements RestoreRegistry {
       int next = sealed.chunksLogged();
       if (next * ROWS_PER_CHUNK < rows.size()) {
         var chunk = new Changes();
-        rows.stream().skip((long) next * ROWS_PER_CHUNK).limit(ROWS_PER_CHUNK).forEach(it -> chunk.put(it.getKey(), it.getValue()));
+        rows.stream()
+            .skip((long) next * ROWS_PER_CHUNK)
+            .limit(ROWS_PER_CHUNK)
+            .forEach(it -> chunk.put(it.getKey(), it.getValue()));
         sealed.load(next, chunk.toBytes());
       } else {
-        
+
         sealed.finish(next, new Origin(backup(), "restored", epochOf(shard), 0));
       }
     }

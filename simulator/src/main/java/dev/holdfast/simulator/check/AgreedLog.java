@@ -82,7 +82,10 @@ final class AgreedLog {
   }
 
   List<Entry> entries() {
-    return path.stream().skip(1).map(it -> new Entry(it.point().epoch(), entry(it.point()).changes())).toList();
+    return path.stream()
+        .skip(1)
+        .map(it -> new Entry(it.point().epoch(), entry(it.point()).changes()))
+        .toList();
   }
 
   long digestAt(long position) {

@@ -1,5 +1,4 @@
 package dev.holdfast.simulator.check;
-import dev.holdfast.replication.log.Entry;
 
 import static dev.holdfast.simulator.core.Promise.NO_ANSWER_WITHOUT_A_MAJORITY;
 import static dev.holdfast.simulator.core.Promise.ONE_OWNER_FOR_EACH_EPOCH;
@@ -11,6 +10,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.replication.log.Entry;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.MessageCodec;

@@ -1,11 +1,11 @@
 package dev.holdfast.simulator.disk;
-import java.util.Collections;
-import java.util.SortedMap;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -62,11 +62,16 @@ public final class SeaweedFs implements AutoCloseable {
   /** For every process that uses the bucket, so that none looks for a cloud's metadata service. */
   public Map<String, String> environment() {
     return Map.of(
-        "AWS_ENDPOINT_URL", endpoint(),
-        "AWS_REGION", "us-east-1",
-        "AWS_ACCESS_KEY_ID", KEY,
-        "AWS_SECRET_ACCESS_KEY", SECRET,
-        "AWS_EC2_METADATA_DISABLED", "true");
+        "AWS_ENDPOINT_URL",
+        endpoint(),
+        "AWS_REGION",
+        "us-east-1",
+        "AWS_ACCESS_KEY_ID",
+        KEY,
+        "AWS_SECRET_ACCESS_KEY",
+        SECRET,
+        "AWS_EC2_METADATA_DISABLED",
+        "true");
   }
 
   @Override

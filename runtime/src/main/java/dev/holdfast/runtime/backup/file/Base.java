@@ -35,7 +35,9 @@ public record Base(long epoch, long position, long millis, int parts, long bytes
 
   /** Reads what {@link #write} wrote. */
   public static @Nullable Base read(Decoder in) {
-    return in.flag() ? new Base(in.number(), in.number(), in.number(), in.count(), in.number()) : null;
+    return in.flag()
+        ? new Base(in.number(), in.number(), in.number(), in.count(), in.number())
+        : null;
   }
 
   /** Writes a base, or that there is none. */
@@ -43,13 +45,25 @@ public record Base(long epoch, long position, long millis, int parts, long bytes
     out.flag(base != null);
     return base == null
         ? out
-        : out.number(base.epoch).number(base.position).number(base.millis).number(base.parts).number(base.bytes);
+        : out.number(base.epoch)
+            .number(base.position)
+            .number(base.millis)
+            .number(base.parts)
+            .number(base.bytes);
   }
 
   /** Returns the name of one of its files. */
   public String nameOf(Marker backup, int shard, int part) {
     return String.format(
-        Locale.ROOT, "%s/%d/%015d-%d-%d%s.%d", FOLDER, shard, millis, epoch, position, backup.suffix(), part);
+        Locale.ROOT,
+        "%s/%d/%015d-%d-%d%s.%d",
+        FOLDER,
+        shard,
+        millis,
+        epoch,
+        position,
+        backup.suffix(),
+        part);
   }
 
   /** Returns this base with one more file. */

@@ -27,7 +27,14 @@ public record Claim(
     long wholeSinceMillis) {
   static Claim read(Decoder in) {
     return new Claim(
-        in.count(), in.number(), in.number(), in.number(), in.number(), Base.read(in), in.number(), in.number());
+        in.count(),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        Base.read(in),
+        in.number(),
+        in.number());
   }
 
   void write(Encoder out) {

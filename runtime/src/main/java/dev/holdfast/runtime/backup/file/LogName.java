@@ -39,7 +39,8 @@ public record LogName(String run, long millis, long number, boolean isRoll) {
   }
 
   /** Returns a run's first file from a moment on. */
-  public static Optional<LogName> first(Bucket bucket, String run, long fromMillis) throws IOException {
+  public static Optional<LogName> first(Bucket bucket, String run, long fromMillis)
+      throws IOException {
     return bucket.list(FOLDER + "/" + run, prefixOf(run, fromMillis)).stream()
         .flatMap(name -> parse(name).stream())
         .findFirst();

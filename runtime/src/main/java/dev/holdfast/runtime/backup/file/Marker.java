@@ -52,7 +52,8 @@ public record Marker(int layout, String cluster, int shards, long id) {
   public Marker settleIn(Bucket bucket) throws IOException {
     Optional<Marker> found = of(bucket);
     if (found.isEmpty()) {
-      bucket.putIfAbsent(NAME, String.format(Locale.ROOT, TEXT, layout, cluster, shards, id).getBytes(UTF_8));
+      bucket.putIfAbsent(
+          NAME, String.format(Locale.ROOT, TEXT, layout, cluster, shards, id).getBytes(UTF_8));
       found = of(bucket);
     }
     Marker marker = found.orElseThrow(() -> new DamagedFileException(NAME, "is missing"));

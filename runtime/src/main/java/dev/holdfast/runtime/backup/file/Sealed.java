@@ -2,7 +2,6 @@ package dev.holdfast.runtime.backup.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.holdfast.replication.wire.Decoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -97,7 +97,9 @@ public final class Catalog {
               base ->
                   IntStream.range(0, base.parts())
                       .anyMatch(it -> base.nameOf(archive.marker(), own, it).equals(damage.file())),
-              block -> damage.file().contains(block.file().run()) && block.file().toString().equals(damage.file()));
+              block ->
+                  damage.file().contains(block.file().run())
+                      && block.file().toString().equals(damage.file()));
     }
   }
 

@@ -86,8 +86,6 @@ public final class Moment {
     return replay.run((shard, _, entries) -> fold.apply(shard, entries));
   }
 
-  
-
   /** A jar that came later must not keep the one before it from running on the restored data. */
   private Stream<LogFile.Header> headersInUse() {
     Set<LogName> read = new HashSet<>();

@@ -34,7 +34,8 @@ public final class Moments {
     Search found = search(ENDLESS, nowMillis);
     long claimed = found.catalog.claimedThrough(shards);
     boolean isCutShort =
-        found.catalog.flaws().stream().anyMatch(it -> found.millis < Math.max(claimed, it.millis()));
+        found.catalog.flaws().stream()
+            .anyMatch(it -> found.millis < Math.max(claimed, it.millis()));
     if (found.millis < Horizon.of(archive.bucket(), archive.compression()) || isCutShort) {
       throw refusal(found, ENDLESS);
     }
@@ -58,8 +59,8 @@ public final class Moments {
   }
 
   /**
-   * Returns the same moment by another way, once folding has found a file damaged. If there is none,
-   * the error names the newest moment that there is.
+   * Returns the same moment by another way, once folding has found a file damaged. If there is
+   * none, the error names the newest moment that there is.
    */
   public Moment without(DamagedFileException damage, Moment moment) throws IOException {
     damaged.add(damage);
@@ -81,9 +82,13 @@ public final class Moments {
       damaged.forEach(catalog::discard);
       long moment = catalog.newestUpTo(wantedMillis, shards);
       // The files that vouch for a moment come long after it if the bucket was away.
-      if (catalog.claimedThrough(shards) < wantedMillis && near + ahead < ENDLESS && wantedMillis < ENDLESS && hasFilesAfter(near + ahead)) {
+      if (catalog.claimedThrough(shards) < wantedMillis
+          && near + ahead < ENDLESS
+          && wantedMillis < ENDLESS
+          && hasFilesAfter(near + ahead)) {
         ahead *= 4;
-      } else if ((moment == ShardChain.NONE || moment < near - back / 2) && hasFilesBefore(near - back)) {
+      } else if ((moment == ShardChain.NONE || moment < near - back / 2)
+          && hasFilesBefore(near - back)) {
         back *= 4;
       } else {
         return new Search(catalog, moment);

@@ -62,8 +62,8 @@ public final class ShardChain {
   }
 
   /**
-   * How to make the shard as of one moment: from a base, with the entries after it that are dated up
-   * to that moment.
+   * How to make the shard as of one moment: from a base, with the entries after it that are dated
+   * up to that moment.
    *
    * @param position no later entry is
    * @param ordinal no owner of a higher one has written any of it
@@ -92,7 +92,9 @@ public final class ShardChain {
     pieces.removeIf(it -> isBadBlock.test(it.block));
   }
 
-  /** Returns the newest moment that an owner has vouched for, whether or not its files are there. */
+  /**
+   * Returns the newest moment that an owner has vouched for, whether or not its files are there.
+   */
   long claimedThrough() {
     return stays.stream().mapToLong(this::validThrough).max().orElse(NONE);
   }
@@ -103,7 +105,8 @@ public final class ShardChain {
     for (Footing footing : bases.descendingSet()) {
       if (footing.base.millis() <= millis && newest < millis) {
         long through = staysFrom(footing).mapToLong(this::validThrough).max().orElse(NONE);
-        newest = through < footing.base.millis() ? newest : Math.max(newest, Math.min(through, millis));
+        newest =
+            through < footing.base.millis() ? newest : Math.max(newest, Math.min(through, millis));
       }
     }
     return newest;

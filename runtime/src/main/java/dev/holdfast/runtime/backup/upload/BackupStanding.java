@@ -20,6 +20,10 @@ public record BackupStanding(
 
   /** Writes what {@link #read} reads. */
   public void write(Encoder out) {
-    out.number(backup).number(lagMillis).number(shardsWithoutBase).number(uploadedBytes).text(failure);
+    out.number(backup)
+        .number(lagMillis)
+        .number(shardsWithoutBase)
+        .number(uploadedBytes)
+        .text(failure);
   }
 }

@@ -111,7 +111,9 @@ final class Bases {
     return !lacking.isEmpty() || !aged.isEmpty() || !open.isEmpty();
   }
 
-  /** Lets go of the exports, which would keep the store from freeing disk while the bucket is away. */
+  /**
+   * Lets go of the exports, which would keep the store from freeing disk while the bucket is away.
+   */
   void abandon() {
     while (working == 0 && !open.isEmpty()) {
       open.remove().export.close();

@@ -102,7 +102,8 @@ public final class ContinuousBackup {
         .map(it ->
             hasFormat()
                 ? it
-                : new BackupStanding(0, it.lagMillis(), 0, 0, "it begins after holdfast finish-upgrade"));
+                : new BackupStanding(
+                    0, it.lagMillis(), 0, 0, "it begins after holdfast finish-upgrade"));
   }
 
   boolean hasFormat() {

@@ -29,7 +29,14 @@ record Ledger(
     long changedMillis) {
   static Ledger read(Decoder in) {
     return new Ledger(
-        in.number(), in.number(), in.number(), in.number(), Base.read(in), in.number(), in.number(), in.number());
+        in.number(),
+        in.number(),
+        in.number(),
+        in.number(),
+        Base.read(in),
+        in.number(),
+        in.number(),
+        in.number());
   }
 
   Changes toEntry() {
@@ -44,13 +51,15 @@ record Ledger(
   }
 
   Ledger passing(long position) {
-    return new Ledger(backup, timeline, saved, position, base, wholeSinceMillis, loggedBytes, changedMillis);
+    return new Ledger(
+        backup, timeline, saved, position, base, wholeSinceMillis, loggedBytes, changedMillis);
   }
 
   Ledger saving(long position, long bytes, long millis) {
     boolean isAfterBase = base == null || position > base.position();
     long changed = changedMillis == 0 && isAfterBase ? millis : changedMillis;
-    return new Ledger(backup, timeline, position, position, base, wholeSinceMillis, loggedBytes + bytes, changed);
+    return new Ledger(
+        backup, timeline, position, position, base, wholeSinceMillis, loggedBytes + bytes, changed);
   }
 
   Ledger brokenUpTo(long position) {
@@ -60,6 +69,14 @@ record Ledger(
   /** {@code atStart} is this ledger as it was when the base was asked for. */
   Ledger basedOn(Base next, Ledger atStart) {
     long changed = saved > next.position() ? next.millis() : 0;
-    return new Ledger(backup, timeline, saved, cursor, next, isBroken() ? next.millis() : wholeSinceMillis, loggedBytes - atStart.loggedBytes, changed);
+    return new Ledger(
+        backup,
+        timeline,
+        saved,
+        cursor,
+        next,
+        isBroken() ? next.millis() : wholeSinceMillis,
+        loggedBytes - atStart.loggedBytes,
+        changed);
   }
 }

@@ -15,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +75,14 @@ final class Pruner {
     failure = outcome;
   }
 
-  /** Returns a recent moment that can be restored, or 0. It must stay, however long uploads fail. */
+  /**
+   * Returns a recent moment that can be restored, or 0. It must stay, however long uploads fail.
+   */
   private long wholeMoment(Marker backup, long nowMillis) throws IOException {
     var files = new ArrayList<LogName>();
     for (String run : bucket.folders(LogName.FOLDER)) {
-      files.addAll(LogName.list(bucket, run, nowMillis - 3 * site.settings().rollMillis(), Long.MAX_VALUE));
+      files.addAll(
+          LogName.list(bucket, run, nowMillis - 3 * site.settings().rollMillis(), Long.MAX_VALUE));
     }
     Collection<Rolled> claims = lastClaims(backup, files).values();
     long moment = claims.stream().mapToLong(Rolled::frontierMillis).min().orElse(0);
@@ -99,7 +101,10 @@ final class Pruner {
     }
     Map<Integer, Rolled> claims = lastClaims(backup, runs.stream().flatMap(List::stream).toList());
     if (claims.size() == backup.shards()) {
-      Horizon.write(bucket, site.compression(), Math.max(horizonMillis, Horizon.of(bucket, site.compression())));
+      Horizon.write(
+          bucket,
+          site.compression(),
+          Math.max(horizonMillis, Horizon.of(bucket, site.compression())));
       long beforeMillis =
           claims.values().stream().mapToLong(Rolled::neededFromMillis).min().orElseThrow()
               - Math.min(SLACK_MILLIS, site.settings().rollMillis());
@@ -122,7 +127,8 @@ final class Pruner {
       try {
         LogFile.Header header = LogFile.read(bucket, rolls.get(i), site.compression()).header();
         for (Claim claim : header.claims()) {
-          claims.putIfAbsent(claim.shard(), new Rolled(claim, rolls.get(i).millis(), header.frontierMillis()));
+          claims.putIfAbsent(
+              claim.shard(), new Rolled(claim, rolls.get(i).millis(), header.frontierMillis()));
         }
       } catch (DamagedFileException _) {
         // An earlier roll does as well, and keeps more.
@@ -132,8 +138,7 @@ final class Pruner {
   }
 
   /** What is left of a run begins with a roll. A run that has ended goes altogether. */
-  private List<LogName> needless(List<LogName> files, long beforeMillis)
-      throws IOException {
+  private List<LogName> needless(List<LogName> files, long beforeMillis) throws IOException {
     if (files.isEmpty()) {
       return files;
     }
@@ -156,7 +161,8 @@ final class Pruner {
           page.stream()
               .filter(name ->
                   Base.ownerOf(name)
-                      .filter(it -> claims.get(it.shard()) instanceof Rolled last && last.supersedes(it))
+                      .filter(it ->
+                          claims.get(it.shard()) instanceof Rolled last && last.supersedes(it))
                       .isPresent())
               .toList());
       if (page.size() < Bucket.PAGE) {

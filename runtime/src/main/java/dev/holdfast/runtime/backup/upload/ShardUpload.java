@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How far the backup has got with one ownership's log. For the loop only. */
 final class ShardUpload {
-  /** Replicas keep all that the logged ledger does not cover, so more than this is noted at once. */
+  /**
+   * Replicas keep all that the logged ledger does not cover, so more than this is noted at once.
+   */
   private static final long UNRECORDED_BYTES_MAX = 64 << 10;
 
   /** Reading a span costs a restore about as much as this many bytes of entries. */
@@ -85,7 +87,8 @@ final class ShardUpload {
     long start = log.base();
     if (recorded == null || recorded.backup() != backup || recorded.timeline() != timeline) {
       Base empty = start == 0 ? new Base(beginning.epoch(), 0, nowMillis, 0, 0) : null;
-      ledger = new Ledger(backup, timeline, start, start, empty, empty == null ? 0 : nowMillis, 0, 0);
+      ledger =
+          new Ledger(backup, timeline, start, start, empty, empty == null ? 0 : nowMillis, 0, 0);
     } else {
       ledger = recorded.cursor() >= start ? recorded : recorded.brokenUpTo(start);
     }
@@ -173,7 +176,14 @@ final class ShardUpload {
     hasNewClaim = false;
     isClaimed = true;
     return new Claim(
-        shard, timeline, beginning.epoch(), ordinal, then.saved(), then.base(), then.changedMillis(), then.wholeSinceMillis());
+        shard,
+        timeline,
+        beginning.epoch(),
+        ordinal,
+        then.saved(),
+        then.base(),
+        then.changedMillis(),
+        then.wholeSinceMillis());
   }
 
   void onUploaded(Portion portion, long fileMillis) {

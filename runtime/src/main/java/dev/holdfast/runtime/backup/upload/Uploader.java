@@ -119,11 +119,13 @@ final class Uploader {
     busyUntilNanos = clock.nanos() + BUSY_PERIODS * settings.periodNanos();
   }
 
-  
-
   BackupStanding standing() {
     long sinceNanos = Math.min(reachedNanos, bases.lackingSinceNanos().orElse(reachedNanos));
-    String why = Stream.of(failure, bases.failure(), pruner.failure()).filter(it -> !it.isEmpty()).findFirst().orElse("");
+    String why =
+        Stream.of(failure, bases.failure(), pruner.failure())
+            .filter(it -> !it.isEmpty())
+            .findFirst()
+            .orElse("");
     return new BackupStanding(
         series == null ? 0 : series.backup().id(),
         TimeUnit.NANOSECONDS.toMillis(clock.nanos() - sinceNanos),
@@ -133,7 +135,9 @@ final class Uploader {
   }
 
   long nanosUntilDue() {
-    return isWorking || (bases.hasWork() && failure.isEmpty()) ? 0 : Math.max(0, dueNanos - clock.nanos());
+    return isWorking || (bases.hasWork() && failure.isEmpty())
+        ? 0
+        : Math.max(0, dueNanos - clock.nanos());
   }
 
   /** A node that is cut off may have been deposed, so it vouches for nothing new. */
@@ -245,7 +249,8 @@ final class Uploader {
     FileSeries.Draft file = next.file;
     work(
         () -> {
-          byte[] bytes = LogFile.encode(file.name(), file.header(), file.spans(), site.compression());
+          byte[] bytes =
+              LogFile.encode(file.name(), file.header(), file.spans(), site.compression());
           site.bucket().put(file.name().toString(), bytes);
           return bytes.length;
         },

@@ -1,5 +1,4 @@
 package dev.holdfast.runtime.node.shard;
-import dev.holdfast.runtime.backup.upload.DatedShard;
 
 import dev.holdfast.api.Cell;
 import dev.holdfast.codec.Schema;
@@ -7,6 +6,7 @@ import dev.holdfast.codec.SchemaConflictException;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.FormerNames;
+import dev.holdfast.runtime.backup.upload.DatedShard;
 import dev.holdfast.runtime.object.turn.Instance;
 import dev.holdfast.runtime.object.turn.InternalEventSource;
 import dev.holdfast.runtime.object.turn.Label;
@@ -169,7 +169,11 @@ public final class ShardEngine {
       case Invocation.Delivery delivery ->
           objects.offer(
               delivery.object(),
-              new DeliveryEvent(delivery, parked, objects.ports().format().getAsInt(), messages.onDelivery(delivery, done)));
+              new DeliveryEvent(
+                  delivery,
+                  parked,
+                  objects.ports().format().getAsInt(),
+                  messages.onDelivery(delivery, done)));
       case Invocation.Answer passedOn ->
           done.accept(
               calls.take(passedOn)

@@ -1,5 +1,4 @@
 package dev.holdfast.runtime.node.shard;
-import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.OwnershipListener;
@@ -8,6 +7,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.legacy.Migrations;
 import dev.holdfast.runtime.object.turn.Activations;

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.work.message;
+
 import dev.holdfast.runtime.backup.upload.DatedShard;
 import dev.holdfast.runtime.backup.upload.Mark;
-
 import dev.holdfast.runtime.object.turn.MailboxSender;
 import dev.holdfast.runtime.object.turn.ObjectHost;
 import dev.holdfast.runtime.object.turn.Sink;

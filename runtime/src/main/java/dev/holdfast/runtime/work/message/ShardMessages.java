@@ -1,10 +1,7 @@
 package dev.holdfast.runtime.work.message;
-import java.util.function.Consumer;
-import dev.holdfast.runtime.routing.Outcome;
-import dev.holdfast.runtime.routing.Invocation;
-import dev.holdfast.runtime.backup.upload.Mark;
-import dev.holdfast.runtime.backup.upload.DatedShard;
 
+import dev.holdfast.runtime.backup.upload.DatedShard;
+import dev.holdfast.runtime.backup.upload.Mark;
 import dev.holdfast.runtime.object.turn.ObjectHost;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -15,6 +12,9 @@ import dev.holdfast.runtime.queue.QueueConsumer;
 import dev.holdfast.runtime.queue.SendBudget;
 import dev.holdfast.runtime.queue.ShardQueues;
 import dev.holdfast.runtime.routing.Forwarder;
+import dev.holdfast.runtime.routing.Invocation;
+import dev.holdfast.runtime.routing.Outcome;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +34,11 @@ public final class ShardMessages implements QueueConsumer.Factory {
 
   /** Makes the messages of a shard. */
   public ShardMessages(
-      ObjectHost host, ShardQueues queues, Forwarder forwarder, NodeMessages node, DatedShard dated) {
+      ObjectHost host,
+      ShardQueues queues,
+      Forwarder forwarder,
+      NodeMessages node,
+      DatedShard dated) {
     this.dated = dated;
     this.host = host;
     sendBudget = node.sendBudget;
