@@ -39,7 +39,11 @@ class BurntSiteIT {
         shop.awaitHolds(200);
         settled = Instant.now();
         Shop.eventually()
-            .until(() -> shop.holdfast("look", "export", "none", "--backup", PLACE, "--at", settled.toString()).waitFor() == 0);
+            .until(() ->
+                shop.holdfast(
+                            "look", "export", "none", "--backup", PLACE, "--at", settled.toString())
+                        .waitFor()
+                    == 0);
         shop.nodes().forEach(shop::kill);
         shop.stopSelling();
         confirmed = shop.confirmed;
@@ -60,7 +64,10 @@ class BurntSiteIT {
         assertThat(moment).isAfterOrEqualTo(settled.truncatedTo(ChronoUnit.MILLIS));
         assertThat(restored)
             .doesNotHaveDuplicates()
-            .containsAll(confirmed.keySet().stream().filter(it -> confirmed.get(it).isBefore(moment)).toList());
+            .containsAll(
+                confirmed.keySet().stream()
+                    .filter(it -> confirmed.get(it).isBefore(moment))
+                    .toList());
       }
     }
   }

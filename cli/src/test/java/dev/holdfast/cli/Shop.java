@@ -29,7 +29,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Larkfield's processes and buyers. Every process that it starts gets the same environment. */
 final class Shop implements AutoCloseable {
-  private static final String SCRIPT = Path.of(System.getProperty("holdfast.root"), "holdfast").toString();
+  private static final String SCRIPT =
+      Path.of(System.getProperty("holdfast.root"), "holdfast").toString();
 
   /** By seat: when its hold was confirmed. */
   final NavigableMap<Integer, Instant> confirmed = new ConcurrentSkipListMap<>();
@@ -47,7 +48,9 @@ final class Shop implements AutoCloseable {
   Shop(Path folder, Map<String, String> environment, String... flags) throws IOException {
     this.folder = Files.createDirectories(folder);
     this.environment = environment;
-    var command = new ArrayList<>(List.of("cluster", "--dir", "cluster", "--heap", "512m", "--payments", "off"));
+    var command =
+        new ArrayList<>(
+            List.of("cluster", "--dir", "cluster", "--heap", "512m", "--payments", "off"));
     command.addAll(List.of("--base-port", "" + ports.base(), "--node-option=--rehearsal=0s"));
     command.addAll(List.of(flags));
     Process launcher = holdfast("launcher", command.toArray(String[]::new));
@@ -78,7 +81,10 @@ final class Shop implements AutoCloseable {
   /** Has buyers hold one seat after another, in four shows, until {@link #stopSelling}. */
   void sell() throws IOException, InterruptedException {
     for (int show = 0; show < 4; show++) {
-      assertThat(http.status("PUT", nodes().getFirst().http() + "/shows/s" + show, "{\"seats\":100000}")).isEqualTo(201);
+      assertThat(
+              http.status(
+                  "PUT", nodes().getFirst().http() + "/shows/s" + show, "{\"seats\":100000}"))
+          .isEqualTo(201);
     }
     nodes().forEach(node -> buyers.execute(() -> buyAt(node)));
   }
@@ -117,7 +123,8 @@ final class Shop implements AutoCloseable {
   }
 
   String outputOf(String name) throws IOException {
-    return Files.readString(folder.resolve(name + ".out")) + Files.readString(folder.resolve(name + ".err"));
+    return Files.readString(folder.resolve(name + ".out"))
+        + Files.readString(folder.resolve(name + ".err"));
   }
 
   @Override
@@ -136,7 +143,8 @@ final class Shop implements AutoCloseable {
     var builder = new ProcessBuilder(command).directory(folder.toFile());
     builder.environment().putAll(environment);
     builder.redirectOutput(Redirect.appendTo(folder.resolve(name + ".out").toFile()));
-    Process process = builder.redirectError(Redirect.appendTo(folder.resolve(name + ".err").toFile())).start();
+    Process process =
+        builder.redirectError(Redirect.appendTo(folder.resolve(name + ".err").toFile())).start();
     started.add(process.toHandle());
     return process;
   }
