@@ -62,7 +62,6 @@ final class BackupSimulation {
   private final List<String> mailboxes;
   private final Correspondents clients;
   private final List<Restored> restores = new ArrayList<>();
-  private @Nullable MemoryBucket restorable;
 
   private BackupSimulation(long seed, Options options) {
     dice = new Dice(seed);
@@ -135,17 +134,15 @@ final class BackupSimulation {
   }
 
   private void restoreSome() {
-    Optional<Restored> newest = restore(moments -> moments.newest(cluster.wallMillis()));
+    Optional<Restored> newest = restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
+    Optional<Long> unpruned =
+        restore(site.bucket().unpruned(), moments -> moments.newest(cluster.wallMillis())).map(Restored::millis);
     EVERY_MOMENT_RESTORES.check(
-        newest.isPresent() || site.bucket() != restorable,
-        () -> "the backup has lost all its moments");
-    if (newest.isPresent()) {
-      restorable = site.bucket();
-      restores.add(newest.get());
-    }
+        newest.map(Restored::millis).equals(unpruned), () -> "the newest moment, " + unpruned + ", has been removed");
+    newest.ifPresent(restores::add);
     newest
         .map(it -> it.millis() - dice.scaled(1, 10_000))
-        .ifPresent(earlier -> restore(moments -> moments.at(earlier)).ifPresent(restores::add));
+        .ifPresent(earlier -> restore(site.bucket(), moments -> moments.at(earlier)).ifPresent(restores::add));
   }
 
   /** The backup must catch up by itself, with all that the mailboxes end up having. */
@@ -155,7 +152,7 @@ final class BackupSimulation {
       scheduler.runFor(seconds(1));
       SortedMap<String, Mail.Contents> live = clients.readAll();
       live.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
-      Optional<Restored> newest = restore(moments -> moments.newest(cluster.wallMillis()));
+      Optional<Restored> newest = restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
       if (newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
           && new MailAudit().findMissing(live).isEmpty()) {
         return;
@@ -165,9 +162,9 @@ final class BackupSimulation {
   }
 
   /** Nothing damages a file here, so a moment that is found must be whole. */
-  private Optional<Restored> restore(Archive.Read<Moments, Moment> choice) {
+  private Optional<Restored> restore(MemoryBucket bucket, Archive.Read<Moments, Moment> choice) {
     try {
-      Optional<Archive> archive = site.bucket().open();
+      Optional<Archive> archive = bucket.open();
       if (archive.isEmpty()) {
         return Optional.empty();
       }

@@ -1,4 +1,5 @@
 package dev.holdfast.simulator.backup;
+import dev.holdfast.runtime.backup.file.Horizon;
 
 import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.file.Compression;
@@ -30,6 +31,7 @@ public final class MemoryBucket implements Bucket {
       };
 
   private final NavigableMap<String, byte[]> files = new TreeMap<>();
+  private final NavigableMap<String, byte[]> deleted = new TreeMap<>();
   private long writes;
 
   public NavigableMap<String, byte[]> files() {
@@ -38,6 +40,15 @@ public final class MemoryBucket implements Bucket {
 
   public long writes() {
     return writes;
+  }
+
+  /** Returns a copy as it would be if the nodes had never removed anything. */
+  public MemoryBucket unpruned() {
+    var copy = new MemoryBucket();
+    copy.files.putAll(deleted);
+    copy.files.putAll(files);
+    copy.files.remove(Horizon.NAME);
+    return copy;
   }
 
   /** Opens the backup, if any node has begun one. */
@@ -82,7 +93,7 @@ public final class MemoryBucket implements Bucket {
 
   @Override
   public void delete(List<String> names) {
-    names.forEach(files::remove);
+    names.forEach(name -> Optional.ofNullable(files.remove(name)).ifPresent(it -> deleted.put(name, it)));
   }
 
   private Stream<String> below(String folder) {

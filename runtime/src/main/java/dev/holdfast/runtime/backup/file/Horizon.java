@@ -6,7 +6,8 @@ import java.io.IOException;
 
 /** The file that says from which moment on a backup is whole. It is written before any removal. */
 public final class Horizon {
-  private static final String NAME = "horizon";
+  /** The file's name. */
+  public static final String NAME = "horizon";
 
   private Horizon() {}
 

@@ -68,12 +68,14 @@ public final class ContinuousBackup {
     return dated;
   }
 
-  /** Takes a peer's time, which says that it has writes to upload. */
+  /** Takes a peer's time, and its word on whether it has writes to upload. */
   public void onFrame(byte[] frame) {
     var in = new Decoder(frame);
     in.tag();
     clock.hear(in.number());
-    hurry();
+ if (in.flag()) {
+ hurry();
+ }
   }
 
   /** Has the node upload at its full pace for a while, though it has nothing new. */
@@ -123,7 +125,7 @@ public final class ContinuousBackup {
   }
 
   /** Otherwise a node whose clock is behind would hold every restore back by that much. */
-  void tellPeers() {
-    toPeers.accept(new Encoder().tag(PROTOCOL).number(clock.last()).toBytes());
+  void tellPeers(boolean hasWrites) {
+ toPeers.accept(new Encoder().tag(PROTOCOL).number(clock.last()).flag(hasWrites).toBytes());
   }
 }

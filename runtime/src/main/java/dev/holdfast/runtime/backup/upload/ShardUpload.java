@@ -226,13 +226,13 @@ final class ShardUpload {
   /** Logs the ledger. If nothing else is new, it covers its own entry, so the shard then rests. */
   void record() {
     if (!isFenced && !isRecorded()) {
-      recorded = ledger.cursor() == log.end() ? ledger.passing(log.end() + 1) : ledger;
+      ledger = ledger.cursor() == log.end() ? ledger.passing(log.end() + 1) : ledger;
+      recorded = ledger;
       Changes entry = recorded.toEntry();
       dated.forgetUploaded(entry);
       log.appendBare(entry.toBytes());
       log.keepAfter(ledger.cursor());
       unrecordedBytes = 0;
-      stir();
     }
   }
 

@@ -183,9 +183,7 @@ final class Uploader {
     cut = new Cut(node.clock.cut(), nowNanos);
     lastCutNanos = nowNanos;
     active.forEach(ShardUpload::onCut);
-    if (!active.isEmpty() || node.clock.last() - node.clock.wallMillis() > 1) {
-      node.tellPeers();
-    }
+    node.tellPeers(!active.isEmpty());
   }
 
   /** A shard that has no majority holds the frontier back, but not the other shards' entries. */
