@@ -38,7 +38,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One seed of {@code simulate --backups}. Objects send each other messages through a storm, while
@@ -134,15 +133,19 @@ final class BackupSimulation {
   }
 
   private void restoreSome() {
-    Optional<Restored> newest = restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
+    Optional<Restored> newest =
+        restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
     Optional<Long> unpruned =
-        restore(site.bucket().unpruned(), moments -> moments.newest(cluster.wallMillis())).map(Restored::millis);
+        restore(site.bucket().unpruned(), moments -> moments.newest(cluster.wallMillis()))
+            .map(Restored::millis);
     EVERY_MOMENT_RESTORES.check(
-        newest.map(Restored::millis).equals(unpruned), () -> "the newest moment, " + unpruned + ", has been removed");
+        newest.map(Restored::millis).equals(unpruned),
+        () -> "the newest moment, " + unpruned + ", has been removed");
     newest.ifPresent(restores::add);
     newest
         .map(it -> it.millis() - dice.scaled(1, 10_000))
-        .ifPresent(earlier -> restore(site.bucket(), moments -> moments.at(earlier)).ifPresent(restores::add));
+        .ifPresent(earlier ->
+            restore(site.bucket(), moments -> moments.at(earlier)).ifPresent(restores::add));
   }
 
   /** The backup must catch up by itself, with all that the mailboxes end up having. */
@@ -152,7 +155,8 @@ final class BackupSimulation {
       scheduler.runFor(seconds(1));
       SortedMap<String, Mail.Contents> live = clients.readAll();
       live.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
-      Optional<Restored> newest = restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
+      Optional<Restored> newest =
+          restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
       if (newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
           && new MailAudit().findMissing(live).isEmpty()) {
         return;

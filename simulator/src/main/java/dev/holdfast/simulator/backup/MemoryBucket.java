@@ -1,8 +1,8 @@
 package dev.holdfast.simulator.backup;
-import dev.holdfast.runtime.backup.file.Horizon;
 
 import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.file.Compression;
+import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.read.Archive;
 import java.io.IOException;
@@ -93,7 +93,8 @@ public final class MemoryBucket implements Bucket {
 
   @Override
   public void delete(List<String> names) {
-    names.forEach(name -> Optional.ofNullable(files.remove(name)).ifPresent(it -> deleted.put(name, it)));
+    names.forEach(
+        name -> Optional.ofNullable(files.remove(name)).ifPresent(it -> deleted.put(name, it)));
   }
 
   private Stream<String> below(String folder) {

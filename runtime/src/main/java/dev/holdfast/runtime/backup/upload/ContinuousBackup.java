@@ -73,9 +73,9 @@ public final class ContinuousBackup {
     var in = new Decoder(frame);
     in.tag();
     clock.hear(in.number());
- if (in.flag()) {
- hurry();
- }
+    if (in.flag()) {
+      hurry();
+    }
   }
 
   /** Has the node upload at its full pace for a while, though it has nothing new. */
@@ -126,6 +126,6 @@ public final class ContinuousBackup {
 
   /** Otherwise a node whose clock is behind would hold every restore back by that much. */
   void tellPeers(boolean hasWrites) {
- toPeers.accept(new Encoder().tag(PROTOCOL).number(clock.last()).flag(hasWrites).toBytes());
+    toPeers.accept(new Encoder().tag(PROTOCOL).number(clock.last()).flag(hasWrites).toBytes());
   }
 }

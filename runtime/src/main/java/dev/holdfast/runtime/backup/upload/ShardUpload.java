@@ -260,6 +260,6 @@ final class ShardUpload {
         portion.span == null
             ? ledger
             : ledger.saving(portion.span.span().last(), portion.bytes + SPAN_BYTES, fileMillis);
-    return saved.passing(portion.cursor);
+    return saved.passing(Math.max(saved.cursor(), portion.cursor));
   }
 }
