@@ -221,9 +221,7 @@ public final class History implements AutoCloseable {
     requireReadable(moment);
     SchemaHistory jars =
         moment.schemas().stream()
-            .map(ByteBuffer::wrap)
-            .distinct()
-            .map(it -> SchemaHistory.decode(it.array()))
+            .map(SchemaHistory::decode)
             .reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
     String cluster = archive.marker().cluster();
     String time = Moments.textOf(moment.millis());

@@ -22,7 +22,6 @@ public record Marker(int layout, String cluster, int shards, long id) {
   /** The only one so far. */
   public static final int LAYOUT = 1;
 
-  private static final String TEXT = "layout %d\ncluster %s\nshards %d\nid %016x\n";
   private static final Pattern FORM =
       Pattern.compile("layout (\\d{1,9})\ncluster (\\S+)\nshards (\\d{1,9})\nid ([0-9a-f]{16})\n");
 
@@ -53,7 +52,7 @@ public record Marker(int layout, String cluster, int shards, long id) {
     Optional<Marker> found = of(bucket);
     if (found.isEmpty()) {
       bucket.putIfAbsent(
-          NAME, String.format(Locale.ROOT, TEXT, layout, cluster, shards, id).getBytes(UTF_8));
+          NAME, String.format(Locale.ROOT, "layout %d\ncluster %s\nshards %d\nid %016x\n", layout, cluster, shards, id).getBytes(UTF_8));
       found = of(bucket);
     }
     Marker marker = found.orElseThrow(() -> new DamagedFileException(NAME, "is missing"));

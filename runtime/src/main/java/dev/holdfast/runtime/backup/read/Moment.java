@@ -1,4 +1,6 @@
 package dev.holdfast.runtime.backup.read;
+import java.util.Arrays;
+import java.util.TreeSet;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogFile;
@@ -60,7 +62,9 @@ public final class Moment {
 
   /** Returns encoded histories of the jars that had run by then, to be merged. */
   public List<byte[]> schemas() {
-    return headersInUse().map(LogFile.Header::schemas).filter(it -> it.length > 0).toList();
+    var distinct = new TreeSet<byte[]>(Arrays::compare);
+ headersInUse().map(LogFile.Header::schemas).filter(it -> it.length > 0).forEach(distinct::add);
+ return List.copyOf(distinct);
   }
 
   /**

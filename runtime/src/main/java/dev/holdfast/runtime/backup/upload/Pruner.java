@@ -38,9 +38,7 @@ final class Pruner {
       return claim.changedMillis() > 0 ? claim.changedMillis() : rollMillis;
     }
 
-    boolean supersedes(Base.Owner part) {
-      return claim.base() != null && part.millis() < claim.base().millis();
-    }
+    
   }
 
   Pruner(Site site, Errands errands) {
@@ -155,6 +153,8 @@ final class Pruner {
   }
 
   private void pruneBases(Map<Integer, Rolled> claims) throws IOException {
+    var baseMillis = new HashMap<Integer, Long>();
+    claims.forEach((shard, it) -> baseMillis.put(shard, it.claim.base() == null ? 0 : it.claim.base().millis()));
     for (String after = ""; ; ) {
       List<String> page = bucket.list(Base.FOLDER, after);
       delete(
@@ -162,7 +162,7 @@ final class Pruner {
               .filter(name ->
                   Base.ownerOf(name)
                       .filter(it ->
-                          claims.get(it.shard()) instanceof Rolled last && last.supersedes(it))
+                          it.millis() < baseMillis.getOrDefault(it.shard(), 0L))
                       .isPresent())
               .toList());
       if (page.size() < Bucket.PAGE) {
