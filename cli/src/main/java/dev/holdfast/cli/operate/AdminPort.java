@@ -69,6 +69,15 @@ final class AdminPort {
     }
   }
 
+  /** An answer that every node would give. */
+  static final class Refusal extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Refusal(String why) {
+      super(why);
+    }
+  }
+
   synchronized Http http() throws IOException {
     if (http == null) {
       http = new Http(tls);
@@ -153,6 +162,8 @@ final class AdminPort {
       throws IOException, InterruptedException {
     try {
       return ask(List.of(node.admin()), method, path, body);
+    } catch (Refusal e) {
+      throw new Refusal(node.name() + ": " + e.getMessage());
     } catch (IOException e) {
       throw new IOException(node.name() + ": " + e.getMessage(), e);
     }
@@ -202,7 +213,7 @@ final class AdminPort {
         return response.body();
       }
       if (speaksForTheCluster(response)) {
-        throw new IOException(explain(origin, response));
+        throw new Refusal(explain(origin, response));
       }
       failures.add(explain(origin, response));
       lacksRoute |= Arrays.equals(response.body(), Problems.NO_ROUTE.body());

@@ -46,7 +46,7 @@ public final class Layout {
   /** The dates of all the dated request keys that the shard has ever had. From format 8. */
   public static final Key KEY_DATES = HEAD.tag(12);
 
-  /** What a continuous backup keeps in a shard's head. A restore leaves it out. From format 9. */
+  /** What a continuous backup keeps in a shard's head. A restore leaves it out. */
   public static final Key BACKUP = HEAD.tag(0x20);
 
   /** The time of the last entry. */

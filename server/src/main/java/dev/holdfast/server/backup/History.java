@@ -16,7 +16,6 @@ import dev.holdfast.server.bucket.Zstandard;
 import dev.holdfast.server.store.PinnedStore;
 import dev.holdfast.server.store.ScratchStore;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;

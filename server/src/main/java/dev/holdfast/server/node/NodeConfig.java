@@ -57,6 +57,30 @@ public record NodeConfig(
     Limits limits,
     Duration rehearsal,
     Optional<BackupTarget> backup) {
+  NodeConfig withRehearsal(Duration time) {
+    return new NodeConfig(
+        name,
+        zone,
+        machine,
+        capacity,
+        data,
+        runFolder,
+        coordinator,
+        http,
+        admin,
+        peer,
+        advertisedPeer,
+        security,
+        allowsAnonymous,
+        web,
+        application,
+        settings,
+        replication,
+        limits,
+        time,
+        backup);
+  }
+
   /** Where others are told to reach this node. */
   Addresses addresses() {
     String host = advertisedPeer.getHostString();

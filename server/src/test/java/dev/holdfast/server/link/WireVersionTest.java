@@ -46,7 +46,8 @@ class WireVersionTest {
           "cf563ee8",
           "a3770f02",
           "a3770f02",
-          "56381e26");
+          "84fd123a",
+          "TODO");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

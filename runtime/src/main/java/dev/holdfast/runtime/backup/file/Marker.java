@@ -52,7 +52,15 @@ public record Marker(int layout, String cluster, int shards, long id) {
     Optional<Marker> found = of(bucket);
     if (found.isEmpty()) {
       bucket.putIfAbsent(
-          NAME, String.format(Locale.ROOT, "layout %d\ncluster %s\nshards %d\nid %016x\n", layout, cluster, shards, id).getBytes(UTF_8));
+          NAME,
+          String.format(
+                  Locale.ROOT,
+                  "layout %d\ncluster %s\nshards %d\nid %016x\n",
+                  layout,
+                  cluster,
+                  shards,
+                  id)
+              .getBytes(UTF_8));
       found = of(bucket);
     }
     Marker marker = found.orElseThrow(() -> new DamagedFileException(NAME, "is missing"));

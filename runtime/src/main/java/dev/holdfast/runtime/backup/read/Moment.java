@@ -1,6 +1,4 @@
 package dev.holdfast.runtime.backup.read;
-import java.util.Arrays;
-import java.util.TreeSet;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogFile;
@@ -8,6 +6,7 @@ import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Sealed;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -63,8 +63,8 @@ public final class Moment {
   /** Returns encoded histories of the jars that had run by then, to be merged. */
   public List<byte[]> schemas() {
     var distinct = new TreeSet<byte[]>(Arrays::compare);
- headersInUse().map(LogFile.Header::schemas).filter(it -> it.length > 0).forEach(distinct::add);
- return List.copyOf(distinct);
+    headersInUse().map(LogFile.Header::schemas).filter(it -> it.length > 0).forEach(distinct::add);
+    return List.copyOf(distinct);
   }
 
   /**

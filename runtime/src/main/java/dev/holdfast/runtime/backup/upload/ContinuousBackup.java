@@ -23,7 +23,7 @@ public final class ContinuousBackup {
   public static final int PROTOCOL = 20;
 
   /** The first that has marks and that frame. */
-  public static final int LINK_VERSION = 13;
+  public static final int LINK_VERSION = 14;
 
   final LogClock clock;
   private final Peer self;

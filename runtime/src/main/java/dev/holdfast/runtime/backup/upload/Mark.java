@@ -11,7 +11,7 @@ import dev.holdfast.replication.wire.Encoder;
  */
 public record Mark(long millis, long unannouncedEpoch) {
   /** A cluster sends marks, and is backed up continuously, only from this format on. */
-  public static final int FIRST_FORMAT = 9;
+  public static final int FIRST_FORMAT = 10;
 
   /** Reads what {@link #write} wrote. */
   public static Mark read(Decoder in) {

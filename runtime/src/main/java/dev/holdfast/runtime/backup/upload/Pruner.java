@@ -37,8 +37,6 @@ final class Pruner {
     long neededFromMillis() {
       return claim.changedMillis() > 0 ? claim.changedMillis() : rollMillis;
     }
-
-    
   }
 
   Pruner(Site site, Errands errands) {
@@ -154,15 +152,15 @@ final class Pruner {
 
   private void pruneBases(Map<Integer, Rolled> claims) throws IOException {
     var baseMillis = new HashMap<Integer, Long>();
-    claims.forEach((shard, it) -> baseMillis.put(shard, it.claim.base() == null ? 0 : it.claim.base().millis()));
+    claims.forEach((shard, it) ->
+        baseMillis.put(shard, it.claim.base() == null ? 0 : it.claim.base().millis()));
     for (String after = ""; ; ) {
       List<String> page = bucket.list(Base.FOLDER, after);
       delete(
           page.stream()
               .filter(name ->
                   Base.ownerOf(name)
-                      .filter(it ->
-                          it.millis() < baseMillis.getOrDefault(it.shard(), 0L))
+                      .filter(it -> it.millis() < baseMillis.getOrDefault(it.shard(), 0L))
                       .isPresent())
               .toList());
       if (page.size() < Bucket.PAGE) {
