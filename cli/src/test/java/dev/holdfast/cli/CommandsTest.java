@@ -55,7 +55,9 @@ class CommandsTest {
           coordinator --members 192.0.2.1:2181            | give --tls
           certs --dir @ ../up                             | not a host's name
           backup s3://bucket/monday                       | it is a URL
-          restore s3://bucket/monday                      | it is a URL
+          restore gs://bucket/monday                      | s3://BUCKET/PREFIX
+          restore monday --at yesterday                   | with its time zone
+          export show --at 2027-01-10T14:05:00Z           | --at needs --backup
           certs --dir gs://bucket/certs alpha             | it is a URL
           expect show/demo                                | --writes
           expect demo --writes 1                          | TYPE/ID

@@ -62,13 +62,6 @@ final class AdminPort {
 
   private record Problem(String detail) {}
 
-  /** A node was reached, and does not have the route. */
-  static final class NoRouteException extends IOException {
-    NoRouteException(String message) {
-      super(message);
-    }
-  }
-
   /** An answer that every node would give. */
   static final class Refusal extends IOException {
     private static final long serialVersionUID = 1;
@@ -194,7 +187,6 @@ final class AdminPort {
   private byte[] ask(List<InetSocketAddress> nodes, String method, String path, byte[] body)
       throws IOException, InterruptedException {
     var failures = new LinkedHashSet<String>();
-    boolean lacksRoute = false;
     for (InetSocketAddress address : nodes) {
       String origin = http().origin(address);
       HttpResponse<byte[]> response;
@@ -216,10 +208,9 @@ final class AdminPort {
         throw new Refusal(explain(origin, response));
       }
       failures.add(explain(origin, response));
-      lacksRoute |= Arrays.equals(response.body(), Problems.NO_ROUTE.body());
     }
-    String why = failures.stream().limit(FAILURES_SHOWN_MAX).collect(Collectors.joining("\n"));
-    throw lacksRoute ? new NoRouteException(why) : new IOException(why);
+    throw new IOException(
+        failures.stream().limit(FAILURES_SHOWN_MAX).collect(Collectors.joining("\n")));
   }
 
   /**

@@ -1,4 +1,5 @@
 package dev.holdfast.cli.operate;
+import dev.holdfast.runtime.backup.upload.Mark;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.host.release.Rollout;
@@ -59,7 +60,7 @@ public final class StatusCommand implements Callable<Integer> {
         admin.get("/calls", TroubledCalls.class).calls().stream()
             .filter(it -> it.attempts() >= FAILED_ATTEMPTS_MIN)
             .toList();
-    BackupHealth backup = backupHealth();
+    BackupHealth backup = rollout.format() >= Mark.FIRST_FORMAT ? admin.get("/continuous-backup", BackupHealth.class) : BackupHealth.NONE;
     report.result(
         new Status(health, parked, rollout, failing, backup),
         StatusText.of(health, rollout) + heldUp + textOf(failing) + BackupText.of(backup));
@@ -75,15 +76,6 @@ public final class StatusCommand implements Callable<Integer> {
     boolean isWell =
         heldUp.isEmpty() && health.troubles().isEmpty() && BackupText.troublesOf(backup).isEmpty();
     return isWell ? 0 : HELD_UP;
-  }
-
-  /** A node of the last release has none to tell of. */
-  private BackupHealth backupHealth() throws IOException, InterruptedException {
-    try {
-      return admin.get("/continuous-backup", BackupHealth.class);
-    } catch (AdminPort.NoRouteException _) {
-      return new BackupHealth(List.of(), List.of());
-    }
   }
 
   private static String textOf(List<TroubledCalls.Call> failing) {

@@ -14,6 +14,9 @@ import java.util.Optional;
  * @param without the nodes that were not given {@code --backup}
  */
 public record BackupHealth(List<Node> nodes, List<String> without) {
+  /** Of a cluster whose format is too old for one. */
+  public static final BackupHealth NONE = new BackupHealth(List.of(), List.of());
+
   /** Beyond this, the backup is behind. An idle cluster's is up to six seconds old. */
   public static final double LAG_SECONDS_MAX = 30;
 

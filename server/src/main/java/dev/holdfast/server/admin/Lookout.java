@@ -125,17 +125,7 @@ public final class Lookout {
 
   /** Before the format of continuous backups, a peer may not know the question. */
   CompletableFuture<BackupHealth> backup(int format) {
-    if (format >= Mark.FIRST_FORMAT) {
-      return backup.take().thenApply(BackupHealth::of);
-    }
-    return reach
-        .loop()
-        .ask(() ->
-            BackupHealth.of(
-                new Canvass.Heard<>(
-                    List.of(),
-                    new TreeMap<>(
-                        Map.of(reach.self().node(), node.shards().backup().standing())))));
+    return format >= Mark.FIRST_FORMAT ? backup.take().thenApply(BackupHealth::of) : CompletableFuture.completedFuture(BackupHealth.NONE);
   }
 
   CompletableFuture<TroubledCalls> calls() {

@@ -47,7 +47,7 @@ class WireVersionTest {
           "a3770f02",
           "a3770f02",
           "84fd123a",
-          "TODO");
+          "c3ec0e9");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

@@ -56,7 +56,7 @@ public record Archive(Bucket bucket, Marker marker, Compression compression, Exe
     try {
       return task.get();
     } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+      
       throw new InterruptedIOException();
     } catch (ExecutionException failure) {
       switch (failure.getCause()) {
