@@ -14,6 +14,7 @@ import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
 import dev.holdfast.simulator.users.Guest;
+import dev.holdfast.simulator.users.Onlookers;
 import dev.holdfast.simulator.users.Watcher;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
@@ -46,6 +47,7 @@ final class Simulation {
   private final Dice dice;
   private final World world;
   private final Reckoning reckoning;
+  private final boolean hasOnlookers;
   private final Optional<Deploys> deploys;
   private final List<BoxOffice> onSale = new ArrayList<>();
 
@@ -56,6 +58,7 @@ final class Simulation {
     world = new World(layout, dice.fork(), options, seed % 4 == 0);
     world.story.tell("seed " + seed, layout::toString);
     reckoning = new Reckoning(world);
+    hasOnlookers = seed % 3 == 1;
     deploys =
         seed % 5 == 2
             ? Optional.of(new Deploys(world.cluster, world::load, new Dice(~seed)))
@@ -85,7 +88,11 @@ final class Simulation {
     }
     var crowd = new Crowd(world.internet, onSale, world.accounts, dice.fork());
     var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());
+    var onlookers =
+        Optional.ofNullable(
+            hasOnlookers ? new Onlookers(world.internet, onSale, dice.fork()) : null);
     crowd.arrive();
+    onlookers.ifPresent(Onlookers::arrive);
     world.guest.ifPresent(Guest::arrive);
 
     // Now and then the storm catches the cluster while it is still forming.
@@ -101,6 +108,7 @@ final class Simulation {
 
     world.scheduler.runFor(dice.between(0, seconds(1)));
     crowd.leave();
+    onlookers.ifPresent(Onlookers::leave);
     world.guest.ifPresent(Guest::leave);
     world.scheduler.runFor(STRAGGLERS);
     reckoning.awaitFullStrength();
