@@ -1,8 +1,8 @@
 package dev.holdfast.cli.operate;
-import dev.holdfast.runtime.backup.upload.Mark;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.host.release.Rollout;
+import dev.holdfast.runtime.backup.upload.Mark;
 import dev.holdfast.server.admin.BackupHealth;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
@@ -60,7 +60,10 @@ public final class StatusCommand implements Callable<Integer> {
         admin.get("/calls", TroubledCalls.class).calls().stream()
             .filter(it -> it.attempts() >= FAILED_ATTEMPTS_MIN)
             .toList();
-    BackupHealth backup = rollout.format() >= Mark.FIRST_FORMAT ? admin.get("/continuous-backup", BackupHealth.class) : BackupHealth.NONE;
+    BackupHealth backup =
+        rollout.format() >= Mark.FIRST_FORMAT
+            ? admin.get("/continuous-backup", BackupHealth.class)
+            : BackupHealth.NONE;
     report.result(
         new Status(health, parked, rollout, failing, backup),
         StatusText.of(health, rollout) + heldUp + textOf(failing) + BackupText.of(backup));

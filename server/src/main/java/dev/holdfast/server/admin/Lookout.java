@@ -14,9 +14,7 @@ import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -125,7 +123,9 @@ public final class Lookout {
 
   /** Before the format of continuous backups, a peer may not know the question. */
   CompletableFuture<BackupHealth> backup(int format) {
-    return format >= Mark.FIRST_FORMAT ? backup.take().thenApply(BackupHealth::of) : CompletableFuture.completedFuture(BackupHealth.NONE);
+    return format >= Mark.FIRST_FORMAT
+        ? backup.take().thenApply(BackupHealth::of)
+        : CompletableFuture.completedFuture(BackupHealth.NONE);
   }
 
   CompletableFuture<TroubledCalls> calls() {

@@ -47,7 +47,7 @@ class WireVersionTest {
           "a3770f02",
           "a3770f02",
           "8cec73e6",
-"TODO");
+          "15ec5856");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

@@ -56,7 +56,7 @@ public record Archive(Bucket bucket, Marker marker, Compression compression, Exe
     try {
       return task.get();
     } catch (InterruptedException _) {
-      
+
       throw new InterruptedIOException();
     } catch (ExecutionException failure) {
       switch (failure.getCause()) {
