@@ -1,4 +1,5 @@
 package dev.holdfast.cli;
+import dev.holdfast.cli.changes.ChangesCommand;
 
 import dev.holdfast.cli.operate.AcceptLossCommand;
 import dev.holdfast.cli.operate.BackupCommand;
@@ -74,6 +75,7 @@ import picocli.CommandLine.TypeConversionException;
       BackupCommand.class,
       RestoreCommand.class,
       ExportCommand.class,
+      ChangesCommand.class,
       CheckAppCommand.class,
       DeployCommand.class,
       FinishUpgradeCommand.class,

@@ -86,6 +86,7 @@ class PackagesTest {
     "org.apache.curator.., dev.holdfast.coordinator..",
     "org.rocksdb.., dev.holdfast.server.store..",
     "software.amazon.., dev.holdfast.server.bucket..",
+    "org.postgresql.., dev.holdfast.cli.changes..",
     "picocli.., dev.holdfast.cli.."
   })
   void aLibraryStaysInItsPackage(String library, String home) {

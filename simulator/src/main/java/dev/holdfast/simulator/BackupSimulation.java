@@ -1,4 +1,8 @@
 package dev.holdfast.simulator;
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.runtime.backup.read.BrokenTailException;
+import dev.holdfast.runtime.backup.read.Cursor;
+import dev.holdfast.runtime.backup.read.Tail;
 
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 import static dev.holdfast.simulator.core.Promise.PROGRESS;
@@ -61,6 +65,8 @@ final class BackupSimulation {
   private final List<String> mailboxes;
   private final Correspondents clients;
   private final List<Restored> restores = new ArrayList<>();
+  private @Nullable Tail tail;
+  private @Nullable MemoryBucket followed;
 
   private BackupSimulation(long seed, Options options) {
     dice = new Dice(seed);
@@ -142,10 +148,36 @@ final class BackupSimulation {
         newest.map(Restored::millis).equals(unpruned),
         () -> "the newest moment, " + unpruned + ", has been removed");
     newest.ifPresent(restores::add);
+    follow(newest);
     newest
         .map(it -> it.millis() - dice.scaled(1, 10_000))
         .ifPresent(earlier ->
             restore(site.bucket(), moments -> moments.at(earlier)).ifPresent(restores::add));
+  }
+
+  /** A change stream reads on, or now and then resumes from its cursor, or else begins again. */
+  private void follow(Optional<Restored> newest) {
+    try {
+      if (tail == null || followed != site.bucket()) {
+        followed = site.bucket();
+        tail = newest.map(Restored::tail).orElse(null);
+        return;
+      }
+      Cursor cursor = Cursor.parse(tail.cursor().toText());
+      if (dice.chance(0.1)) {
+        tail = Moments.of(followed.open().orElseThrow()).at(cursor.millis()).foldTo(cursor, (_, _) -> {});
+      }
+      long[] last = cursor.places().stream().mapToLong(Cursor.Place::position).toArray();
+      tail.advance((shard, first, entries) -> {
+        audit.checkFollowed(shard, last[shard], first, entries);
+        last[shard] = first + entries.size() - 1;
+      });
+    } catch (BrokenTailException | NoSuchMomentException broken) {
+      story.tell("reader", () -> "begins again, since " + broken.getMessage());
+      tail = null;
+    } catch (IOException failure) {
+      throw EVERY_MOMENT_RESTORES.broken(failure.toString(), failure);
+    }
   }
 
   /** The backup must catch up by itself, with all that the mailboxes end up having. */
@@ -157,7 +189,9 @@ final class BackupSimulation {
       live.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
       Optional<Restored> newest =
           restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
-      if (newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
+      follow(newest);
+      boolean isFollowed = tail != null && tail.cursor().millis() >= newest.map(Restored::millis).orElse(0L);
+      if (isFollowed && newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
           && new MailAudit().findMissing(live).isEmpty()) {
         return;
       }

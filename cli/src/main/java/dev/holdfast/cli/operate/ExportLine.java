@@ -6,14 +6,14 @@ import java.io.ByteArrayOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code export} prints for a cell or a map entry. */
-final class ExportLine {
+public final class ExportLine {
   private record OfCell(String id, String cell, @Nullable Object value) {}
 
   private record OfEntry(String id, String map, Object key, @Nullable Object value) {}
 
   private ExportLine() {}
 
-  static void write(StoredValue it, ByteArrayOutputStream out) {
+  public static void write(StoredValue it, ByteArrayOutputStream out) {
     out.writeBytes(
         Json.write(
             it.key() == null

@@ -1,4 +1,8 @@
 package dev.holdfast.server.backup;
+import java.time.Duration;
+import dev.holdfast.server.bucket.PatientBucket;
+import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -34,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class History implements AutoCloseable {
   private static final Pattern ID = Pattern.compile("(.+)@([0-9]{1,16})");
 
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
   private final Location location;
   private final OpenBucket bucket;
   private final ExecutorService threads =
@@ -43,6 +49,12 @@ public final class History implements AutoCloseable {
   /** Reads some of a moment's shards, once they have been made. */
   public interface Reading<T> {
     T of(Moment moment, ScratchStore store) throws IOException, InterruptedException;
+  }
+
+  private static final class NoBackupException extends IOException {
+    NoBackupException(String why) {
+      super(why);
+    }
   }
 
   private History(Location location, OpenBucket bucket, Marker marker) {
@@ -64,7 +76,26 @@ public final class History implements AutoCloseable {
 
   /** The same, but of several clusters it takes the one that a backup's id names. */
   public static History open(Location location, String backupId) throws IOException {
-    OpenBucket bucket = location.open();
+    return open(location, backupId, location.open(), UnaryOperator.identity());
+  }
+
+  /** The same for a reader that waits: for a bucket that is away, and for the first upload. */
+  static History openPatiently(Location location, String backupId, Consumer<String> notes)
+      throws IOException, InterruptedException {
+    for (boolean hasTold = false; ; hasTold = true) {
+      try {
+        return open(location, backupId, location.open(), it -> new PatientBucket(it, notes));
+      } catch (NoBackupException none) {
+        if (!hasTold) {
+          notes.accept("Waiting, since " + none.getMessage() + ".");
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+
+  private static History open(Location location, String backupId, OpenBucket opened, UnaryOperator<OpenBucket> wrapper) throws IOException {
+    OpenBucket bucket = wrapper.apply(opened);
     try {
       Optional<Marker> marker = markerOf(location, bucket);
       if (marker.isPresent()) {
@@ -72,7 +103,7 @@ public final class History implements AutoCloseable {
       }
       String cluster = onlyClusterIn(location, bucket, backupId);
       bucket.close();
-      return open(location.resolve(cluster), backupId);
+      return open(location.resolve(cluster), backupId, location.open(cluster), wrapper);
     } catch (IOException | RuntimeException failure) {
       bucket.close();
       throw failure;
@@ -177,8 +208,7 @@ public final class History implements AutoCloseable {
     }
     List<String> named = clusters.stream().filter(it -> backupId.startsWith(it + "@")).toList();
     if (clusters.isEmpty()) {
-      throw new IOException(
-          "%s holds no backup: it has no backup.json, and no file called %s is in it or in any of its folders"
+      throw new NoBackupException("%s holds no backup: it has no backup.json, and no file called %s is in it or in any of its folders"
               .formatted(location, Marker.NAME));
     } else if (clusters.size() > 1 && named.isEmpty()) {
       throw new IOException(
@@ -234,7 +264,7 @@ public final class History implements AutoCloseable {
         shards);
   }
 
-  private void requireReadable(Moment moment) throws IOException {
+  void requireReadable(Moment moment) throws IOException {
     if (moment.format() > Manifest.FORMAT) {
       throw new IOException(
           "%s has format %d, and this version reads only up to %d"

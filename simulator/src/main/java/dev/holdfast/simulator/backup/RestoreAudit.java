@@ -1,4 +1,5 @@
 package dev.holdfast.simulator.backup;
+import java.util.Arrays;
 
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 
@@ -59,6 +60,17 @@ public final class RestoreAudit {
             () -> letter + " was written after " + restored.millis());
       }
     }
+  }
+
+  /** A reader that was at {@code last} must be given the true log's next entries, and skip none. */
+  public void checkFollowed(int shard, long last, long first, List<byte[]> entries) {
+    List<Entry> log = oracle.committedLog(shard);
+    boolean isRight = first > last && first - 1 + entries.size() <= log.size();
+    for (long position = last + 1; isRight && position < first + entries.size(); position++) {
+      byte[] changes = log.get((int) position - 1).changes();
+      isRight = position < first ? Stamps.isVoid(changes) : Arrays.equals(changes, entries.get((int) (position - first)));
+    }
+    EVERY_MOMENT_RESTORES.check(isRight, () -> "a reader of shard %d went from %d to %d".formatted(shard, last, first));
   }
 
   /** Returns what each mailbox had sent and received. */

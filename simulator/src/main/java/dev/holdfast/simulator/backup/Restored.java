@@ -1,4 +1,5 @@
 package dev.holdfast.simulator.backup;
+import dev.holdfast.runtime.backup.read.Tail;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.backup.read.Moment;
@@ -35,6 +36,11 @@ public final class Restored implements RestoreRegistry {
     this.moment = moment;
     moment.recipes().keySet().forEach(shard -> shards.put(shard, new ShardState()));
     positions = moment.fold((shard, changes) -> changes.forEach(stateOf(shard)::apply));
+  }
+
+  /** Follows on from here. */
+  public Tail tail() {
+    return moment.tail();
   }
 
   public long millis() {

@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.backup.file;
+import java.util.stream.Stream;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -78,6 +79,11 @@ public record LogFile(LogName name, Header header, List<Block> blocks) {
 
   /** A span, with its entries. */
   public record Filled(Span span, List<byte[]> entries) {}
+
+  /** Returns whether it only moves the frontier. */
+  public boolean isEmpty() {
+    return Stream.of(blocks, header.notices, header.released, header.claims).allMatch(List::isEmpty);
+  }
 
   /** Returns the bytes of a file. */
   public static byte[] encode(

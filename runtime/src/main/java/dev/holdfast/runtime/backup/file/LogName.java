@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.backup.file;
+import org.jspecify.annotations.Nullable;
 
 import java.io.IOException;
 import java.util.List;
@@ -39,11 +40,14 @@ public record LogName(String run, long millis, long number, boolean isRoll) {
   }
 
   /** Returns a run's first file from a moment on. */
-  public static Optional<LogName> first(Bucket bucket, String run, long fromMillis)
-      throws IOException {
-    return bucket.list(FOLDER + "/" + run, prefixOf(run, fromMillis)).stream()
-        .flatMap(name -> parse(name).stream())
-        .findFirst();
+  public static Optional<LogName> first(Bucket bucket, String run, long fromMillis) throws IOException {
+    return page(bucket, run, fromMillis, null).stream().findFirst();
+  }
+
+  /** Returns some of a run's next files: after {@code last}, or else from a moment on. */
+  public static List<LogName> page(Bucket bucket, String run, long fromMillis, @Nullable LogName last) throws IOException {
+    String after = last == null ? prefixOf(run, fromMillis) : last.toString();
+    return bucket.list(FOLDER + "/" + run, after).stream().flatMap(name -> parse(name).stream()).toList();
   }
 
   @Override

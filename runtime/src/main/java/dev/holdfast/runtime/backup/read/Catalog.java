@@ -1,4 +1,7 @@
 package dev.holdfast.runtime.backup.read;
+import dev.holdfast.runtime.backup.file.Bucket;
+import java.util.HashSet;
+import java.util.Set;
 
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.LogFile;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What the headers of a backup's files say, for one stretch of time. */
 public final class Catalog {
   private static final int HEADERS_AHEAD = 64;
+  private static final int ENDED_LOOKS = 50;
 
   private final Archive archive;
   private final List<ShardChain> chains;
@@ -24,6 +28,14 @@ public final class Catalog {
   private final Map<LogName, LogFile.Header> headers = new LinkedHashMap<>();
   private final Map<String, RunReader> readers = new HashMap<>();
   private final Map<String, LogName> lastRead = new HashMap<>();
+
+  /** The runs whose last file is empty, and so may yet get a later frontier. */
+  private final Set<String> overwritable = new HashSet<>();
+
+  private final Set<String> unwritten = new HashSet<>();
+  private final Set<String> ended = new HashSet<>();
+  private final Set<LogName> doubted = new HashSet<>();
+  private long extensions;
 
   /**
    * A file that is missing or damaged.
@@ -56,6 +68,45 @@ public final class Catalog {
         catalog.list(fromMillis, throughMillis),
         name -> name.number() <= lastSeen.getOrDefault(name.run(), -1L));
     return catalog;
+  }
+
+  /**
+   * Reads on, as far as the files of one time, and returns whether there are later ones. It forgets
+   * the headers. A run that has had no file since long before {@code fromMillis} is seldom looked at.
+   */
+  boolean extend(long fromMillis, long throughMillis) throws IOException {
+    long earliest = fromMillis - 2 * LogName.ROLL_MILLIS_MAX;
+    if (++extensions % ENDED_LOOKS == 0) {
+      ended.clear();
+    }
+    var names = new ArrayList<LogName>();
+    var later = new ArrayList<LogName>();
+    archive.readAll(
+        archive.runs().stream().filter(run -> !ended.contains(run)).toList(),
+        HEADERS_AHEAD,
+        run -> LogName.page(archive.bucket(), run, earliest, lastRead.get(run)),
+        (run, page) -> {
+          LogName last = lastRead.get(run);
+          if (page.isEmpty() && (last == null ? !unwritten.add(run) : last.millis() < earliest)) {
+            ended.add(run);
+          } else if (overwritable.contains(run) && last != null) {
+            names.add(last);
+          }
+          for (LogName name : page) {
+            // A folder's listing may miss a file that appears during it, and show the next.
+            boolean isDoubtful = last != null && name.number() != last.number() + 1 && doubted.add(name);
+            if (isDoubtful || name.millis() > throughMillis) {
+              later.add(name);
+              break;
+            }
+            names.add(name);
+            last = name;
+          }
+        });
+    readAll(names, _ -> true);
+    headers.clear();
+    flaws.clear();
+    return !later.isEmpty() || names.size() >= Bucket.PAGE;
   }
 
   /** Returns what is known of a shard. */
@@ -147,7 +198,11 @@ public final class Catalog {
   private void add(LogName name, Found found) {
     RunReader run = readers.computeIfAbsent(name.run(), _ -> new RunReader(this::chainOf));
     LogName before = lastRead.put(name.run(), name);
-    if (before != null && name.number() != before.number() + 1) {
+    overwritable.remove(name.run());
+    if (found.file != null && found.file.isEmpty()) {
+      overwritable.add(name.run());
+    }
+    if (before != null && !before.equals(name) && name.number() != before.number() + 1) {
       flaws.add(new Flaw(name.millis(), "the file after " + before + " is missing"));
       run.skip();
     }

@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.backup.read;
+import java.util.Objects;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogFile;
@@ -29,6 +30,7 @@ public final class Moment {
   private final Catalog catalog;
   private final long millis;
   private final SortedMap<Integer, ShardChain.Recipe> recipes = new TreeMap<>();
+  private SortedMap<Integer, Long> reached = new TreeMap<>();
 
   /** Applies entries to a shard's rows, as a node's store does. */
   public interface Fold {
@@ -73,21 +75,51 @@ public final class Moment {
    * @throws DamagedFileException if a file is not as it was written. See {@link Moments#without}.
    */
   public SortedMap<Integer, Long> fold(Fold fold) throws IOException {
-    var parts = new ArrayList<Part>();
+    foldBases(fold);
     var replay = new Replay(archive, millis);
+    recipes.forEach((shard, it) -> replay.add(shard, it.footing().base().position(), it.position(), it.pieces()));
+    reached = replay.run((shard, _, entries) -> fold.apply(shard, entries));
+    return reached;
+  }
+
+  /** Follows on from a moment of all shards that has been folded. Use nothing else afterwards. */
+  public Tail tail() {
+    var places = new ArrayList<Cursor.Place>();
+    recipes.forEach((shard, it) -> places.add(new Cursor.Place(it.footing().timeline(), Objects.requireNonNull(reached.get(shard)))));
+    return new Tail(archive, catalog, new Cursor(archive.marker().cluster(), archive.marker().id(), millis, places));
+  }
+
+  /** Makes the shards exactly as a cursor of this moment had them, and follows on from there. */
+  public Tail foldTo(Cursor cursor, Fold fold) throws IOException {
+    var replay = new Replay(archive, Long.MAX_VALUE);
+    for (var recipe : recipes.entrySet()) {
+      Cursor.Place place = cursor.places().get(recipe.getKey());
+      long start = recipe.getValue().footing().base().position();
+      List<ShardChain.Piece> pieces = catalog.chainOf(recipe.getKey()).piecesAfter(place.timeline(), start, place.position());
+      if (recipe.getValue().footing().timeline() != place.timeline()) {
+        throw new BrokenTailException("the timeline of shard " + recipe.getKey() + " has changed: a loss was accepted");
+      }
+      replay.add(recipe.getKey(), start, place.position(), pieces);
+    }
+    foldBases(fold);
+    var _ = replay.run((shard, _, entries) -> fold.apply(shard, entries));
+    return new Tail(archive, catalog, cursor);
+  }
+
+  private void foldBases(Fold fold) throws IOException {
+    var parts = new ArrayList<Part>();
     recipes.forEach((shard, recipe) -> {
       Base base = recipe.footing().base();
       for (int part = 0; part < base.parts(); part++) {
         parts.add(new Part(shard, base.nameOf(archive.marker(), shard, part)));
       }
-      replay.add(shard, base.position(), recipe.position(), recipe.pieces());
+      
     });
     archive.readAll(
         parts,
         READS_AHEAD,
         part -> Sealed.read(archive.bucket(), part.name, archive.compression()),
         (part, puts) -> fold.apply(part.shard, List.of(puts)));
-    return replay.run((shard, _, entries) -> fold.apply(shard, entries));
   }
 
   /** A jar that came later must not keep the one before it from running on the restored data. */

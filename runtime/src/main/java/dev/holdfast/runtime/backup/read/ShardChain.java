@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.backup.read;
+import java.util.OptionalLong;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Claim;
@@ -48,6 +49,7 @@ public final class ShardChain {
     final Claim claim;
     final long position;
     private LongSupplier throughMillis;
+    private boolean isEnded;
 
     Stay(Claim claim, long position, LongSupplier frontierMillis) {
       this.claim = claim;
@@ -58,6 +60,7 @@ public final class ShardChain {
     void end() {
       long millis = throughMillis.getAsLong();
       throughMillis = () -> millis;
+      isEnded = true;
     }
   }
 
@@ -97,6 +100,26 @@ public final class ShardChain {
    */
   long claimedThrough() {
     return stays.stream().mapToLong(this::validThrough).max().orElse(NONE);
+  }
+
+  /** The same within one timeline. */
+  long claimedThrough(long timeline) {
+    return stays.stream().filter(it -> it.claim.timeline() == timeline).mapToLong(this::validThrough).max().orElse(NONE);
+  }
+
+  /** Returns a position beyond which nothing is dated up to a moment, if it is of that timeline. */
+  OptionalLong positionAt(long timeline, long millis) {
+    return stays.stream()
+        .filter(it -> it.claim.timeline() == timeline && validThrough(it) >= millis)
+        .mapToLong(it -> it.position)
+        .min();
+  }
+
+  /** Forgets what only a reader that is further behind would need. */
+  void forgetThrough(Cursor.Place place, long millis) {
+    bases.clear();
+    pieces.removeIf(it -> it.span().timeline() == place.timeline() && it.span().last() <= place.position());
+    stays.removeIf(it -> it.isEnded && validThrough(it) < millis);
   }
 
   /** Returns the newest moment up to {@code millis} that can be made, or {@link #NONE}. */

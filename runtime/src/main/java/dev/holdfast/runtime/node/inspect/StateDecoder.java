@@ -1,4 +1,5 @@
 package dev.holdfast.runtime.node.inspect;
+import dev.holdfast.replication.wire.MalformedException;
 
 import dev.holdfast.codec.Codec;
 import dev.holdfast.codec.PlainValues;
@@ -35,6 +36,28 @@ final class StateDecoder {
 
   void useSchemas(byte[] row) {
     schemas = SchemaTable.decode(row);
+  }
+
+  /** Returns whether a row is the schemas, or shows that the object has a feed. */
+  static boolean describesOthers(Key key) {
+    return key.equals(Layout.SCHEMAS)
+        || key.startsWith(Layout.FEED_VERSIONS)
+        || (key.startsWith(Layout.CELLS) && key.after(Layout.CELLS).text().endsWith(StateNames.FEED_MARK));
+  }
+
+  /** As {@link #decode}, for a row that has been removed. A map with no kind of key had no rows. */
+  @Nullable StoredValue locate(Key key) {
+    if (key.startsWith(Layout.MAPS)) {
+      String keys = key.after(Layout.MAPS).text().split("#", -1)[0] + "[key]";
+      if (schemas.stream().noneMatch(it -> it.user().equals(keys))) {
+        return null;
+      }
+    }
+    try {
+      return decode(key, new byte[0]);
+    } catch (MalformedException _) {
+      return null; // The map of a later life has another kind of key.
+    }
   }
 
   /** Returns null for a row that is not the author's. {@code key} has no label. */

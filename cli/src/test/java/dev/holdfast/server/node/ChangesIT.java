@@ -1,0 +1,162 @@
+package dev.holdfast.server.node;
+
+import static dev.holdfast.server.node.TestCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.cli.Commands;
+import dev.holdfast.faults.cluster.Postgres;
+import dev.holdfast.host.folder.Folders;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Whoever applies a type's changes in order has what {@code export} gives. */
+@Timeout(300)
+class ChangesIT {
+  private @TempDir Path folder;
+  private final Map<List<String>, JsonNode> applied = new HashMap<>();
+  private long seeds;
+
+  @Test
+  void linesFromACursorAddUpToTheExportThroughDeletionsAndAnEmptiedBackup() throws Exception {
+    String cursor = "--cursor=" + folder.resolve("cursor");
+    try (var cluster = start("a")) {
+      stir(cluster);
+      apply(changes(cursor));
+      assertThat(applied).isNotEmpty().isEqualTo(exportOf(cluster));
+      assertThat(changes(cursor)).isEmpty();
+      var seen = new ArrayList<String>();
+      for (int round = 0; round < 4; round++) {
+        stir(cluster);
+        List<String> lines = changes(cursor);
+        seen.addAll(lines);
+        apply(lines);
+        assertThat(applied).isEqualTo(exportOf(cluster));
+      }
+      assertThat(seen)
+          .noneMatch(it -> it.contains("restart") || it.contains("news"))
+          .anyMatch(it -> it.matches("\\{\"id\":\"\\w+\",\"deleted\":true}"))
+          .anyMatch(it -> it.endsWith("\"cell\":\"front\",\"deleted\":true}"))
+          .anyMatch(it -> it.endsWith("\"key\":\"plum\",\"deleted\":true}"));
+
+      Files.move(Folders.list(place()).getFirst(), folder.resolve("gone"));
+      stir(cluster);
+      List<String> lines = changes(cursor);
+      assertThat(lines.getFirst()).isEqualTo("{\"restart\":\"the backup has been emptied\"}");
+      apply(lines);
+      assertThat(applied).isEqualTo(exportOf(cluster));
+    }
+    Folders.deleteTree(place());
+    try (var cluster = start("b")) {
+      stir(cluster);
+      assertThatThrownBy(() -> changes(cursor)).hasMessageContainingAll("another timeline", "--afresh");
+      apply(changes(cursor, "--afresh"));
+      assertThat(applied).isEqualTo(exportOf(cluster));
+    }
+  }
+
+  @Test
+  void tablesEqualTheExportAndTakeTextThatPostgresCannotStore() throws Exception {
+    Assumptions.assumeTrue(Postgres.isInstalled(), "see .ci/run");
+    try (var database = new Postgres(); var cluster = start("a")) {
+      for (int round = 0; round < 4; round++) {
+        stir(cluster);
+        changes("--to", database.url());
+        assertThat(tablesOf(database)).isEqualTo(exportOf(cluster));
+        if (round == 2) {
+          database.query("drop table holdfast.shelf_cells");
+        }
+      }
+      assertThat(cluster.call("POST", "/shelves/odd").statusCode()).isEqualTo(204);
+      stir(cluster);
+      changes("--to", database.url());
+
+      assertThat(database.query("select key || (value->>'label') from holdfast.shelf_maps where id = 'odd'"))
+          .containsExactly("a\\u0000bc\ufffdd");
+    }
+  }
+
+  private TestCluster start(String name) throws Exception {
+    Files.createDirectories(place());
+    return new TestCluster(folder.resolve(name), Shelves.class, ContinuousBackupIT.uploadingTo(place().toString()), "--shards=2");
+  }
+
+  private Path place() {
+    return folder.resolve("backup");
+  }
+
+  /** Many turns of a few objects at once, so that they share entries. It returns once they are uploaded. */
+  private void stir(TestCluster cluster) {
+    try (var clients = Executors.newFixedThreadPool(16)) {
+      for (int left = 400; left > 0; left--) {
+        String path = "/shelves/s" + left % 5 + "/" + ++seeds * 0x9E3779B97F4A7C15L;
+        clients.execute(() -> cluster.call("POST", path));
+      }
+    }
+    String now = Instant.now().toString();
+    await(() -> cluster.command("export", "none", "--backup", place().toString(), "--at", now).isEmpty());
+  }
+
+  private List<String> changes(String... flags) throws IOException {
+    PrintStream usual = System.out;
+    var printed = new ByteArrayOutputStream();
+    var complaint = new StringWriter();
+    System.setOut(new PrintStream(printed, true, UTF_8));
+    try {
+      Stream<String> command = Stream.concat(Stream.of("changes", "shelf", "--backup", place().toString()), Stream.of(flags));
+      if (Commands.commandLine().setErr(new PrintWriter(complaint, true)).execute(command.toArray(String[]::new)) != 0) {
+        throw new IOException(complaint.toString());
+      }
+    } finally {
+      System.setOut(usual);
+    }
+    return printed.toString(UTF_8).lines().toList();
+  }
+
+  private void apply(List<String> lines) {
+    applyTo(applied, lines);
+  }
+
+  private static Map<List<String>, JsonNode> exportOf(TestCluster cluster) {
+    return applyTo(new HashMap<>(), cluster.output("export", "shelf").lines().toList());
+  }
+
+  private static Map<List<String>, JsonNode> tablesOf(Postgres database) throws SQLException {
+    return applyTo(
+        new HashMap<>(),
+        database.query("select to_jsonb(t) from holdfast.shelf_cells t union all select to_jsonb(t) from holdfast.shelf_maps t"));
+  }
+
+  private static Map<List<String>, JsonNode> applyTo(Map<List<String>, JsonNode> rows, List<String> lines) {
+    for (String text : lines) {
+      JsonNode line = JsonMapper.shared().readTree(text);
+      List<String> key = Stream.of("id", "cell", "map", "key").filter(line::has).map(it -> line.get(it).asString()).toList();
+      if (line.has("value")) {
+        rows.put(key, line.get("value"));
+      } else {
+        rows.keySet().removeIf(it -> it.size() >= key.size() && it.subList(0, key.size()).equals(key));
+      }
+    }
+    return rows;
+  }
+}

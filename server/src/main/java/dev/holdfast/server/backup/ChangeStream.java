@@ -1,0 +1,185 @@
+package dev.holdfast.server.backup;
+import java.util.Arrays;
+import dev.holdfast.runtime.backup.file.Stamps;
+
+import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.read.BrokenTailException;
+import dev.holdfast.runtime.backup.read.Cursor;
+import dev.holdfast.runtime.backup.read.Moment;
+import dev.holdfast.runtime.backup.read.Moments;
+import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.read.Tail;
+import dev.holdfast.runtime.node.inspect.Change;
+import dev.holdfast.runtime.node.inspect.ChangeDecoder;
+import dev.holdfast.runtime.state.Layout;
+import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.server.bucket.Location;
+import dev.holdfast.server.store.ScratchStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Gives a sink the changes of one type, from a continuous backup. Wherever it cannot go on from its
+ * cursor, it says so, and begins again with the present state.
+ */
+public final class ChangeStream {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration MOMENT_PAUSE = Duration.ofSeconds(2);
+
+  /** While nothing changes, the cursor is saved only so often, to keep it within the retention. */
+  private static final long QUIET_MILLIS = 5_000;
+
+  private final Location location;
+  private final String type;
+  private final ChangeSink sink;
+  private final Options options;
+  private List<ChangeDecoder> decoders = List.of();
+  private long[] stamps = {};
+  private boolean hasChanges;
+  private long reachedMillis;
+
+  /**
+   * How a stream runs.
+   *
+   * @param follows whether it waits for more, and for a bucket that is away
+   * @param notes takes what an operator should know
+   */
+  public record Options(boolean follows, Consumer<String> notes) {}
+
+  public ChangeStream(Location location, String type, ChangeSink sink, Options options) {
+    this.location = location;
+    this.type = type;
+    this.sink = sink;
+    this.options = options;
+  }
+
+  /** Goes on from a cursor, if there is one. Unless it follows, it returns at the newest moment. */
+  public void run(Optional<Cursor> saved) throws IOException, InterruptedException {
+    
+    String cluster = saved.map(it -> it.cluster() + "@").orElse("");
+    Optional<Cursor> cursor = saved;
+    String why = "";
+    while (true) {
+      try (var history = open(cluster)) {
+ cluster = history.archive().marker().cluster() + "@";
+        decoders = ChangeDecoder.of(type, history.archive().marker().shards());
+        follow(cursor.isPresent() ? resume(history, cursor.get()) : begin(history, why));
+        return;
+      } catch (BrokenTailException broken) {
+        why = String.valueOf(broken.getMessage());
+        reachedMillis = Math.max(reachedMillis, broken.millis());
+        options.notes.accept("Beginning again with the present state, since " + why + ".");
+        cursor = Optional.empty();
+      } catch (UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+    }
+  }
+
+  private History open(String cluster) throws IOException, InterruptedException {
+    return options.follows
+        ? History.openPatiently(location, cluster, options.notes)
+        : History.open(location, cluster);
+  }
+
+  private Tail resume(History history, Cursor cursor) throws IOException {
+    Marker marker = history.archive().marker();
+    if (!marker.cluster().equals(cursor.cluster())) {
+      throw new IOException(
+          "the cursor is of cluster %s, and this backup of %s, which has another timeline. Give --afresh to begin again with its present state"
+              .formatted(cursor.cluster(), marker.cluster()));
+    } else if (marker.id() != cursor.backup()) {
+      throw new BrokenTailException("the backup has been emptied");
+    }
+    reachedMillis = cursor.millis();
+    try {
+      Moment moment = Moments.of(history.archive()).at(cursor.millis());
+      history.requireReadable(moment);
+      return moment.foldTo(cursor, (shard, changes) -> changes.forEach(decoders.get(shard)::skip));
+    } catch (NoSuchMomentException | DamagedFileException gone) {
+      throw new BrokenTailException("the cursor's moment is gone: " + gone.getMessage());
+    }
+  }
+
+  private Tail begin(History history, String why) throws IOException, InterruptedException {
+    for (String told = ""; ; Thread.sleep(MOMENT_PAUSE)) {
+      try {
+        // To begin again before the break would only meet it again.
+        if (Moments.of(history.archive()).newest(System.currentTimeMillis()).millis() > reachedMillis) {
+          return history.read(Moments.of(history.archive()), null, (moment, store) -> giveState(moment, store, why));
+        } else if (!options.follows) {
+          throw new IOException(why + ", and the backup has no later moment yet");
+        }
+      } catch (NoSuchMomentException none) {
+        if (!options.follows) {
+          throw none;
+        } else if (told.isEmpty()) {
+          told = "Waiting, since " + none.getMessage() + ".";
+          options.notes.accept(told);
+        }
+      }
+      if (!Marker.of(history.archive().bucket()).equals(Optional.of(history.archive().marker()))) {
+        throw new BrokenTailException("the backup has been emptied");
+      }
+    }
+  }
+
+  private Tail giveState(Moment moment, ScratchStore store, String why) throws IOException {
+    sink.restart(why);
+    StoreReader rows = store.reader();
+    for (int shard : moment.recipes().keySet()) {
+      ChangeDecoder decoder = decoders.get(shard);
+      try {
+        new ShardStore(rows, shard)
+            .scan(
+                Layout.STATE,
+                Layout.STATE.end(),
+                (key, row) -> {
+                  decoder.decodeRow(key, row, change -> sink.accept(change, 0));
+                  return true;
+                });
+      } catch (ShardStore.Failure failure) {
+        throw failure.getCause() instanceof UncheckedIOException sunk ? sunk.getCause() : new IOException(failure.getCause());
+      }
+    }
+    Tail tail = moment.tail();
+    commit(tail.cursor());
+    return tail;
+  }
+
+  private void follow(Tail tail) throws IOException, InterruptedException {
+    options.notes.accept("Following from " + Moments.textOf(tail.cursor().millis()) + ".");
+    stamps = new long[decoders.size()];
+ Arrays.fill(stamps, tail.cursor().millis());
+ do {
+      Cursor before = tail.cursor();
+      tail.advance((shard, _, entries) -> entries.forEach(it -> give(shard, it)));
+      if (hasChanges || tail.cursor().millis() - reachedMillis >= (options.follows ? QUIET_MILLIS : 1)) {
+        commit(tail.cursor());
+      }
+      if (tail.cursor().millis() == before.millis() || !tail.hasMore()) {
+        Thread.sleep(PAUSE);
+      }
+    } while (options.follows || tail.hasMore());
+  }
+
+  private void give(int shard, byte[] entry) {
+    stamps[shard] = Stamps.millisOf(entry, stamps[shard]);
+    decoders.get(shard).decode(entry, change -> {
+      hasChanges = true;
+      sink.accept(change, stamps[shard]);
+    });
+  }
+
+  private void commit(Cursor cursor) throws IOException {
+    sink.commit(cursor);
+    hasChanges = false;
+    reachedMillis = cursor.millis();
+  }
+}
