@@ -4,6 +4,7 @@ import dev.holdfast.host.folder.Folders;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Format1Backup;
 import dev.holdfast.server.backup.History;
+import dev.holdfast.server.backup.Multiplication;
 import java.io.IOException;
 import java.nio.file.Files;
 
@@ -19,18 +20,33 @@ record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoC
     if (named != null && !named.manifest().needsConverting()) {
       return new ReadableBackup(named, /* isTemporary= */ false);
     }
+    if (named != null) {
+      return temporary(copy -> Format1Backup.convert(named, application.declarations(), copy));
+    }
+    try (var history = History.open(source.location())) {
+      return temporary(copy -> history.write(source.at(), copy));
+    }
+  }
+
+  /** Returns the same backup in so many shards, which must be a multiple of its own. */
+  ReadableBackup in(int shards) throws IOException, InterruptedException {
+    return shards == folder.manifest().shards().size()
+        ? new ReadableBackup(folder, /* isTemporary= */ false)
+        : temporary(copy -> Multiplication.write(folder, shards, copy));
+  }
+
+  private interface Conversion {
+    void writeTo(BackupFolder copy) throws IOException, InterruptedException;
+  }
+
+  private static ReadableBackup temporary(Conversion conversion)
+      throws IOException, InterruptedException {
     var copy =
         new ReadableBackup(
             new BackupFolder(Files.createTempDirectory("holdfast-backup-")),
             /* isTemporary= */ true);
     try {
-      if (named != null) {
-        Format1Backup.convert(named, application.declarations(), copy.folder);
-      } else {
-        try (var history = History.open(source.location())) {
-          history.write(source.at(), copy.folder);
-        }
-      }
+      conversion.writeTo(copy.folder);
       return copy;
     } catch (IOException | InterruptedException | RuntimeException failure) {
       copy.close();

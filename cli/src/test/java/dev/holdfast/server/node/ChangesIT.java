@@ -33,6 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** Whoever applies a type's changes in order has what {@code export} gives. */
 @Timeout(300)
 class ChangesIT {
+  private static final String TIMES = "select changed_at from holdfast.shelf_maps where changed_at > now() - interval '1 hour' order by id, map, key";
+
   private @TempDir Path folder;
   private final Map<List<String>, JsonNode> applied = new HashMap<>();
   private long seeds;
@@ -85,6 +87,10 @@ class ChangesIT {
         assertThat(tablesOf(database)).isEqualTo(exportOf(cluster));
         if (round == 2) {
           database.query("drop table holdfast.shelf_cells");
+        } else if (round == 1) {
+          List<String> times = database.query(TIMES);
+          changes("--to", database.url(), "--afresh");
+          assertThat(database.query(TIMES)).isNotEmpty().isEqualTo(times);
         }
       }
       assertThat(cluster.call("POST", "/shelves/odd").statusCode()).isEqualTo(204);
@@ -98,7 +104,7 @@ class ChangesIT {
 
   private TestCluster start(String name) throws Exception {
     Files.createDirectories(place());
-    return new TestCluster(folder.resolve(name), Shelves.class, ContinuousBackupIT.uploadingTo(place().toString()), "--shards=2");
+    return new TestCluster(folder.resolve(name), Pantry.class, ContinuousBackupIT.uploadingTo(place().toString()), "--shards=2");
   }
 
   private Path place() {

@@ -14,12 +14,14 @@ import java.util.function.ToLongFunction;
 final class OwnersLog implements OwnedLog {
   private static final byte[] NO_PREFACE = {};
 
+  private final Replica replica;
   private final ReplicaLog copy;
   private final ToLongFunction<byte[]> appender;
   private Supplier<byte[]> preface = () -> NO_PREFACE;
   private long keptAfter;
 
   OwnersLog(Replica replica, ToLongFunction<byte[]> appender) {
+    this.replica = replica;
     this.appender = appender;
     copy = replica.copy;
     // The last owner may not have uploaded what this one inherits.
@@ -39,6 +41,7 @@ final class OwnersLog implements OwnedLog {
   @Override
   public void keepAfter(long position) {
     keptAfter = position;
+    replica.stir();
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class ShardEngine {
   private final String timeline;
   private final Origin origin;
   private final DatedShard dated;
+  private final Rota.Place place;
   private final ObjectHost objects;
   private final ParkedEvents parked;
   private final RequestKeys keys;
@@ -88,9 +89,11 @@ public final class ShardEngine {
     origin = Origin.of(head);
     dated = node.backup().open(ownership, head, timelineEpoch);
     timeline = origin.timeline(timelineEpoch, node.timelineGeneration());
+    place = node.rota().newPlace();
     objects =
         new ObjectHost(
             ownership,
+            place,
             store,
             head,
             node.activations(),
@@ -115,6 +118,7 @@ public final class ShardEngine {
     calls = new ShardCalls(objects, queues, node.dispatchers());
     timers = new ShardTimers(parked, node.ports().clock(), objects.limits());
     messages = new ShardMessages(objects, queues, node.forwarder(), node.messages(), dated);
+    place.begin(this);
   }
 
   /** Returns what runs the shard's objects. */
@@ -162,6 +166,7 @@ public final class ShardEngine {
   }
 
   void receive(Invocation invocation, Sender answer) {
+    place.stir();
     invocations++;
     Sender done = answer.after(() -> invocations--);
     switch (invocation) {
@@ -211,6 +216,7 @@ public final class ShardEngine {
 
   void fence() {
     dated.fence();
+    place.end();
     objects.fence();
     shardLister.fence();
     confirmations.fence();
@@ -231,6 +237,16 @@ public final class ShardEngine {
     timers.reportTo(objects.ports().metrics());
     queues.tick();
     messages.tick(nowNanos);
+  }
+
+  /** Returns for how long a {@link #tick} would do nothing, unless the shard has an event. */
+  long restNanos(long nowNanos) {
+    if (!parked.isAtRest() || !messages.isAtRest()) {
+      return 0;
+    }
+    return Math.min(
+        Math.min(objects.restNanos(nowNanos), queues.restNanos()),
+        Math.min(keys.restNanos(nowNanos), sockets.restNanos(nowNanos)));
   }
 
   void flush() {

@@ -127,6 +127,7 @@ final class MessageDispatcher {
       if (!canWait && !postsAtFlush) {
         postsAtFlush = true;
         toPostAtFlush.add(this);
+        host.flushSoon();
       } else if (finished.isEmpty()) {
         toPostAtTick.add(this);
       }
@@ -237,6 +238,10 @@ final class MessageDispatcher {
     postUnlessHeld(toPostAtTick);
   }
 
+  boolean isAtRest() {
+    return gathering.isEmpty() && underWay.isEmpty() && toPostAtTick.isEmpty();
+  }
+
   boolean isGathering() {
     return !gathering.isEmpty() || (holds == 0 && !toPostAtTick.isEmpty());
   }
@@ -262,6 +267,7 @@ final class MessageDispatcher {
 
   void resume() {
     holds--;
+    host.flushSoon();
   }
 
   private static int countPatient(List<Outgoing> attempts) {

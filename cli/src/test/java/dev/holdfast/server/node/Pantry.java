@@ -13,7 +13,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 
 /** Objects that fill, empty and delete themselves at random, and use their schemas in any order. */
-public final class Shelves implements Application {
+public final class Pantry implements Application {
   private static final Feed<Jar, Jar> NEWS = Feed.json("news", Jar.class, Jar.class, (_, jar) -> jar);
   private static final List<String> WORDS = List.of("plum", "", "a\"b\\u0000", "é\n");
 
@@ -41,7 +41,7 @@ public final class Shelves implements Application {
       front = self.cell("front", Jar.class);
       jars = self.map("jars", String.class, Jar.class);
       tins = self.map("tins", Long.class, Tin.class);
-      news = self.publisher(NEWS, () -> new Jar("", 0));
+      news = self.publisher(NEWS, front::get);
     }
 
     Reply stir(Random dice) {
