@@ -1,6 +1,6 @@
 package dev.holdfast.cli;
-import dev.holdfast.cli.changes.ChangesCommand;
 
+import dev.holdfast.cli.changes.ChangesCommand;
 import dev.holdfast.cli.operate.AcceptLossCommand;
 import dev.holdfast.cli.operate.BackupCommand;
 import dev.holdfast.cli.operate.BackupSource;

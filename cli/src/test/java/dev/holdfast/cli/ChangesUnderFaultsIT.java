@@ -55,17 +55,27 @@ class ChangesUnderFaultsIT {
       }
       shop.stopSelling();
 
-      Shop.eventually().untilAsserted(() ->
-          assertThat(parsed(database.query(
-                  """
-                  select to_jsonb(t) from holdfast.show_cells t
-                  union all select to_jsonb(t) from holdfast.show_maps t
-                  """)))
-              .isEqualTo(parsed(shop.linesOf("export", "show", shop.admin()))));
+      Shop.eventually()
+          .untilAsserted(() ->
+              assertThat(
+                      parsed(
+                          database.query(
+                              """
+                              select to_jsonb(t) from holdfast.show_cells t
+                              union all select to_jsonb(t) from holdfast.show_maps t
+                              """)))
+                  .isEqualTo(parsed(shop.linesOf("export", "show", shop.admin()))));
       assertThat(holdsIn(database)).isGreaterThanOrEqualTo(shop.confirmed.size());
       assertThat(database.query("select key from repeats")).as(shop.outputOf("reader")).isEmpty();
-      String guide = Files.readString(Path.of(System.getProperty("holdfast.root"), "docs/guide.md"));
-      String queries = guide.split("```sql\n", -1)[1].split("```", -1)[0].replace("= 'PAID'", "is not null").replace("current_date", "current_date - 1").replace("'ann'", "'b1'");
+      String guide =
+          Files.readString(Path.of(System.getProperty("holdfast.root"), "docs/guide.md"));
+      String queries =
+          guide
+              .split("```sql\n", -1)[1]
+              .split("```", -1)[0]
+              .replace("= 'PAID'", "is not null")
+              .replace("current_date", "current_date - 1")
+              .replace("'ann'", "'b1'");
       for (String query : queries.strip().split(";")) {
         assertThat(database.query(query)).as(query).isNotEmpty();
       }
@@ -78,7 +88,8 @@ class ChangesUnderFaultsIT {
   }
 
   private static int holdsIn(Postgres database) throws SQLException {
-    return Integer.parseInt(database.query("select count(*) from holdfast.show_maps where map = 'holds'").getFirst());
+    return Integer.parseInt(
+        database.query("select count(*) from holdfast.show_maps where map = 'holds'").getFirst());
   }
 
   private static Map<List<String>, JsonNode> parsed(List<String> lines) {
@@ -86,7 +97,10 @@ class ChangesUnderFaultsIT {
         .map(JsonMapper.shared()::readTree)
         .collect(
             Collectors.toMap(
-                line -> Stream.of("id", "cell", "map", "key").map(it -> line.path(it).asString("")).toList(),
+                line ->
+                    Stream.of("id", "cell", "map", "key")
+                        .map(it -> line.path(it).asString(""))
+                        .toList(),
                 line -> line.get("value")));
   }
 }

@@ -1,8 +1,4 @@
 package dev.holdfast.simulator;
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.runtime.backup.read.BrokenTailException;
-import dev.holdfast.runtime.backup.read.Cursor;
-import dev.holdfast.runtime.backup.read.Tail;
 
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 import static dev.holdfast.simulator.core.Promise.PROGRESS;
@@ -11,9 +7,12 @@ import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.backup.read.Archive;
+import dev.holdfast.runtime.backup.read.BrokenTailException;
+import dev.holdfast.runtime.backup.read.Cursor;
 import dev.holdfast.runtime.backup.read.Moment;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.simulator.backup.FakeSite;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
@@ -42,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed of {@code simulate --backups}. Objects send each other messages through a storm, while
@@ -165,7 +165,10 @@ final class BackupSimulation {
       }
       Cursor cursor = Cursor.parse(tail.cursor().toText());
       if (dice.chance(0.1)) {
-        tail = Moments.of(followed.open().orElseThrow()).at(cursor.millis()).foldTo(cursor, (_, _) -> {});
+        tail =
+            Moments.of(followed.open().orElseThrow())
+                .at(cursor.millis())
+                .foldTo(cursor, (_, _) -> {});
       }
       long[] last = cursor.places().stream().mapToLong(Cursor.Place::position).toArray();
       tail.advance((shard, first, entries) -> {
@@ -190,8 +193,10 @@ final class BackupSimulation {
       Optional<Restored> newest =
           restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
       follow(newest);
-      boolean isFollowed = tail != null && tail.cursor().millis() >= newest.map(Restored::millis).orElse(0L);
-      if (isFollowed && newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
+      boolean isFollowed =
+          tail != null && tail.cursor().millis() >= newest.map(Restored::millis).orElse(0L);
+      if (isFollowed
+          && newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
           && new MailAudit().findMissing(live).isEmpty()) {
         return;
       }

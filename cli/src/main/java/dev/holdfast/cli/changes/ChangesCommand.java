@@ -28,7 +28,8 @@ import picocli.CommandLine.Parameters;
     footer = {
       "",
       "The lines are export's. One with \"deleted\":true removes a cell, a map entry or a whole"
-          + " object. One with \"restart\" voids all lines before it, and the present state follows."
+          + " object. One with \"restart\" voids all lines before it, and the present state"
+          + " follows."
     })
 public final class ChangesCommand implements Callable<Integer> {
   private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -36,17 +37,24 @@ public final class ChangesCommand implements Callable<Integer> {
   @Parameters(paramLabel = "TYPE", description = "Such as show.")
   String type;
 
-  @Option(names = "--backup", required = true, paramLabel = "PLACE", description = "Where the nodes' --backup goes.")
+  @Option(
+      names = "--backup",
+      required = true,
+      paramLabel = "PLACE",
+      description = "Where the nodes' --backup goes.")
   Location backup;
 
-  @Option(names = "--follow", description = "Wait for more, and for a backup or a database that is away.")
+  @Option(
+      names = "--follow",
+      description = "Wait for more, and for a backup or a database that is away.")
   boolean follows;
 
   @Option(
       names = "--cursor",
       paramLabel = "FILE",
       showDefaultValue = Visibility.NEVER,
-      description = "Keep the cursor here, and go on from it. After a crash, the last lines may come again.")
+      description =
+          "Keep the cursor here, and go on from it. After a crash, the last lines may come again.")
   @Nullable Path cursor;
 
   @Option(
@@ -54,8 +62,8 @@ public final class ChangesCommand implements Callable<Integer> {
       paramLabel = "URL",
       showDefaultValue = Visibility.NEVER,
       description =
-          "Such as jdbc:postgresql://db/shop?user=holdfast. The password is PGPASSWORD's. The cursor"
-              + " is saved with the rows, so each change is applied exactly once.")
+          "Such as jdbc:postgresql://db/shop?user=holdfast. The password is PGPASSWORD's. The"
+              + " cursor is saved with the rows, so each change is applied exactly once.")
   @Nullable String database;
 
   @Option(names = "--afresh", description = "Ignore the cursor, and begin with the present state.")
@@ -71,7 +79,8 @@ public final class ChangesCommand implements Callable<Integer> {
       run(new LineSink(System.out, cursor, type));
       return 0;
     } else if (cursor != null) {
-      throw new IllegalArgumentException("with --to, the database keeps the cursor: leave --cursor out");
+      throw new IllegalArgumentException(
+          "with --to, the database keeps the cursor: leave --cursor out");
     }
     try (var sink = new PostgresSink(database, type, System.err::println)) {
       for (String told = ""; ; Thread.sleep(PAUSE)) {

@@ -75,7 +75,10 @@ final class LineSink implements ChangeSink {
       case Change.Put(StoredValue value) -> ExportLine.write(value, lines);
       case Change.Deletion(ObjectAddress object) -> add(new NoObject(object.id(), true));
       case Change.Removal(ObjectAddress object, String name, Object key) ->
-          add(key == null ? new NoCell(object.id(), name, true) : new NoEntry(object.id(), name, key, true));
+          add(
+              key == null
+                  ? new NoCell(object.id(), name, true)
+                  : new NoEntry(object.id(), name, key, true));
     }
     if (lines.size() >= BUFFER_BYTES) {
       flush();
@@ -87,7 +90,10 @@ final class LineSink implements ChangeSink {
     flush();
     if (cursorFile != null) {
       byte[] text = (type + " " + cursor.toText() + "\n").getBytes(UTF_8);
-      Folders.publish(Objects.requireNonNull(cursorFile.getParent()), cursorFile.getFileName().toString(), ByteBuffer.wrap(text));
+      Folders.publish(
+          Objects.requireNonNull(cursorFile.getParent()),
+          cursorFile.getFileName().toString(),
+          ByteBuffer.wrap(text));
     }
   }
 

@@ -8,7 +8,6 @@ import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,7 +38,10 @@ final class PostgresRows {
   private final Table maps;
   private final Set<String> deleted = new LinkedHashSet<>();
 
-  /** By id, and then by the rest of the row's primary key. It has the value and the time, or for a removal neither. */
+  /**
+   * By id, and then by the rest of the row's primary key. It has the value and the time, or for a
+   * removal neither.
+   */
   private final Map<String, Map<List<String>, List<String>>> batch = new LinkedHashMap<>();
 
   private boolean isRefilling;
@@ -63,19 +64,19 @@ final class PostgresRows {
 
     String upsert() {
       return """
-          insert into %1$s (%2$s, value, changed_at)
-          select %2$s, value::jsonb, to_timestamp(nullif(millis::bigint, 0) / 1000.0) from %3$s as t(%2$s, value, millis)
-          on conflict (%2$s) do update set value = excluded.value, changed_at = excluded.changed_at
-          """
+      insert into %1$s (%2$s, value, changed_at)
+      select %2$s, value::jsonb, to_timestamp(nullif(millis::bigint, 0) / 1000.0) from %3$s as t(%2$s, value, millis)
+      on conflict (%2$s) do update set value = excluded.value, changed_at = excluded.changed_at
+      """
           .formatted(name, keyList(), unnested(keys.size() + 2));
     }
 
     /** Empties it, but keeps the times for the rows that will come back unchanged. */
     String emptying() {
       return """
-          create temporary table times%1$d on commit drop as select * from %2$s where changed_at is not null;
-          delete from %2$s
-          """
+      create temporary table times%1$d on commit drop as select * from %2$s where changed_at is not null;
+      delete from %2$s
+      """
           .formatted(keys.size(), name);
     }
 
@@ -85,7 +86,8 @@ final class PostgresRows {
     }
 
     String removal() {
-      return "delete from %s where (%s) in (select * from %s)".formatted(name, keyList(), unnested(keys.size()));
+      return "delete from %s where (%s) in (select * from %s)"
+          .formatted(name, keyList(), unnested(keys.size()));
     }
   }
 
@@ -141,7 +143,8 @@ final class PostgresRows {
     size++;
     switch (change) {
       case Change.Put(StoredValue it) -> {
-        String json = storable(it.value() == null ? "null" : new String(Json.write(it.value()), UTF_8));
+        String json =
+            storable(it.value() == null ? "null" : new String(Json.write(it.value()), UTF_8));
         characters += json.length();
         set(it.object(), it.name(), it.key(), List.of(json, Long.toString(millis)));
       }
@@ -161,13 +164,19 @@ final class PostgresRows {
     for (Table table : List.of(cells, maps)) {
       var puts = new ArrayList<List<String>>();
       var removals = new ArrayList<List<String>>();
-      batch.values().forEach(rows ->
-          rows.forEach((key, value) -> {
-            if (key.size() == table.keys.size()) {
-              (value.isEmpty() ? removals : puts).add(Stream.concat(key.stream(), value.stream()).toList());
-            }
-          }));
-      run(connection, "delete from " + table.name + " where id = any (?::text[])", deleted.stream().map(List::of).toList());
+      batch
+          .values()
+          .forEach(rows ->
+              rows.forEach((key, value) -> {
+                if (key.size() == table.keys.size()) {
+                  (value.isEmpty() ? removals : puts)
+                      .add(Stream.concat(key.stream(), value.stream()).toList());
+                }
+              }));
+      run(
+          connection,
+          "delete from " + table.name + " where id = any (?::text[])",
+          deleted.stream().map(List::of).toList());
       run(connection, table.removal(), removals);
       run(connection, table.upsert(), puts);
     }
@@ -192,19 +201,26 @@ final class PostgresRows {
     List<String> row =
         key == null
             ? List.of(object.id(), name)
-            : List.of(object.id(), name, UNSTORABLE.matcher(key.toString()).replaceAll(it -> "\\\\u%04x".formatted((int) it.group().charAt(0))));
+            : List.of(
+                object.id(),
+                name,
+                UNSTORABLE
+                    .matcher(key.toString())
+                    .replaceAll(it -> "\\\\u%04x".formatted((int) it.group().charAt(0))));
     batch.computeIfAbsent(object.id(), _ -> new LinkedHashMap<>()).put(row, value);
   }
 
   /** Gives a statement each column of the rows as one array. */
-  private static void run(Connection connection, String sql, List<List<String>> rows) throws SQLException {
+  private static void run(Connection connection, String sql, List<List<String>> rows)
+      throws SQLException {
     if (rows.isEmpty()) {
       return;
     }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int column = 0; column < rows.getFirst().size(); column++) {
         int own = column;
-        statement.setObject(column + 1, rows.stream().map(row -> row.get(own)).toArray(String[]::new));
+        statement.setObject(
+            column + 1, rows.stream().map(row -> row.get(own)).toArray(String[]::new));
       }
       statement.executeUpdate();
     }

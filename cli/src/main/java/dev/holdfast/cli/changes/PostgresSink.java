@@ -1,5 +1,4 @@
 package dev.holdfast.cli.changes;
-import org.postgresql.Driver;
 
 import dev.holdfast.runtime.backup.read.Cursor;
 import dev.holdfast.runtime.backup.read.Moments;
@@ -19,6 +18,7 @@ import java.util.Properties;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
 
 /**
  * Keeps two tables of one type current, in the schema {@code holdfast}. Each transaction has the
@@ -49,9 +49,11 @@ final class PostgresSink implements ChangeSink, AutoCloseable {
 
   PostgresSink(String url, String type, Consumer<String> notes) {
     if (!url.startsWith(PREFIX) || Driver.parseURL(url, null) == null) {
-      throw new IllegalArgumentException("--to must be like " + PREFIX + "//HOST/DATABASE?user=NAME");
+      throw new IllegalArgumentException(
+          "--to must be like " + PREFIX + "//HOST/DATABASE?user=NAME");
     } else if (type.length() > TYPE_LENGTH_MAX) {
-      throw new IllegalArgumentException("a type of over " + TYPE_LENGTH_MAX + " characters cannot name a table");
+      throw new IllegalArgumentException(
+          "a type of over " + TYPE_LENGTH_MAX + " characters cannot name a table");
     }
     this.url = url;
     this.type = type;
@@ -67,15 +69,24 @@ final class PostgresSink implements ChangeSink, AutoCloseable {
   @Override
   public Optional<String> resume() throws IOException {
     close();
- rows = new PostgresRows(type);
+    rows = new PostgresRows(type);
     try {
       var defaults = new Properties();
-      Optional.ofNullable(System.getenv("PGPASSWORD")).ifPresent(it -> defaults.put("password", it));
-      defaults.putAll(Map.of("ApplicationName", "holdfast changes", "tcpKeepAlive", "true", "socketTimeout", "600"));
+      Optional.ofNullable(System.getenv("PGPASSWORD"))
+          .ifPresent(it -> defaults.put("password", it));
+      defaults.putAll(
+          Map.of(
+              "ApplicationName",
+              "holdfast changes",
+              "tcpKeepAlive",
+              "true",
+              "socketTimeout",
+              "600"));
       connection = DriverManager.getConnection(url, defaults);
       connection.setAutoCommit(false);
       // The lock lasts as long as the connection, so a second reader stands by.
-      if (!ask("select pg_try_advisory_lock(hashtext('holdfast'), hashtext(?))::text").equals(Optional.of("true"))) {
+      if (!ask("select pg_try_advisory_lock(hashtext('holdfast'), hashtext(?))::text")
+          .equals(Optional.of("true"))) {
         notes.accept("Waiting for another reader of " + type + " to stop.");
         var _ = ask("select pg_advisory_lock(hashtext('holdfast'), hashtext(?))::text");
       }
@@ -101,7 +112,7 @@ final class PostgresSink implements ChangeSink, AutoCloseable {
 
   @Override
   public void accept(Change change, long millis) {
- rows.add(change, millis);
+    rows.add(change, millis);
     try {
       if (rows.isFull()) {
         rows.send(connected());
@@ -120,7 +131,7 @@ final class PostgresSink implements ChangeSink, AutoCloseable {
         """;
     try (PreparedStatement statement = connected().prepareStatement(save)) {
       rows.finish(connected());
- statement.setString(1, type);
+      statement.setString(1, type);
       statement.setString(2, Moments.textOf(cursor.millis()));
       statement.setString(3, cursor.toText());
       statement.executeUpdate();

@@ -66,7 +66,7 @@ final class Restore {
   /** Returns whether every shard has the backup's data, and none has lost it since. */
   boolean run() throws IOException, InterruptedException {
     int shards = manifest.shards().size();
-    Imports.Standing target = awaitAnyNode();
+    Imports.Standing target = awaitAnyNode(admin, report, nanos);
     String cluster = target.cluster();
     if (!target.backup().equals(manifest.id()) || admin.nodesUp().shards() != shards) {
       throw new IOException(
@@ -98,7 +98,8 @@ final class Restore {
   }
 
   /** A new cluster's nodes say that they are starting for some seconds. */
-  private Imports.Standing awaitAnyNode() throws IOException, InterruptedException {
+  static Imports.Standing awaitAnyNode(AdminPort admin, Report report, LongSupplier nanos)
+      throws IOException, InterruptedException {
     long beganAtNanos = nanos.getAsLong();
     for (boolean first = true; ; first = false) {
       try {

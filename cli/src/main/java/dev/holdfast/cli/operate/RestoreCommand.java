@@ -3,8 +3,8 @@ package dev.holdfast.cli.operate;
 import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.Imports;
-import dev.holdfast.server.bucket.Location;
 import dev.holdfast.server.backup.Manifest;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -111,7 +111,7 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Folding takes long, so a cluster that was made for something else is refused first. */
   private static BackupSource momentFor(AdminPort admin, BackupSource backup, Report report)
       throws IOException, InterruptedException {
-    var target = admin.get("/restore", Imports.Standing.class);
+    Imports.Standing target = Restore.awaitAnyNode(admin, report, System::nanoTime);
     BackupSource chosen = new BackupSource(backup.location(), null).forBackup(target.backup());
     if (chosen.at() == null || (backup.at() != null && !backup.at().equals(chosen.at()))) {
       throw new IOException(
@@ -132,7 +132,8 @@ public final class RestoreCommand implements Callable<Integer> {
   private static int shardsWanted(AdminPort admin, Manifest backup, Report report)
       throws IOException, InterruptedException {
     int own = backup.shards().size();
-    boolean isMeant = admin.get("/restore", Imports.Standing.class).backup().equals(backup.id());
+    boolean isMeant =
+        Restore.awaitAnyNode(admin, report, System::nanoTime).backup().equals(backup.id());
     int wanted = isMeant ? admin.nodesUp().shards() : own;
     if (wanted != own) {
       report.progress("Dividing the backup's %d shards into %d.".formatted(own, wanted));

@@ -33,7 +33,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** Whoever applies a type's changes in order has what {@code export} gives. */
 @Timeout(300)
 class ChangesIT {
-  private static final String TIMES = "select changed_at from holdfast.shelf_maps where changed_at > now() - interval '1 hour' order by id, map, key";
+  private static final String TIMES =
+      "select changed_at from holdfast.shelf_maps where changed_at > now() - interval '1 hour'"
+          + " order by id, map, key";
 
   private @TempDir Path folder;
   private final Map<List<String>, JsonNode> applied = new HashMap<>();
@@ -71,7 +73,8 @@ class ChangesIT {
     Folders.deleteTree(place());
     try (var cluster = start("b")) {
       stir(cluster);
-      assertThatThrownBy(() -> changes(cursor)).hasMessageContainingAll("another timeline", "--afresh");
+      assertThatThrownBy(() -> changes(cursor))
+          .hasMessageContainingAll("another timeline", "--afresh");
       apply(changes(cursor, "--afresh"));
       assertThat(applied).isEqualTo(exportOf(cluster));
     }
@@ -80,7 +83,8 @@ class ChangesIT {
   @Test
   void tablesEqualTheExportAndTakeTextThatPostgresCannotStore() throws Exception {
     Assumptions.assumeTrue(Postgres.isInstalled(), "see .ci/run");
-    try (var database = new Postgres(); var cluster = start("a")) {
+    try (var database = new Postgres();
+        var cluster = start("a")) {
       for (int round = 0; round < 4; round++) {
         stir(cluster);
         changes("--to", database.url());
@@ -97,21 +101,30 @@ class ChangesIT {
       stir(cluster);
       changes("--to", database.url());
 
-      assertThat(database.query("select key || (value->>'label') from holdfast.shelf_maps where id = 'odd'"))
+      assertThat(
+              database.query(
+                  "select key || (value->>'label') from holdfast.shelf_maps where id = 'odd'"))
           .containsExactly("a\\u0000bc\ufffdd");
     }
   }
 
   private TestCluster start(String name) throws Exception {
     Files.createDirectories(place());
-    return new TestCluster(folder.resolve(name), Pantry.class, ContinuousBackupIT.uploadingTo(place().toString()), "--shards=2");
+    return new TestCluster(
+        folder.resolve(name),
+        Pantry.class,
+        ContinuousBackupIT.uploadingTo(place().toString()),
+        "--shards=2");
   }
 
   private Path place() {
     return folder.resolve("backup");
   }
 
-  /** Many turns of a few objects at once, so that they share entries. It returns once they are uploaded. */
+  /**
+   * Many turns of a few objects at once, so that they share entries. It returns once they are
+   * uploaded.
+   */
   private void stir(TestCluster cluster) {
     try (var clients = Executors.newFixedThreadPool(16)) {
       for (int left = 400; left > 0; left--) {
@@ -120,7 +133,8 @@ class ChangesIT {
       }
     }
     String now = Instant.now().toString();
-    await(() -> cluster.command("export", "none", "--backup", place().toString(), "--at", now).isEmpty());
+    await(() ->
+        cluster.command("export", "none", "--backup", place().toString(), "--at", now).isEmpty());
   }
 
   private List<String> changes(String... flags) throws IOException {
@@ -129,8 +143,13 @@ class ChangesIT {
     var complaint = new StringWriter();
     System.setOut(new PrintStream(printed, true, UTF_8));
     try {
-      Stream<String> command = Stream.concat(Stream.of("changes", "shelf", "--backup", place().toString()), Stream.of(flags));
-      if (Commands.commandLine().setErr(new PrintWriter(complaint, true)).execute(command.toArray(String[]::new)) != 0) {
+      Stream<String> command =
+          Stream.concat(
+              Stream.of("changes", "shelf", "--backup", place().toString()), Stream.of(flags));
+      if (Commands.commandLine()
+              .setErr(new PrintWriter(complaint, true))
+              .execute(command.toArray(String[]::new))
+          != 0) {
         throw new IOException(complaint.toString());
       }
     } finally {
@@ -150,17 +169,25 @@ class ChangesIT {
   private static Map<List<String>, JsonNode> tablesOf(Postgres database) throws SQLException {
     return applyTo(
         new HashMap<>(),
-        database.query("select to_jsonb(t) from holdfast.shelf_cells t union all select to_jsonb(t) from holdfast.shelf_maps t"));
+        database.query(
+            "select to_jsonb(t) from holdfast.shelf_cells t union all select to_jsonb(t) from"
+                + " holdfast.shelf_maps t"));
   }
 
-  private static Map<List<String>, JsonNode> applyTo(Map<List<String>, JsonNode> rows, List<String> lines) {
+  private static Map<List<String>, JsonNode> applyTo(
+      Map<List<String>, JsonNode> rows, List<String> lines) {
     for (String text : lines) {
       JsonNode line = JsonMapper.shared().readTree(text);
-      List<String> key = Stream.of("id", "cell", "map", "key").filter(line::has).map(it -> line.get(it).asString()).toList();
+      List<String> key =
+          Stream.of("id", "cell", "map", "key")
+              .filter(line::has)
+              .map(it -> line.get(it).asString())
+              .toList();
       if (line.has("value")) {
         rows.put(key, line.get("value"));
       } else {
-        rows.keySet().removeIf(it -> it.size() >= key.size() && it.subList(0, key.size()).equals(key));
+        rows.keySet()
+            .removeIf(it -> it.size() >= key.size() && it.subList(0, key.size()).equals(key));
       }
     }
     return rows;

@@ -14,7 +14,8 @@ import java.util.stream.LongStream;
 
 /** Objects that fill, empty and delete themselves at random, and use their schemas in any order. */
 public final class Pantry implements Application {
-  private static final Feed<Jar, Jar> NEWS = Feed.json("news", Jar.class, Jar.class, (_, jar) -> jar);
+  private static final Feed<Jar, Jar> NEWS =
+      Feed.json("news", Jar.class, Jar.class, (_, jar) -> jar);
   private static final List<String> WORDS = List.of("plum", "", "a\"b\\u0000", "é\n");
 
   record Jar(String label, long grams) {}
@@ -24,7 +25,9 @@ public final class Pantry implements Application {
   @Override
   public void define(Definition app) {
     app.type("shelf", Shelf::new)
-        .post("/shelves/{id}/{seed}", (shelf, request) -> shelf.stir(new Random(Long.parseLong(request.path("seed")))))
+        .post(
+            "/shelves/{id}/{seed}",
+            (shelf, request) -> shelf.stir(new Random(Long.parseLong(request.path("seed")))))
         .post("/shelves/{id}", (shelf, _) -> shelf.putOddText())
         .delete("/shelves/{id}", (shelf, _) -> shelf.delete());
   }

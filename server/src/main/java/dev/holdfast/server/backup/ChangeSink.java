@@ -7,7 +7,9 @@ import java.util.Optional;
 
 /** Where a change stream goes. What it is given counts only once it has been committed. */
 public interface ChangeSink {
-  /** Returns the text of the cursor of the last commit, and drops all that it has been given since. */
+  /**
+   * Returns the text of the cursor of the last commit, and drops all that it has been given since.
+   */
   Optional<String> resume() throws IOException;
 
   /**

@@ -1,17 +1,15 @@
 package dev.holdfast.server.backup;
-import java.util.Arrays;
-import dev.holdfast.runtime.backup.file.Stamps;
 
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.read.BrokenTailException;
 import dev.holdfast.runtime.backup.read.Cursor;
 import dev.holdfast.runtime.backup.read.Moment;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.read.Tail;
-import dev.holdfast.runtime.node.inspect.Change;
 import dev.holdfast.runtime.node.inspect.ChangeDecoder;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ShardStore;
@@ -20,6 +18,7 @@ import dev.holdfast.server.store.ScratchStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -61,13 +60,13 @@ public final class ChangeStream {
 
   /** Goes on from a cursor, if there is one. Unless it follows, it returns at the newest moment. */
   public void run(Optional<Cursor> saved) throws IOException, InterruptedException {
-    
+
     String cluster = saved.map(it -> it.cluster() + "@").orElse("");
     Optional<Cursor> cursor = saved;
     String why = "";
     while (true) {
       try (var history = open(cluster)) {
- cluster = history.archive().marker().cluster() + "@";
+        cluster = history.archive().marker().cluster() + "@";
         decoders = ChangeDecoder.of(type, history.archive().marker().shards());
         follow(cursor.isPresent() ? resume(history, cursor.get()) : begin(history, why));
         return;
@@ -111,8 +110,12 @@ public final class ChangeStream {
     for (String told = ""; ; Thread.sleep(MOMENT_PAUSE)) {
       try {
         // To begin again before the break would only meet it again.
-        if (Moments.of(history.archive()).newest(System.currentTimeMillis()).millis() > reachedMillis) {
-          return history.read(Moments.of(history.archive()), null, (moment, store) -> giveState(moment, store, why));
+        if (Moments.of(history.archive()).newest(System.currentTimeMillis()).millis()
+            > reachedMillis) {
+          return history.read(
+              Moments.of(history.archive()),
+              null,
+              (moment, store) -> giveState(moment, store, why));
         } else if (!options.follows) {
           throw new IOException(why + ", and the backup has no later moment yet");
         }
@@ -145,7 +148,9 @@ public final class ChangeStream {
                   return true;
                 });
       } catch (ShardStore.Failure failure) {
-        throw failure.getCause() instanceof UncheckedIOException sunk ? sunk.getCause() : new IOException(failure.getCause());
+        throw failure.getCause() instanceof UncheckedIOException sunk
+            ? sunk.getCause()
+            : new IOException(failure.getCause());
       }
     }
     Tail tail = moment.tail();
@@ -156,11 +161,12 @@ public final class ChangeStream {
   private void follow(Tail tail) throws IOException, InterruptedException {
     options.notes.accept("Following from " + Moments.textOf(tail.cursor().millis()) + ".");
     stamps = new long[decoders.size()];
- Arrays.fill(stamps, tail.cursor().millis());
- do {
+    Arrays.fill(stamps, tail.cursor().millis());
+    do {
       Cursor before = tail.cursor();
       tail.advance((shard, _, entries) -> entries.forEach(it -> give(shard, it)));
-      if (hasChanges || tail.cursor().millis() - reachedMillis >= (options.follows ? QUIET_MILLIS : 1)) {
+      if (hasChanges
+          || tail.cursor().millis() - reachedMillis >= (options.follows ? QUIET_MILLIS : 1)) {
         commit(tail.cursor());
       }
       if (tail.cursor().millis() == before.millis() || !tail.hasMore()) {
@@ -171,10 +177,14 @@ public final class ChangeStream {
 
   private void give(int shard, byte[] entry) {
     stamps[shard] = Stamps.millisOf(entry, stamps[shard]);
-    decoders.get(shard).decode(entry, change -> {
-      hasChanges = true;
-      sink.accept(change, stamps[shard]);
-    });
+    decoders
+        .get(shard)
+        .decode(
+            entry,
+            change -> {
+              hasChanges = true;
+              sink.accept(change, stamps[shard]);
+            });
   }
 
   private void commit(Cursor cursor) throws IOException {

@@ -1,8 +1,4 @@
 package dev.holdfast.server.backup;
-import java.time.Duration;
-import dev.holdfast.server.bucket.PatientBucket;
-import java.util.function.UnaryOperator;
-import java.util.function.Consumer;
 
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.replication.cluster.ShardMap;
@@ -16,12 +12,14 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.bucket.Location;
 import dev.holdfast.server.bucket.OpenBucket;
+import dev.holdfast.server.bucket.PatientBucket;
 import dev.holdfast.server.bucket.Zstandard;
 import dev.holdfast.server.store.PinnedStore;
 import dev.holdfast.server.store.ScratchStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -29,6 +27,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -94,7 +94,9 @@ public final class History implements AutoCloseable {
     }
   }
 
-  private static History open(Location location, String backupId, OpenBucket opened, UnaryOperator<OpenBucket> wrapper) throws IOException {
+  private static History open(
+      Location location, String backupId, OpenBucket opened, UnaryOperator<OpenBucket> wrapper)
+      throws IOException {
     OpenBucket bucket = wrapper.apply(opened);
     try {
       Optional<Marker> marker = markerOf(location, bucket);
@@ -208,7 +210,8 @@ public final class History implements AutoCloseable {
     }
     List<String> named = clusters.stream().filter(it -> backupId.startsWith(it + "@")).toList();
     if (clusters.isEmpty()) {
-      throw new NoBackupException("%s holds no backup: it has no backup.json, and no file called %s is in it or in any of its folders"
+      throw new NoBackupException(
+          "%s holds no backup: it has no backup.json, and no file called %s is in it or in any of its folders"
               .formatted(location, Marker.NAME));
     } else if (clusters.size() > 1 && named.isEmpty()) {
       throw new IOException(

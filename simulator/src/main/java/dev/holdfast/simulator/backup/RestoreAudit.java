@@ -1,5 +1,4 @@
 package dev.holdfast.simulator.backup;
-import java.util.Arrays;
 
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 
@@ -17,6 +16,7 @@ import dev.holdfast.simulator.mail.Mail.Letter;
 import dev.holdfast.simulator.mail.MailAudit;
 import dev.holdfast.simulator.world.Cluster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -68,9 +68,13 @@ public final class RestoreAudit {
     boolean isRight = first > last && first - 1 + entries.size() <= log.size();
     for (long position = last + 1; isRight && position < first + entries.size(); position++) {
       byte[] changes = log.get((int) position - 1).changes();
-      isRight = position < first ? Stamps.isVoid(changes) : Arrays.equals(changes, entries.get((int) (position - first)));
+      isRight =
+          position < first
+              ? Stamps.isVoid(changes)
+              : Arrays.equals(changes, entries.get((int) (position - first)));
     }
-    EVERY_MOMENT_RESTORES.check(isRight, () -> "a reader of shard %d went from %d to %d".formatted(shard, last, first));
+    EVERY_MOMENT_RESTORES.check(
+        isRight, () -> "a reader of shard %d went from %d to %d".formatted(shard, last, first));
   }
 
   /** Returns what each mailbox had sent and received. */

@@ -1,8 +1,8 @@
 package dev.holdfast.simulator.backup;
-import dev.holdfast.runtime.backup.read.Tail;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.backup.read.Moment;
+import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.node.inspect.ShardValues;
 import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.node.shard.RestoreRegistry;

@@ -1,5 +1,4 @@
 package dev.holdfast.runtime.backup.file;
-import java.util.stream.Stream;
 
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -7,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * What one node uploads at one time: a header, and then blocks of entries. Each is {@link Sealed}
@@ -82,7 +82,8 @@ public record LogFile(LogName name, Header header, List<Block> blocks) {
 
   /** Returns whether it only moves the frontier. */
   public boolean isEmpty() {
-    return Stream.of(blocks, header.notices, header.released, header.claims).allMatch(List::isEmpty);
+    return Stream.of(blocks, header.notices, header.released, header.claims)
+        .allMatch(List::isEmpty);
   }
 
   /** Returns the bytes of a file. */

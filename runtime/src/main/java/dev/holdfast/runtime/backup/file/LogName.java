@@ -1,5 +1,4 @@
 package dev.holdfast.runtime.backup.file;
-import org.jspecify.annotations.Nullable;
 
 import java.io.IOException;
 import java.util.List;
@@ -7,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The name of a {@link LogFile}. Those of one run sort in their order.
@@ -40,14 +40,18 @@ public record LogName(String run, long millis, long number, boolean isRoll) {
   }
 
   /** Returns a run's first file from a moment on. */
-  public static Optional<LogName> first(Bucket bucket, String run, long fromMillis) throws IOException {
+  public static Optional<LogName> first(Bucket bucket, String run, long fromMillis)
+      throws IOException {
     return page(bucket, run, fromMillis, null).stream().findFirst();
   }
 
   /** Returns some of a run's next files: after {@code last}, or else from a moment on. */
-  public static List<LogName> page(Bucket bucket, String run, long fromMillis, @Nullable LogName last) throws IOException {
+  public static List<LogName> page(
+      Bucket bucket, String run, long fromMillis, @Nullable LogName last) throws IOException {
     String after = last == null ? prefixOf(run, fromMillis) : last.toString();
-    return bucket.list(FOLDER + "/" + run, after).stream().flatMap(name -> parse(name).stream()).toList();
+    return bucket.list(FOLDER + "/" + run, after).stream()
+        .flatMap(name -> parse(name).stream())
+        .toList();
   }
 
   @Override

@@ -1,17 +1,17 @@
 package dev.holdfast.runtime.backup.read;
-import dev.holdfast.runtime.backup.file.Bucket;
-import java.util.HashSet;
-import java.util.Set;
 
+import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,7 +72,8 @@ public final class Catalog {
 
   /**
    * Reads on, as far as the files of one time, and returns whether there are later ones. It forgets
-   * the headers. A run that has had no file since long before {@code fromMillis} is seldom looked at.
+   * the headers. A run that has had no file since long before {@code fromMillis} is seldom looked
+   * at.
    */
   boolean extend(long fromMillis, long throughMillis) throws IOException {
     long earliest = fromMillis - 2 * LogName.ROLL_MILLIS_MAX;
@@ -94,7 +95,8 @@ public final class Catalog {
           }
           for (LogName name : page) {
             // A folder's listing may miss a file that appears during it, and show the next.
-            boolean isDoubtful = last != null && name.number() != last.number() + 1 && doubted.add(name);
+            boolean isDoubtful =
+                last != null && name.number() != last.number() + 1 && doubted.add(name);
             if (isDoubtful || name.millis() > throughMillis) {
               later.add(name);
               break;

@@ -22,7 +22,11 @@ public record Cursor(String cluster, long backup, long millis, List<Place> place
     try {
       var in = new Decoder(Deflated.inflate(Base64.getUrlDecoder().decode(text.strip())));
       var cursor =
-          new Cursor(in.text(), in.number(), in.number(), in.list(it -> new Place(it.number(), it.number())));
+          new Cursor(
+              in.text(),
+              in.number(),
+              in.number(),
+              in.list(it -> new Place(it.number(), it.number())));
       in.expectEnd();
       return cursor;
     } catch (IllegalArgumentException | MalformedException _) {

@@ -1,5 +1,4 @@
 package dev.holdfast.runtime.backup.read;
-import java.util.Objects;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogFile;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -77,7 +77,8 @@ public final class Moment {
   public SortedMap<Integer, Long> fold(Fold fold) throws IOException {
     foldBases(fold);
     var replay = new Replay(archive, millis);
-    recipes.forEach((shard, it) -> replay.add(shard, it.footing().base().position(), it.position(), it.pieces()));
+    recipes.forEach((shard, it) ->
+        replay.add(shard, it.footing().base().position(), it.position(), it.pieces()));
     reached = replay.run((shard, _, entries) -> fold.apply(shard, entries));
     return reached;
   }
@@ -85,8 +86,13 @@ public final class Moment {
   /** Follows on from a moment of all shards that has been folded. Use nothing else afterwards. */
   public Tail tail() {
     var places = new ArrayList<Cursor.Place>();
-    recipes.forEach((shard, it) -> places.add(new Cursor.Place(it.footing().timeline(), Objects.requireNonNull(reached.get(shard)))));
-    return new Tail(archive, catalog, new Cursor(archive.marker().cluster(), archive.marker().id(), millis, places));
+    recipes.forEach((shard, it) ->
+        places.add(
+            new Cursor.Place(it.footing().timeline(), Objects.requireNonNull(reached.get(shard)))));
+    return new Tail(
+        archive,
+        catalog,
+        new Cursor(archive.marker().cluster(), archive.marker().id(), millis, places));
   }
 
   /** Makes the shards exactly as a cursor of this moment had them, and follows on from there. */
@@ -95,9 +101,11 @@ public final class Moment {
     for (var recipe : recipes.entrySet()) {
       Cursor.Place place = cursor.places().get(recipe.getKey());
       long start = recipe.getValue().footing().base().position();
-      List<ShardChain.Piece> pieces = catalog.chainOf(recipe.getKey()).piecesAfter(place.timeline(), start, place.position());
+      List<ShardChain.Piece> pieces =
+          catalog.chainOf(recipe.getKey()).piecesAfter(place.timeline(), start, place.position());
       if (recipe.getValue().footing().timeline() != place.timeline()) {
-        throw new BrokenTailException("the timeline of shard " + recipe.getKey() + " has changed: a loss was accepted");
+        throw new BrokenTailException(
+            "the timeline of shard " + recipe.getKey() + " has changed: a loss was accepted");
       }
       replay.add(recipe.getKey(), start, place.position(), pieces);
     }
@@ -113,7 +121,6 @@ public final class Moment {
       for (int part = 0; part < base.parts(); part++) {
         parts.add(new Part(shard, base.nameOf(archive.marker(), shard, part)));
       }
-      
     });
     archive.readAll(
         parts,

@@ -1,5 +1,4 @@
 package dev.holdfast.runtime.backup.read;
-import java.util.OptionalLong;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Claim;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
@@ -104,7 +104,11 @@ public final class ShardChain {
 
   /** The same within one timeline. */
   long claimedThrough(long timeline) {
-    return stays.stream().filter(it -> it.claim.timeline() == timeline).mapToLong(this::validThrough).max().orElse(NONE);
+    return stays.stream()
+        .filter(it -> it.claim.timeline() == timeline)
+        .mapToLong(this::validThrough)
+        .max()
+        .orElse(NONE);
   }
 
   /** Returns a position beyond which nothing is dated up to a moment, if it is of that timeline. */
@@ -118,7 +122,8 @@ public final class ShardChain {
   /** Forgets what only a reader that is further behind would need. */
   void forgetThrough(Cursor.Place place, long millis) {
     bases.clear();
-    pieces.removeIf(it -> it.span().timeline() == place.timeline() && it.span().last() <= place.position());
+    pieces.removeIf(
+        it -> it.span().timeline() == place.timeline() && it.span().last() <= place.position());
     stays.removeIf(it -> it.isEnded && validThrough(it) < millis);
   }
 

@@ -65,8 +65,8 @@ public final class Tail {
     stepMillis = hasEntries || !hasMore ? STEP_MILLIS : 2 * stepMillis;
     stillLooks = claimed > before ? 0 : stillLooks + 1;
     if (stillLooks % STILL_LOOKS_MAX == STILL_LOOKS_MAX - 1) {
- requireSameBackup();
- }
+      requireSameBackup();
+    }
   }
 
   private boolean replayUpTo(long millis, Replay.Sink sink) throws IOException {
@@ -76,10 +76,14 @@ public final class Tail {
       ShardChain chain = catalog.chainOf(shard);
       OptionalLong end = chain.positionAt(place.timeline(), millis);
       if (end.isEmpty()) {
-        throw new BrokenTailException("the timeline of shard " + shard + " has changed: a loss was accepted", catalog.chainOf(shard).claimedThrough(place.timeline()));
+        throw new BrokenTailException(
+            "the timeline of shard " + shard + " has changed: a loss was accepted",
+            catalog.chainOf(shard).claimedThrough(place.timeline()));
       }
-      List<ShardChain.Piece> pieces = chain.piecesAfter(place.timeline(), place.position(), end.getAsLong());
-      if ((pieces.isEmpty() ? place.position() : pieces.getLast().span().last()) < end.getAsLong()) {
+      List<ShardChain.Piece> pieces =
+          chain.piecesAfter(place.timeline(), place.position(), end.getAsLong());
+      if ((pieces.isEmpty() ? place.position() : pieces.getLast().span().last())
+          < end.getAsLong()) {
         return awaitGap(shard, millis);
       }
       replay.add(shard, place.position(), end.getAsLong(), pieces);
@@ -111,7 +115,9 @@ public final class Tail {
     if (++gapLooks >= GAP_LOOKS_MAX) {
       requireSameBackup();
       throw new BrokenTailException(
-          "the backup lacks changes of shard %d after %s".formatted(shard, Moments.textOf(cursor.millis())), millis - 1);
+          "the backup lacks changes of shard %d after %s"
+              .formatted(shard, Moments.textOf(cursor.millis())),
+          millis - 1);
     }
     return false;
   }

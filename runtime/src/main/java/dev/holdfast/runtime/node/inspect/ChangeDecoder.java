@@ -82,7 +82,8 @@ public final class ChangeDecoder {
       }
       StateDecoder after = descriptionOf(object).decoder;
       done.rows.forEach((key, value) -> {
-        StoredValue it = value.isPresent() ? after.decode(key, value.get()) : done.before.decoder.locate(key);
+        StoredValue it =
+            value.isPresent() ? after.decode(key, value.get()) : done.before.decoder.locate(key);
         if (it != null && value.isPresent()) {
           changes.accept(new Change.Put(new StoredValue(object, it.name(), it.key(), it.value())));
         } else if (it != null && !done.isDeleted) {

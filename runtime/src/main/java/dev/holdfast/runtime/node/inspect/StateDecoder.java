@@ -1,10 +1,10 @@
 package dev.holdfast.runtime.node.inspect;
-import dev.holdfast.replication.wire.MalformedException;
 
 import dev.holdfast.codec.Codec;
 import dev.holdfast.codec.PlainValues;
 import dev.holdfast.codec.Schema;
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
@@ -42,7 +42,8 @@ final class StateDecoder {
   static boolean describesOthers(Key key) {
     return key.equals(Layout.SCHEMAS)
         || key.startsWith(Layout.FEED_VERSIONS)
-        || (key.startsWith(Layout.CELLS) && key.after(Layout.CELLS).text().endsWith(StateNames.FEED_MARK));
+        || (key.startsWith(Layout.CELLS)
+            && key.after(Layout.CELLS).text().endsWith(StateNames.FEED_MARK));
   }
 
   /** As {@link #decode}, for a row that has been removed. A map with no kind of key had no rows. */
