@@ -36,7 +36,7 @@ public final class ChangeDecoder {
 
   /** What the present entry has done to one object. */
   private static final class Touched {
-    final Description before;
+    Description before;
     final Map<Key, Optional<byte[]>> rows = new LinkedHashMap<>();
     boolean isDeleted;
 
@@ -101,6 +101,12 @@ public final class ChangeDecoder {
     }
     Touched done = touch(object);
     Key key = Layout.unqualify(whole);
+    if (value == null && StateDecoder.describesOthers(key) && !key.equals(Layout.SCHEMAS)) {
+      // The feed may have begun in this very entry, and its parts are still not the author's.
+      var rows = new TreeMap<>(done.before.rows);
+      rows.put(key, ByteBuffer.allocate(0));
+      done.before = describe(rows);
+    }
     if (!StateDecoder.describesOthers(key)) {
       done.rows.put(key, Optional.ofNullable(value));
     } else if (value == null) {
