@@ -200,7 +200,7 @@ final class BackupSimulation {
           && new MailAudit().findMissing(live).isEmpty()) {
         return;
       }
-      EVERY_MOMENT_RESTORES.check(scheduler.now() < deadline, () -> "the backup never catches up");
+      EVERY_MOMENT_RESTORES.check(scheduler.now() < deadline, () -> isFollowed ? "the backup never catches up" : "a reader never catches up, from " + (tail == null ? "nowhere" : tail.cursor()));
     }
   }
 

@@ -82,7 +82,7 @@ public final class ChangesCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "with --to, the database keeps the cursor: leave --cursor out");
     }
-    try (var sink = new PostgresSink(database, type, System.err::println)) {
+    try (var sink = new PostgresSink(database, type, ChangesCommand::note)) {
       for (String told = ""; ; Thread.sleep(PAUSE)) {
         try {
           run(sink);
@@ -92,7 +92,7 @@ public final class ChangesCommand implements Callable<Integer> {
             throw away;
           } else if (!told.equals(away.getMessage())) {
             told = String.valueOf(away.getMessage());
-            System.err.println("Waiting for " + told);
+            note("Waiting for " + told);
           }
           isAfresh &= !sink.hasCommitted();
         }
@@ -100,9 +100,13 @@ public final class ChangesCommand implements Callable<Integer> {
     }
   }
 
-  private void run(ChangeSink sink) throws IOException, InterruptedException {
+  private static void note(String line) {
+ System.err.println(line);
+ }
+
+ private void run(ChangeSink sink) throws IOException, InterruptedException {
     Optional<String> saved = sink.resume();
-    new ChangeStream(backup, type, sink, new ChangeStream.Options(follows, System.err::println))
+    new ChangeStream(backup, type, sink, new ChangeStream.Options(follows, ChangesCommand::note))
         .run(isAfresh ? Optional.empty() : saved.map(Cursor::parse));
   }
 }

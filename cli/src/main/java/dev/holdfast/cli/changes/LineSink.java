@@ -49,7 +49,7 @@ final class LineSink implements ChangeSink {
   public Optional<String> resume() throws IOException {
     if (cursorFile == null) {
       return Optional.empty();
-    } else if (!Files.isDirectory(cursorFile.getParent())) {
+    } else if (!Files.isDirectory(cursorFile.resolveSibling(""))) {
       throw new IllegalArgumentException("there is no folder for the cursor " + cursorFile);
     } else if (Files.notExists(cursorFile)) {
       return Optional.empty();

@@ -1,4 +1,6 @@
 package dev.holdfast.server.node;
+import dev.holdfast.server.bucket.Location;
+import dev.holdfast.server.backup.History;
 
 import static dev.holdfast.server.node.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -132,9 +134,14 @@ class ChangesIT {
         clients.execute(() -> cluster.call("POST", path));
       }
     }
-    String now = Instant.now().toString();
-    await(() ->
-        cluster.command("export", "none", "--backup", place().toString(), "--at", now).isEmpty());
+    Instant now = Instant.now();
+    await(() -> {
+      try (var history = History.open(new Location.Folder(place()))) {
+        return Instant.parse(history.check(null).began()).isAfter(now);
+      } catch (IOException _) {
+        return false; // The nodes have yet to notice that it was emptied.
+      }
+    });
   }
 
   private List<String> changes(String... flags) throws IOException {
