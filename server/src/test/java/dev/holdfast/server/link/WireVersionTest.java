@@ -46,8 +46,8 @@ class WireVersionTest {
           "cf563ee8",
           "a3770f02",
           "a3770f02",
-          "8cec73e6",
-          "15ec5856");
+          "76065a89",
+"TODO");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

@@ -21,6 +21,8 @@ public final class Tail {
   /** A former owner's last file may arrive after its successor's first. */
   private static final int GAP_LOOKS_MAX = 20;
 
+  private static final long GAP_MILLIS_MAX = 15_000;
+
   /** A backup that stands still for so many looks may have been emptied. */
   private static final int STILL_LOOKS_MAX = 40;
 
@@ -111,8 +113,7 @@ public final class Tail {
 
   private boolean awaitGap(int shard, long millis) throws IOException {
     hasMore = true;
-    stepMillis = STEP_MILLIS / 2;
-    if (++gapLooks >= GAP_LOOKS_MAX) {
+    if (++gapLooks >= GAP_LOOKS_MAX || millis - cursor.millis() > GAP_MILLIS_MAX) {
       requireSameBackup();
       throw new BrokenTailException(
           "the backup lacks changes of shard %d after %s"
