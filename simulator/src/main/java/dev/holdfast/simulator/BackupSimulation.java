@@ -200,7 +200,13 @@ final class BackupSimulation {
           && new MailAudit().findMissing(live).isEmpty()) {
         return;
       }
-      EVERY_MOMENT_RESTORES.check(scheduler.now() < deadline, () -> isFollowed ? "the backup never catches up" : "a reader never catches up, from " + (tail == null ? "nowhere" : tail.cursor()));
+      EVERY_MOMENT_RESTORES.check(
+          scheduler.now() < deadline,
+          () ->
+              isFollowed
+                  ? "the backup never catches up"
+                  : "a reader never catches up, from "
+                      + (tail == null ? "nowhere" : tail.cursor()));
     }
   }
 

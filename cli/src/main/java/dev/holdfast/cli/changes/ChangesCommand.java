@@ -101,10 +101,10 @@ public final class ChangesCommand implements Callable<Integer> {
   }
 
   private static void note(String line) {
- System.err.println(line);
- }
+    System.err.println(line);
+  }
 
- private void run(ChangeSink sink) throws IOException, InterruptedException {
+  private void run(ChangeSink sink) throws IOException, InterruptedException {
     Optional<String> saved = sink.resume();
     new ChangeStream(backup, type, sink, new ChangeStream.Options(follows, ChangesCommand::note))
         .run(isAfresh ? Optional.empty() : saved.map(Cursor::parse));

@@ -1,6 +1,4 @@
 package dev.holdfast.server.node;
-import dev.holdfast.server.bucket.Location;
-import dev.holdfast.server.backup.History;
 
 import static dev.holdfast.server.node.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.cli.Commands;
 import dev.holdfast.faults.cluster.Postgres;
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.server.backup.History;
+import dev.holdfast.server.bucket.Location;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

@@ -36,7 +36,7 @@ public final class ChangeDecoder {
 
   /** What the present entry has done to one object. */
   private static final class Touched {
-    Description before;
+    final Description before;
     final Map<Key, Optional<byte[]>> rows = new LinkedHashMap<>();
     boolean isDeleted;
 
@@ -101,15 +101,18 @@ public final class ChangeDecoder {
     }
     Touched done = touch(object);
     Key key = Layout.unqualify(whole);
-    if (value == null && StateDecoder.describesOthers(key) && !key.equals(Layout.SCHEMAS)) {
-      // The feed may have begun in this very entry, and its parts are still not the author's.
-      var rows = new TreeMap<>(done.before.rows);
-      rows.put(key, ByteBuffer.allocate(0));
-      done.before = describe(rows);
-    }
-    if (!StateDecoder.describesOthers(key)) {
+    boolean isDescriptive = StateDecoder.describesOthers(key);
+    // A feed that begins and ends within one turn leaves no mark, but only its revision's removal.
+    boolean mayBeOfAFeed = StateDecoder.mayBeARevision(key);
+    if (mayBeOfAFeed && value == null && !done.before.rows.containsKey(key)) {
+      done.rows.remove(key);
+    } else if (!isDescriptive) {
       done.rows.put(key, Optional.ofNullable(value));
-    } else if (value == null) {
+    }
+    if (!isDescriptive && !mayBeOfAFeed) {
+      return;
+    }
+    if (value == null) {
       redescribe(object, rows -> rows.remove(key));
     } else {
       ByteBuffer row = ByteBuffer.wrap(key.equals(Layout.SCHEMAS) ? value : new byte[0]);

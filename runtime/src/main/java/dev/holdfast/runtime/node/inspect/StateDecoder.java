@@ -46,6 +46,12 @@ final class StateDecoder {
             && key.after(Layout.CELLS).text().endsWith(StateNames.FEED_MARK));
   }
 
+  /** Returns whether a row is a feed's revision, or an author's cell with such a name. */
+  static boolean mayBeARevision(Key key) {
+    return key.startsWith(Layout.CELLS)
+        && key.after(Layout.CELLS).text().endsWith(StateNames.REVISION);
+  }
+
   /** As {@link #decode}, for a row that has been removed. A map with no kind of key had no rows. */
   @Nullable StoredValue locate(Key key) {
     if (key.startsWith(Layout.MAPS)) {
