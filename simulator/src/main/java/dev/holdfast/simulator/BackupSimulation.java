@@ -36,6 +36,7 @@ import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,6 +66,7 @@ final class BackupSimulation {
   private final List<String> mailboxes;
   private final Correspondents clients;
   private final List<Restored> restores = new ArrayList<>();
+  private final Map<MemoryBucket, List<Restored>> newestByBucket = new HashMap<>();
   private @Nullable Tail tail;
   private @Nullable MemoryBucket followed;
 
@@ -147,12 +149,23 @@ final class BackupSimulation {
     EVERY_MOMENT_RESTORES.check(
         newest.map(Restored::millis).equals(unpruned),
         () -> "the newest moment, " + unpruned + ", has been removed");
+    requireNoRetreat(newest);
     newest.ifPresent(restores::add);
     follow(newest);
     newest
         .map(it -> it.millis() - dice.scaled(1, 10_000))
         .ifPresent(earlier ->
             restore(site.bucket(), moments -> moments.at(earlier)).ifPresent(restores::add));
+  }
+
+  private void requireNoRetreat(Optional<Restored> newest) {
+    List<Restored> earlier = newestByBucket.computeIfAbsent(site.bucket(), _ -> new ArrayList<>());
+    for (Restored then : earlier) {
+      EVERY_MOMENT_RESTORES.check(
+          newest.filter(it -> it.millis() >= then.millis()).isPresent() || !audit.isFinal(then),
+          () -> "the backup once reached " + then.millis() + ", and no longer does");
+    }
+    newest.ifPresent(earlier::add);
   }
 
   /** A change stream reads on, or now and then resumes from its cursor, or else begins again. */

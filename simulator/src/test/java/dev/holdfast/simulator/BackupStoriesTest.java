@@ -144,15 +144,21 @@ class BackupStoriesTest {
   }
 
   @Test
-  void anEmptiedBucketIsFilledAgain() throws IOException {
+  void anEmptiedBucketIsFilledAgainWhicheverNodeFindsIt() throws IOException {
     start(Layout.ordinary(4), BackupSettings.keeping(DAY_MILLIS));
     write(seconds(3));
     scheduler.runFor(seconds(10));
 
-    site.bucket().files().clear();
-    scheduler.runFor(seconds(15));
+    for (Machine first : cluster.machines()) {
+      setAll(Trouble.AWAY);
+      site.bucket().files().clear();
+      site.set(first.id(), Trouble.NONE);
+      scheduler.runFor(seconds(12));
+      setAll(Trouble.NONE);
+      scheduler.runFor(seconds(15));
 
-    assertHasAll();
+      assertHasAll();
+    }
   }
 
   @Test

@@ -62,6 +62,18 @@ public final class RestoreAudit {
     }
   }
 
+  /**
+   * Returns whether a moment must stay. Only an owner whom it did not know of can withdraw it, and
+   * only one who had begun by then, by the slowest clock that there has been.
+   */
+  public boolean isFinal(Restored restored) {
+    long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
+    long startMillis = cluster.wallMillis() - cluster.scheduler().now() / 1_000_000;
+    return restored.positions().keySet().stream()
+        .flatMapToLong(shard -> oracle.succeededAt(shard, restored.epochOf(shard)).stream())
+        .allMatch(nanos -> startMillis + nanos / 1_000_000 + slowestMillis > restored.millis() + 1);
+  }
+
   /** A reader that was at {@code last} must be given the true log's next entries, and skip none. */
   public void checkFollowed(int shard, long last, long first, List<byte[]> entries) {
     List<Entry> log = oracle.committedLog(shard);

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
@@ -66,6 +67,14 @@ public final class Oracle implements Insight {
       logs.add(new AgreedLog(shard));
       reigns.add(new ArrayList<>());
     }
+  }
+
+  /** Returns when a shard first had an owner of a later epoch, if it has. */
+  public OptionalLong succeededAt(int shard, long epoch) {
+    return reigns.get(shard).stream()
+        .filter(it -> it.epoch > epoch)
+        .mapToLong(it -> it.beganAt)
+        .min();
   }
 
   /** Returns a shard's entries, from the first, as far as anyone has called them committed. */

@@ -12,6 +12,7 @@ import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.state.Head;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,11 @@ public final class ContinuousBackup {
   public void uploadTo(Site site, Store store, Consumer<byte[]> toPeers) {
     this.toPeers = toPeers;
     clock.followWall();
-    var marker =
-        new Marker(Marker.LAYOUT, site.cluster(), map.shardCount(), ports.random().nextLong() | 1);
+    // Each has a new id, or an emptied folder could get the one that it had before.
+    Supplier<Marker> marker =
+        () ->
+            new Marker(
+                Marker.LAYOUT, site.cluster(), map.shardCount(), ports.random().nextLong() | 1);
     uploader = new Uploader(this, site, marker, store, ports);
   }
 

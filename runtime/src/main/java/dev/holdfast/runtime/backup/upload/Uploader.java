@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,7 @@ final class Uploader {
   private final BackupSettings settings;
   private final Errands errands;
   private final Clock clock;
-  private final Marker proposed;
+  private final Supplier<Marker> proposals;
   private final Bases bases;
   private final Pruner pruner;
   private final SortedMap<Integer, ShardUpload> owned = new TreeMap<>();
@@ -74,10 +75,15 @@ final class Uploader {
 
   private record Upload(FileSeries.Draft file, List<Portion> portions, @Nullable Cut reached) {}
 
-  Uploader(ContinuousBackup node, Site site, Marker proposed, Store store, RuntimePorts ports) {
+  Uploader(
+      ContinuousBackup node,
+      Site site,
+      Supplier<Marker> proposals,
+      Store store,
+      RuntimePorts ports) {
     this.node = node;
     this.site = site;
-    this.proposed = proposed;
+    this.proposals = proposals;
     settings = site.settings();
     clock = ports.clock();
     errands = new Errands(site.threads(), ports.loop());
@@ -159,6 +165,7 @@ final class Uploader {
       return;
     }
     if (isMarkerInDoubt || nowNanos - markerReadNanos > MARKER_PERIODS * settings.periodNanos()) {
+      Marker proposed = proposals.get();
       work(() -> proposed.settleIn(site.bucket()), this::onMarker);
     } else if (upload != null) {
       send(upload);
