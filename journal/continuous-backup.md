@@ -70,6 +70,7 @@ with the whole state. Reloading only the one shard would be quicker, but every c
 - The ledger's own entry was first read back like any other. With a tiny archive it was gone by then, which counted as a gap, and the shard made bases for ever (seed 444).
 - The simulator first demanded that some moment always stays restorable. Skewed clocks break that rightly. It now demands that pruning changes nothing, and that a moment stays unless an owner whom it did not know had begun by then.
 - A node proposed one id for the marker all its life, so a folder that was emptied got its old id again, and nobody made bases. The simulated story passed only because another node came first.
+- The newest moment was refused only if a file was seen to be missing. The last files of a run that had ended left no such trace, and a restore silently took a moment from before that restart. An independent test found it. Now any hole before what the nodes have vouched for is an error.
 - Deleting a small object deletes its rows one by one, and an object can be deleted and made again within one entry, with its schemas after its values. So the stream decodes only each row's last write in an entry.
 
 ## What is left

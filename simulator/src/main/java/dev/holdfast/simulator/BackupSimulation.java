@@ -142,9 +142,9 @@ final class BackupSimulation {
 
   private void restoreSome() {
     Optional<Restored> newest =
-        restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
+        restore(site.bucket(), this::newestOf);
     Optional<Long> unpruned =
-        restore(site.bucket().unpruned(), moments -> moments.newest(cluster.wallMillis()))
+        restore(site.bucket().unpruned(), this::newestOf)
             .map(Restored::millis);
     EVERY_MOMENT_RESTORES.check(
         newest.map(Restored::millis).equals(unpruned),
@@ -204,7 +204,7 @@ final class BackupSimulation {
       SortedMap<String, Mail.Contents> live = clients.readAll();
       live.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
       Optional<Restored> newest =
-          restore(site.bucket(), moments -> moments.newest(cluster.wallMillis()));
+          restore(site.bucket(), this::newestOf);
       follow(newest);
       boolean isFollowed =
           tail != null && tail.cursor().millis() >= newest.map(Restored::millis).orElse(0L);
@@ -220,6 +220,15 @@ final class BackupSimulation {
                   ? "the backup never catches up"
                   : "a reader never catches up, from "
                       + (tail == null ? "nowhere" : tail.cursor()));
+    }
+  }
+
+  /** While a shard lacks a base, an operator takes the moment that the error names. */
+  private Moment newestOf(Moments moments) throws IOException {
+    try {
+      return moments.newest(cluster.wallMillis());
+    } catch (NoSuchMomentException refusal) {
+      return moments.at(refusal.newestMillis().orElseThrow(() -> refusal));
     }
   }
 

@@ -239,6 +239,22 @@ class BackupStoriesTest {
             "The newest moment that can be restored is");
   }
 
+  @Test
+  void norIsItWhenTheLastFilesOfARunThatHasEndedAreMissing() throws IOException {
+    start(Layout.ordinary(3), BackupSettings.keeping(DAY_MILLIS));
+    Machine owner = cluster.candidateOf(shardOf("m0")).orElseThrow();
+    write(seconds(15));
+    scheduler.runFor(seconds(8));
+    owner.kill();
+    write(seconds(5));
+    String ended = site.bucket().folders(LogName.FOLDER).stream().filter(it -> it.startsWith(owner.id() + "-")).findFirst().orElseThrow();
+    List<String> run = site.bucket().list(LogName.FOLDER + "/" + ended, "");
+
+    site.bucket().delete(run.subList(run.size() / 2, run.size()));
+
+    assertThatThrownBy(this::newest).hasMessageContainingAll("files are gone", "The newest moment that can be restored is");
+  }
+
   /** The old owner goes on vouching for a shard whose new owner cannot reach the bucket. */
   @Test
   void aDeposedOwnerCannotHideItsSuccessorsWrites() throws IOException {
