@@ -220,7 +220,13 @@ final class Tables {
     lastWrite = stamp;
     Table table = tableOf(key);
     table.lastWrite = Math.max(table.lastWrite, stamp);
-    dropPassed(table, false);
+    if (table.isPassing()) {
+      // Each new request key is looked for, and what is known of them is about to be forgotten.
+      if (table.filter == null && table.misses >= MISSES_UNTIL_FILTER && Layout.isRequestKey(key)) {
+        addFilter(table, known.containsAll(table.prefix, table.end) ? null : table.prefix);
+      }
+      dropPassed(table, false);
+    }
     put(table, key, value, stamp);
   }
 
@@ -417,7 +423,7 @@ final class Tables {
   private void dropPassed(Table table, boolean evenTheLatest) {
     while (table.hasPassed(applied, evenTheLatest)) {
       addFilterIfMissed(table);
-      if (table.filter != null && !table.addPassedTo(table.filter)) {
+      if (table.filter != null && !table.addRowsTo(table.filter)) {
         filters.remove(table.filter);
         table.filter = null;
       }
@@ -486,7 +492,7 @@ final class Tables {
   private void addFilter(Table table, @Nullable Key unread) {
     var filter = new TableFilter(hash, unread, table.end);
     filters.add(filter);
-    table.filter = filter;
+    table.setFilter(filter);
   }
 
   private Table tableOf(Key key) {
