@@ -141,11 +141,9 @@ final class BackupSimulation {
   }
 
   private void restoreSome() {
-    Optional<Restored> newest =
-        restore(site.bucket(), this::newestOf);
+    Optional<Restored> newest = restore(site.bucket(), this::newestOf);
     Optional<Long> unpruned =
-        restore(site.bucket().unpruned(), this::newestOf)
-            .map(Restored::millis);
+        restore(site.bucket().unpruned(), this::newestOf).map(Restored::millis);
     EVERY_MOMENT_RESTORES.check(
         newest.map(Restored::millis).equals(unpruned),
         () -> "the newest moment, " + unpruned + ", has been removed");
@@ -203,8 +201,7 @@ final class BackupSimulation {
       scheduler.runFor(seconds(1));
       SortedMap<String, Mail.Contents> live = clients.readAll();
       live.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
-      Optional<Restored> newest =
-          restore(site.bucket(), this::newestOf);
+      Optional<Restored> newest = restore(site.bucket(), this::newestOf);
       follow(newest);
       boolean isFollowed =
           tail != null && tail.cursor().millis() >= newest.map(Restored::millis).orElse(0L);

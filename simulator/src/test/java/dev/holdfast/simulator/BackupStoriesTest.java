@@ -247,12 +247,17 @@ class BackupStoriesTest {
     scheduler.runFor(seconds(8));
     owner.kill();
     write(seconds(5));
-    String ended = site.bucket().folders(LogName.FOLDER).stream().filter(it -> it.startsWith(owner.id() + "-")).findFirst().orElseThrow();
+    String ended =
+        site.bucket().folders(LogName.FOLDER).stream()
+            .filter(it -> it.startsWith(owner.id() + "-"))
+            .findFirst()
+            .orElseThrow();
     List<String> run = site.bucket().list(LogName.FOLDER + "/" + ended, "");
 
     site.bucket().delete(run.subList(run.size() / 2, run.size()));
 
-    assertThatThrownBy(this::newest).hasMessageContainingAll("files are gone", "The newest moment that can be restored is");
+    assertThatThrownBy(this::newest)
+        .hasMessageContainingAll("files are gone", "The newest moment that can be restored is");
   }
 
   /** The old owner goes on vouching for a shard whose new owner cannot reach the bucket. */

@@ -29,13 +29,16 @@ public final class Moments {
     return new Moments(archive, IntStream.range(0, archive.marker().shards()).boxed().toList());
   }
 
-  /** Returns the newest moment, unless damage or a gap has taken later ones that nodes vouched for. */
+  /**
+   * Returns the newest moment, unless damage or a gap has taken later ones that nodes vouched for.
+   */
   public Moment newest(long nowMillis) throws IOException {
     Search found = search(ENDLESS, nowMillis);
     long claimed = found.catalog.claimedThrough(shards);
     // The last files of a run that has ended leave no flaw, but a hole in their shards' chains.
     boolean isCutShort =
-        found.millis < claimed || found.catalog.flaws().stream().anyMatch(it -> found.millis < it.millis());
+        found.millis < claimed
+            || found.catalog.flaws().stream().anyMatch(it -> found.millis < it.millis());
     if (found.millis < Horizon.of(archive.bucket(), archive.compression()) || isCutShort) {
       throw refusal(found, ENDLESS);
     }
