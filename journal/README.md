@@ -157,6 +157,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Overload at the full rate](overload-at-the-full-rate.md): reading ahead, pacing a crowd by its calls, and what an outage still costs.
 - [A crowd that comes back](a-crowd-that-comes-back.md): why shedding collapsed the sale, and when not to refuse.
 - [When the provider returns](when-the-provider-returns.md): refunds behind the backlog, a slow start for a crowd of objects, and answers without seeks.
+- [Calls in time](calls-in-time.md): calls lag so that buyers need not, and a short outage loses no hold.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.

@@ -1,0 +1,46 @@
+# Calls in time
+
+**Decision.** Calls may queue for a third of their time-out, and only then do writes wait for them. A backlog that can be saved whole gets its turns at once. Watchers leave calls room to catch up.
+
+## The problem
+
+Over HTTP/1.1 the full sale needs 5,400 connections, and a new owner with 10,000 watchers has files for about 6,000. So it can send its calls only a little faster than it makes them.
+Writes were refused once calls had queued for half a second, which one takeover causes by itself. Buyers then waited for as long as the calls took to catch up, which was minutes.
+And after two seconds without the provider, 6,800 holds expired although slots were idle: the backlog's window went by the show's spare time, and fell to 128 attempts once only retries were left.
+
+## What changed
+
+| change | why |
+|---|---|
+| A timed call may wait for a third of its time-out, and 5 s at most. It was 0.5 s, or a twentieth | The debt of a fault is then paid by charges that have time, and not by buyers. A third is still in time if the pace halves |
+| One kind of call may have 96 MB in memory, not 24 | Those seconds stay off the disk, where newer calls would pass them. The node's own bound is the same |
+| A write that finds no room waits in the mailbox. It is refused once none has come for 0.5 s (`CallRoom`) | Credits follow what an object finishes, so the crowd waits where it came in. A refusal counts as finished, and sheds nothing |
+| A caller's room goes by its average share of the turns alone | The old rule also allowed what one round would carry at that instant. A waiting crowd found each such instant, and its calls waited 3 s where 0.5 were meant |
+| Timed calls that failed or were put off are assured an eighth of their number in attempts, unless a time-out has overtaken them | They are then gone in about eight round trips. New calls keep half of the turns |
+| A pool keeps watchers from half as many sockets again as it is using | A dead node's watchers come within a second, and stay for good |
+
+## At the full rate
+
+One unaudited run each, in turn, on 32 quiet EPYC cores. Both builds had [credits](waiting-for-credits.md). The changes were not timed one by one.
+
+| fault | | before | after |
+|---|---|---|---|
+| owner killed, HTTP/1.1 | buyers' p99 | 4 to 6 s for the 35 s that followed, on a host that withheld 50 core-seconds | 618 ms, and under 100 from 3 s after the kill. Five later seconds had 130 to 270, while the restarted node warmed up |
+| | charges' p99 | as the buyers' | 1 s for 20 s, until watchers had left enough files |
+| then the provider down for 2 s | charges' p99 | 21 s, and rising | 6.5 s at most, and as before after 13 s |
+| | buyers' worst second | 6 s | 238 ms |
+| provider down for 30 s, HTTP/1.1 | until buyers were back | not in 32 s | 16 s, and then up to 0.8 s for seven seconds |
+| for 14 s, HTTP/2 | the same | 29 s | 25 s |
+| then the owner killed, with 500,000 calls open | from the kill | 5 s | 7 s |
+
+In `BacklogOrderTest`, a sale that needs 70% of its slots loses no hold to an outage of 4 s. A count that faded within one time-out, rounded down to a power of two, lost 10,769.
+
+## Files for followers
+
+We did not have followers keep files in advance. With three of five nodes keeping 7,500 each, the four that are left after a death have places for only 48,800 of 50,000 watchers, by arithmetic. With all of them, 41,000.
+Since calls may now lag, the successor needs only to admit no further watcher, and the other three have room.
+
+## After a long outage
+
+For one hold's time after the provider returns, the show has an expiry beside each hold and its answer, and it answers half of its buyers. The profile is flat: expiries take over a third of the thread, half of that in finding their timers again.
+LONG
