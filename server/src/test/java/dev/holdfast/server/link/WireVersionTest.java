@@ -46,7 +46,7 @@ class WireVersionTest {
           "cf563ee8",
           "a3770f02",
           "a3770f02",
-          "8cec73e6");
+          "76065a89");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
