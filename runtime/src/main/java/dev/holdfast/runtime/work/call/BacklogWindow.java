@@ -25,7 +25,7 @@ final class BacklogWindow {
    */
   private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A backlog that can be saved whole is sent in about this many. */
+  /** Calls that can be saved are sent in about this many. */
   private static final int ROUND_TRIPS = 8;
 
   // For each answer, and so by these parts of its size in a round trip.
@@ -35,7 +35,6 @@ final class BacklogWindow {
   private final AtomicLong handled = new AtomicLong();
   private long answered;
   private double size = FIRST_SIZE;
-  private volatile boolean isPressing;
   private volatile long assured;
   private int underWay;
 
@@ -45,7 +44,7 @@ final class BacklogWindow {
   private boolean isBehind;
 
   boolean isFull() {
-    return !isAssured() && underWay >= (isPressing ? Math.max(size, FIRST_SIZE) : size);
+    return !isAssured() && underWay >= size;
   }
 
   /** For any thread: returns how many attempts {@link #isAssured} allows. */
@@ -59,14 +58,13 @@ final class BacklogWindow {
   }
 
   /**
-   * For the object's worker: sets whether some of the backlog can still beat its time-outs, and how
-   * many calls can if all go soon. Those time-outs would cost the object more than the answers do.
+   * For the object's worker: sets how many calls can beat their time-outs if they go soon. Those
+   * time-outs would cost the object more than the answers do.
    */
-  void setPressing(boolean now, long savableCalls) {
+  void setSavable(double calls) {
     // Rounded, so that the calls' thread seldom sees it change.
-    long attempts = savableCalls / ROUND_TRIPS / SIZE_MIN * SIZE_MIN;
-    if (isPressing != now || assured != attempts) {
-      isPressing = now;
+    long attempts = (long) calls / ROUND_TRIPS / SIZE_MIN * SIZE_MIN;
+    if (assured != attempts) {
       assured = attempts;
     }
   }

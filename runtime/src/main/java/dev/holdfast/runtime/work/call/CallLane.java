@@ -120,11 +120,8 @@ final class CallLane implements QueueConsumer {
     if (!outbox.hasReady()) {
       live.forgetAll();
     }
-    caller
-        .window()
-        .setPressing(
-            Pacing.isTimed(caller) && !live.isEmpty(),
-            live.savable(nowMillis, caller.timeOutMillis()));
+    // What is read for a service that is down would be too late, and in the way, when it is back.
+    caller.window().setSavable(room.isAnswered(nowMillis) ? live.savable(nowMillis, caller.timeOutMillis()) : 0);
     boolean hasReady = outbox.hasReady() && mayReadAhead();
     if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
       backlogDueMillis = Lane.NEVER;
@@ -466,7 +463,7 @@ final class CallLane implements QueueConsumer {
     BiConsumer<ItemNumber, byte[]> sender =
         (number, value) -> rows.handOver(rows.readyCall(number, value));
     if (live.isOvertaken()) {
-      live.sendNewest((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
+      live.send((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
     } else {
       outbox.sendReadyWhile(hasRoom, sender.andThen((number, _) -> live.forgetThrough(number)));
     }

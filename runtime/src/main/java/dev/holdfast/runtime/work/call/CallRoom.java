@@ -58,6 +58,10 @@ final class CallRoom {
     answeredAtMillis = nowMillis;
   }
 
+  boolean isAnswered(long nowMillis) {
+    return Math.abs(nowMillis - answeredAtMillis) < SILENCE_MILLIS_MAX;
+  }
+
   private boolean hasWaitedTooLong(long nowMillis) {
     return nowMillis - fullSinceMillis >= WAIT_MILLIS_MAX;
   }
@@ -66,7 +70,7 @@ final class CallRoom {
   private boolean isSpent(long nowMillis) {
     return caller.isBehind()
         || (Pacing.isTimed(caller)
-            && Math.abs(nowMillis - answeredAtMillis) < SILENCE_MILLIS_MAX
+            && isAnswered(nowMillis)
             && !outbox.hasRoomForNew());
   }
 
