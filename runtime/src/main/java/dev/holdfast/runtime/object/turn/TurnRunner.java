@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * until none is left or the batch is long enough, and then hands the batch to the loop.
  */
 final class TurnRunner implements TurnTask {
+  /** A write that has waited so long for room among its calls is refused, well within its time. */
+  private static final long HELD_MILLIS_MAX = 2_000;
+
   /** What follows a step of the worker's. */
   private enum Next {
     /** The batch may take another turn. */
@@ -233,7 +236,9 @@ final class TurnRunner implements TurnTask {
       // The clock may have been set back since it came.
       if (due == null
           && Math.min(cameAtMillis, turn.wallMillis()) < eventSource.holdsBackFromMillis()
-          && !(entry.mayWrite() && eventSource.holdsBackWrites())) {
+          && !(entry.mayWrite()
+              && turn.wallMillis() - cameAtMillis < HELD_MILLIS_MAX
+              && eventSource.holdsBackWrites())) {
         return entry;
       }
       mailbox.putBack(entry);

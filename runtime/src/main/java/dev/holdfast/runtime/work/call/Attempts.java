@@ -387,12 +387,17 @@ final class Attempts {
     onServed(attempt);
     boolean fits = attempt.room.tryResize(body.length);
     if (fits) {
-      attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
+      countInWindow(attempt);
       tell(
           attempt.call.caller(),
           Answer.to(attempt.call, body, attempt.room, handoff).because(unusable));
     }
     return fits;
+  }
+
+  private void countInWindow(UnderWay attempt) {
+    BacklogWindow window = attempt.call.caller().window();
+    window.onAnswer(attempt.slot.from().isBacklog(), attempt.slot.kind().answerNanos(), ranAtNanos);
   }
 
   private void fileOrDrop(UnderWay attempt, CallTransport.Answered answer) {
@@ -408,7 +413,7 @@ final class Attempts {
   private void onFiled(UnderWay attempt, CallTransport.Filed answer) {
     attempt.room.release();
     attempt.doubt(Doubt.UNHANDLED);
-    attempt.call.caller().window().onAnswer(attempt.slot.from().isBacklog(), ranAtNanos);
+    countInWindow(attempt);
     filed.add(new FiledAnswer(attempt.call, attempt.room, answer));
   }
 

@@ -25,8 +25,8 @@ final class BacklogWindow {
    */
   private static final long WAIT_NANOS_MAX = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** Calls that can be saved are sent in about this many. */
-  private static final int ROUND_TRIPS = 8;
+  /** Calls that can be saved are sent within about this part of their time-out. */
+  private static final int TIME_OUT_PART = 5;
 
   // For each answer, and so by these parts of its size in a round trip.
   private static final double GROWTH = 0.125;
@@ -36,6 +36,7 @@ final class BacklogWindow {
   private long answered;
   private double size = FIRST_SIZE;
   private volatile long assured;
+  private volatile long answerMillis;
   private int underWay;
 
   // How many answers had come at the last check, and whether the object was behind then.
@@ -61,9 +62,11 @@ final class BacklogWindow {
    * For the object's worker: sets how many calls can beat their time-outs if they go soon. Those
    * time-outs would cost the object more than the answers do.
    */
-  void setSavable(double calls) {
+  void setSavable(double calls, long timeOutMillis) {
+    double roundTrips =
+        Math.max(1, (double) timeOutMillis / TIME_OUT_PART / Math.max(1, answerMillis));
     // Rounded, so that the calls' thread seldom sees it change.
-    long attempts = (long) calls / ROUND_TRIPS / SIZE_MIN * SIZE_MIN;
+    long attempts = (long) (calls / roundTrips) / SIZE_MIN * SIZE_MIN;
     if (assured != attempts) {
       assured = attempts;
     }
@@ -73,11 +76,12 @@ final class BacklogWindow {
     underWay += change;
   }
 
-  void onAnswer(boolean isToBacklog, long nowNanos) {
+  void onAnswer(boolean isToBacklog, long usualAnswerNanos, long nowNanos) {
     if (answered == 0 || nowNanos - checkedAtNanos >= WAIT_NANOS_MAX) {
       isBehind = handled.get() < answeredAtCheck;
       answeredAtCheck = answered;
       checkedAtNanos = nowNanos;
+      answerMillis = TimeUnit.NANOSECONDS.toMillis(usualAnswerNanos);
     }
     answered++;
     if (!isToBacklog) {

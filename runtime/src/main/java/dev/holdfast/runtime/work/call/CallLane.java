@@ -121,7 +121,9 @@ final class CallLane implements QueueConsumer {
       live.forgetAll();
     }
     // What is read for a service that is down would be too late, and in the way, when it is back.
-    caller.window().setSavable(room.isAnswered(nowMillis) ? live.savable(nowMillis, caller.timeOutMillis()) : 0);
+    long timeOutMillis = caller.timeOutMillis();
+    double savable = room.isAnswered(nowMillis) ? live.savable(nowMillis, timeOutMillis) : 0;
+    caller.window().setSavable(savable, timeOutMillis);
     boolean hasReady = outbox.hasReady() && mayReadAhead();
     if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
       backlogDueMillis = Lane.NEVER;

@@ -39,13 +39,15 @@ final class CallRoom {
   boolean holdsBackWrites(long nowMillis) {
     boolean isFull = isSpent(nowMillis) || outrunsDepartures(nowMillis);
     fullSinceMillis = isFull ? Math.min(fullSinceMillis, nowMillis) : Lane.NEVER;
-    return isFull && !hasWaitedTooLong(nowMillis);
+    return isFull && nowMillis - fullSinceMillis < WAIT_MILLIS_MAX;
   }
 
-  /** Connections that neither open nor are denied are a service that is down. */
+  /**
+   * For a write that is held back no longer. Connections that neither open nor are denied are a
+   * service that is down.
+   */
   boolean refusesWrites(long nowMillis, boolean hasFewConnections) {
-    return !holdsBackWrites(nowMillis)
-        && (isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis)));
+    return isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis));
   }
 
   void onMade() {
@@ -62,16 +64,10 @@ final class CallRoom {
     return Math.abs(nowMillis - answeredAtMillis) < SILENCE_MILLIS_MAX;
   }
 
-  private boolean hasWaitedTooLong(long nowMillis) {
-    return nowMillis - fullSinceMillis >= WAIT_MILLIS_MAX;
-  }
-
   /** A timed call that found no memory would join the backlog, where newer ones pass it. */
   private boolean isSpent(long nowMillis) {
     return caller.isBehind()
-        || (Pacing.isTimed(caller)
-            && isAnswered(nowMillis)
-            && !outbox.hasRoomForNew());
+        || (Pacing.isTimed(caller) && isAnswered(nowMillis) && !outbox.hasRoomForNew());
   }
 
   /**

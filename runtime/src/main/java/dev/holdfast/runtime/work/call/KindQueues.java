@@ -127,6 +127,11 @@ final class KindQueues {
     return unanswered;
   }
 
+  /** Returns a moving average of the time that an answer takes. */
+  long answerNanos() {
+    return answerNanos;
+  }
+
   boolean isDown() {
     return unanswered && failuresInARow >= FAILURES_UNTIL_DOWN;
   }

@@ -43,19 +43,21 @@ final class LiveBacklog {
 
   /** A new call has failed, or has joined the backlog without an attempt. */
   void countSavable(long nowMillis, long timeOutMillis) {
-    savable = savable(nowMillis, timeOutMillis) + 1;
+    savable = savable(nowMillis, timeOutMillis) + (isOvertaken ? 0 : 1);
     countedAtMillis = nowMillis;
   }
 
-  /** Returns about how many calls must be sent soon. */
+  /** Returns about how many calls must be sent soon. It stands still while it is overtaken. */
   double savable(long nowMillis, long timeOutMillis) {
     double age = (double) Math.abs(nowMillis - countedAtMillis) / Math.max(1, timeOutMillis);
-    return savable * Math.max(0, 1 - (isOvertaken ? 2 * age : age / 2));
+    return isOvertaken ? savable : savable * Math.max(0, 1 - age / 2);
   }
 
   /** The time-out of a call has fired. Those of all earlier calls are taken to have, too. */
   void onTimedOut(ItemNumber call) {
     if (first != null && !first.isAfter(call)) {
+      // That pace keeps ahead of the time-outs, and a flood would stop the object's requests.
+      savable /= isOvertaken ? 1 : 2;
       isOvertaken = true;
       long givenUp = call.ownership() == last.ownership() ? (last.count() - call.count()) : 0;
       forgetThrough(new ItemNumber(call.ownership(), call.count() + givenUp / GIVEN_UP_PART));

@@ -119,7 +119,8 @@ final class Slots {
   }
 
   void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
-    kinds.values().forEach(kind -> kind.review(giveBack, capacity, hasFewConnections(), nowNanos));
+    int slots = capacity - capacity / RESERVED_PART;
+    kinds.values().forEach(kind -> kind.review(giveBack, slots, hasFewConnections(), nowNanos));
   }
 
   void purge() {

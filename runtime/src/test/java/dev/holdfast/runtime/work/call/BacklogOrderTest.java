@@ -104,6 +104,20 @@ class BacklogOrderTest {
     assertThat(holds).as("granted").isEqualTo((seconds + 12) * STEPS_PER_SECOND * holdsPerStep);
   }
 
+  @Test
+  void afterALongOutageABusySaleSavesAllButItsOldestHolds() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    declare();
+    isBusy = true;
+    int holdsPerStep = 200;
+    sellThroughAnOutage(14, holdsPerStep);
+    int firstWithFourSecondsLeft = holds - 6 * STEPS_PER_SECOND * holdsPerStep;
+
+    pass(11, holdsPerStep);
+
+    assertThat(expired.stream().filter(it -> it >= firstWithFourSecondsLeft).count()).isZero();
+  }
+
   private void sellThroughAnOutage(int seconds) {
     sellThroughAnOutage(seconds, HOLDS_PER_STEP);
   }

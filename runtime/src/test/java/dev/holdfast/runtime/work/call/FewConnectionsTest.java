@@ -8,12 +8,15 @@ import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Thing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +42,13 @@ class FewConnectionsTest {
   private Health health = Health.WELL;
   private int connections = 32;
 
+  // The turns that buyers have had, and how many of those they have heard of.
+  private int turns;
+  private int served;
+
+  private final List<Rig.Answer> stayers = new ArrayList<>();
+  private final List<Long> stayersChargeLags = new ArrayList<>();
+
   enum Health {
     WELL,
     REFUSING,
@@ -59,6 +69,12 @@ class FewConnectionsTest {
             unsent.removeLast().done().accept(new Failed(Failure.RECALLED, "full"));
           }
         };
+  }
+
+  @AfterEach
+  void noBuyerWhoLeftHasHadATurn() {
+    pass(1);
+    assertThat(turns).isEqualTo(served);
   }
 
   @Test
@@ -98,6 +114,31 @@ class FewConnectionsTest {
     sell(1);
     assertPrompt(sell(5), 500, 50);
     assertPrompt(granted, granted.size(), 1000);
+  }
+
+  @Test
+  void alsoIfItsBuyersWaitForRoom() {
+    connections = 8;
+    for (int i = 0; i < 2000; i++) {
+      comeAndStay();
+      step();
+    }
+
+    assertThat(stayersChargeLags).hasSizeBetween(600, 800);
+    assertAllStayersAreAnsweredAndChargedPromptly();
+  }
+
+  @Test
+  void aCrowdThatWaitsIsGrantedOnlyAsRoomComes() {
+    connections = 8;
+    sell(5);
+    IntStream.range(0, ANSWER_MILLIS / STEP_MILLIS).forEach(_ -> step());
+
+    IntStream.range(0, 1000).forEach(_ -> comeAndStay());
+
+    assertThat(countOf(200, stayers)).isBetween(1L, 20L);
+    assertAllStayersAreAnsweredAndChargedPromptly();
+    assertThat(countOf(200, stayers)).as("more, as room came").isGreaterThan(50);
   }
 
   @Test
@@ -241,6 +282,22 @@ class FewConnectionsTest {
     assertPrompt(granted, granted.size(), 1500);
   }
 
+  private void comeAndStay() {
+    stayers.add(rig.turn("x", x -> x.calls.post("/stayer", "" + rig.wallMillis())));
+  }
+
+  private void assertAllStayersAreAnsweredAndChargedPromptly() {
+    pass(12);
+    assertThat(stayers.stream().map(it -> it.status).distinct()).isSubsetOf(200, 429);
+    assertThat(stayersChargeLags.size()).isEqualTo(countOf(200, stayers));
+    assertThat(Collections.max(stayersChargeLags)).isLessThan(1000);
+  }
+
+  private void charge(Thing show, long nowMillis) {
+    turns++;
+    show.calls.post("/", "" + nowMillis);
+  }
+
   private void callOnceEach(int first, int objects) {
     IntStream.range(first, first + objects)
         .forEach(i -> rig.turn("quiet" + i, it -> it.calls.post("/", "0")));
@@ -288,7 +345,8 @@ class FewConnectionsTest {
 
   private void sellOne(List<Long> granted) {
     long nowMillis = rig.wallMillis();
-    if (rig.isServedAtOnce(rig.turn("x", x -> x.calls.post("/", "" + nowMillis)))) {
+    if (rig.isServedAtOnce(rig.turn("x", x -> charge(x, nowMillis)))) {
+      served++;
       granted.add(nowMillis);
     }
     step();
@@ -319,6 +377,9 @@ class FewConnectionsTest {
           nowMillis + TIMEOUT_MILLIS, () -> call.done().accept(new Failed(Failure.SILENT, "late")));
     } else if (health == Health.REFUSING) {
       return new Sent(nowMillis, () -> call.answer(503, "down"));
+    }
+    if (call.attempt().path().equals("/stayer")) {
+      stayersChargeLags.add(nowMillis - Long.parseLong(call.request()));
     }
     chargedAtMillis.putIfAbsent(Long.parseLong(call.request()), nowMillis);
     return new Sent(nowMillis + ANSWER_MILLIS, () -> call.answer(200, "ok"));

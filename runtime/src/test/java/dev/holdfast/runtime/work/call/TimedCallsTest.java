@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sale is offered 300 holds a second. Its destination's concurrency carries 140. */
 class TimedCallsTest {
@@ -20,18 +22,21 @@ class TimedCallsTest {
   private final ArrayDeque<List<Rig.Call>> underWay = new ArrayDeque<>();
   private Timers expiry;
   private Calls<String> charges;
+  private boolean buyersStay;
   private int granted;
   private int expired;
   private long longestWaitMillis;
   private final Map<String, Long> madeAtMillis = new HashMap<>();
 
-  @Test
-  void anObjectTakesOnOnlyTheCallsThatCanBeatTheirTimeOuts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anObjectTakesOnOnlyTheCallsThatCanBeatTheirTimeOuts(boolean stay) {
+    buyersStay = stay;
     sellForTwentySeconds(Duration.ofSeconds(5));
 
     assertThat(expired).isZero();
     assertThat(granted).isGreaterThan(2700);
-    assertThat(longestWaitMillis).as("within half of the time-out").isLessThan(2500);
+    assertThat(longestWaitMillis).as("a third of the time-out, and one answer").isLessThan(1900);
   }
 
   @Test
@@ -69,20 +74,31 @@ class TimedCallsTest {
           longestWaitMillis = Math.max(longestWaitMillis, waitMillis);
           underWay.getLast().add(call);
         };
-    // It runs on until the last short hold has been paid, or has expired.
-    for (int step = 0; step < 2600; step++) {
+    var stayers = new ArrayList<Rig.Answer>();
+    // It runs on until the last buyer's short hold has been paid, or has expired.
+    for (int step = 0; step < 3600; step++) {
       underWay.add(new ArrayList<>());
       if (underWay.size() > 20) {
         underWay.remove().forEach(call -> call.answer(200, "ok"));
       }
       for (int i = 0; i < 3 && step < 2000; i++) {
-        String hold = "" + granted;
-        madeAtMillis.put(hold, rig.wallMillis());
-        Rig.Answer answer =
-            rig.turn("x", _ -> expiry.set(hold, holdTime, List.of(charges.start("/", hold))));
-        granted += rig.isServedAtOnce(answer) ? 1 : 0;
+        Rig.Answer answer = rig.turn("x", _ -> hold(holdTime));
+        if (buyersStay) {
+          stayers.add(answer);
+        } else if (rig.isServedAtOnce(answer)) {
+          granted++;
+        }
       }
       rig.passMillis(10);
     }
+    assertThat(stayers).allMatch(it -> it.status == 200 || it.status == 429);
+    granted += (int) stayers.stream().filter(it -> it.status == 200).count();
+    assertThat(madeAtMillis.size()).as("the holds that were made").isEqualTo(granted);
+  }
+
+  private void hold(Duration holdTime) {
+    String hold = "" + madeAtMillis.size();
+    madeAtMillis.put(hold, rig.wallMillis());
+    expiry.set(hold, holdTime, List.of(charges.start("/", hold)));
   }
 }
