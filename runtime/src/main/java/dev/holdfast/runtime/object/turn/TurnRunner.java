@@ -49,6 +49,9 @@ final class TurnRunner implements TurnTask {
   private boolean loaded;
   private long turns;
 
+  /** The event source has had nothing in this batch, so its other arrivals need not ask again. */
+  private boolean sourceIsQuiet;
+
   /** When the batch began, or else when its last turn ended. */
   private long nowNanos;
 
@@ -181,6 +184,7 @@ final class TurnRunner implements TurnTask {
     Refusal noRoom = admission.whyNoRoomForResults();
     long beganAtNanos = clock.nanos();
     nowNanos = beganAtNanos;
+    sourceIsQuiet = false;
     Next next = Next.GO_ON;
     while (next == Next.GO_ON) {
       turn.state().begin(appliedSections, cacheBytesMax);
@@ -223,6 +227,9 @@ final class TurnRunner implements TurnTask {
     if (entry != null && entry.queues) {
       long cameAtMillis =
           turn.wallMillis() - TimeUnit.NANOSECONDS.toMillis(nowNanos - entry.postedAtNanos);
+      if (sourceIsQuiet && !isHeldBack(entry, cameAtMillis)) {
+        return entry;
+      }
       Event due =
           eventSource.next(
               mailbox.favoursInternal()
@@ -233,12 +240,8 @@ final class TurnRunner implements TurnTask {
               ? eventSource.nextTimer(turn.wallMillis())
               : null;
       due = due == null ? timer : due;
-      // The clock may have been set back since it came.
-      if (due == null
-          && Math.min(cameAtMillis, turn.wallMillis()) < eventSource.holdsBackFromMillis()
-          && !(entry.mayWrite()
-              && turn.wallMillis() - cameAtMillis < HELD_MILLIS_MAX
-              && eventSource.holdsBackWrites())) {
+      sourceIsQuiet = due == null;
+      if (due == null && !isHeldBack(entry, cameAtMillis)) {
         return entry;
       }
       mailbox.putBack(entry);
@@ -250,6 +253,15 @@ final class TurnRunner implements TurnTask {
     }
     Event due = eventSource.next(turn.wallMillis());
     return due == null ? null : mailbox.takeOwn(due, false, nowNanos);
+  }
+
+  private boolean isHeldBack(MailboxEntry arrival, long cameAtMillis) {
+    InternalEventSource eventSource = turn.eventSource();
+    // The clock may have been set back since it came.
+    return Math.min(cameAtMillis, turn.wallMillis()) >= eventSource.holdsBackFromMillis()
+        || (arrival.mayWrite()
+            && turn.wallMillis() - cameAtMillis < HELD_MILLIS_MAX
+            && eventSource.holdsBackWrites());
   }
 
   /** The turns ahead of an arrival may have used up the room that there was when it came. */
