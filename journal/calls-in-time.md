@@ -14,9 +14,9 @@ And after two seconds without the provider, 6,800 holds expired although slots w
 |---|---|
 | A timed call may wait for a third of its time-out, and 5 s at most. It was 0.5 s, or a twentieth | The debt of a fault is then paid by charges that have time, and not by buyers. A third is still in time if the pace halves |
 | One kind of call may have 96 MB in memory, not 24 | Those seconds stay off the disk, where newer calls would pass them. The node's own bound is the same |
-| A write that finds no room waits in the mailbox. It is refused once none has come for 0.5 s (`CallRoom`) | Credits follow what an object finishes, so the crowd waits where it came in. A refusal counts as finished, and sheds nothing |
+| A write that finds no room waits in the mailbox. It is refused after 2 s, or once none has come for 0.5 s (`CallRoom`) | Credits follow what an object finishes, so the crowd waits where it came in. A refusal counts as finished, and sheds nothing |
 | A caller's room goes by its average share of the turns alone | The old rule also allowed what one round would carry at that instant. A waiting crowd found each such instant, and its calls waited 3 s where 0.5 were meant |
-| Timed calls that failed or were put off are assured an eighth of their number in attempts, unless a time-out has overtaken them | They are then gone in about eight round trips. New calls keep half of the turns |
+| Timed calls that failed or were put off are assured the attempts that send them within a fifth of their time-out | Their expiries would cost more. New calls keep half of the turns |
 | A pool keeps watchers from half as many sockets again as it is using | A dead node's watchers come within a second, and stay for good |
 
 ## At the full rate
@@ -42,5 +42,24 @@ Since calls may now lag, the successor needs only to admit no further watcher, a
 
 ## After a long outage
 
-For one hold's time after the provider returns, the show has an expiry beside each hold and its answer, and it answers half of its buyers. The profile is flat: expiries take over a third of the thread, half of that in finding their timers again.
-LONG
+When the provider returns, the holds of the last ten seconds are still open. Each needs an expiry or an answer, beside the sale, and either costs the show some 16 to 20 µs, since its rows are in the store by then. The profile is flat.
+That is about four seconds of its thread, which no order avoids. So the order should at least save the holds, and spare the show their refunds.
+
+Until now a backlog that a time-out had overtaken went newest first, with 1,024 attempts. That saved a fifth, and its reads, backwards, defeated the store's read-ahead. Now it goes oldest first, and gives up an eighth whenever it is overtaken.
+
+One unaudited run each, at the full rate. **The first row is from another host.** Seconds are from the provider's return until buyers' p99 was within 100 ms.
+
+| order of an overtaken backlog | 14 s, HTTP/2 | 30 s, HTTP/1.1 |
+|---|---|---|
+| newest first, 1,024 attempts | 25 | 16, and a relapse to 0.8 s |
+| oldest first, at a pace that faded in 5 s | 13. A flood, and then it ran just behind the time-outs | 12, and a relapse to 0.4 s |
+
+The pace now stands still until the backlog has been saved, and follows the time that an answer takes. **That was not run at the full rate.** In `BacklogOrderTest` it saves every hold that had four seconds left, where a fixed number of attempts lost 1,170.
+
+We also wrote a version that gives such a backlog only spare time, and dropped it unmeasured: it saves no hold, and leaves all of the expiries.
+
+## What is left
+
+- `Pacing` and `BacklogWindow` remain. One measured pace of departures could replace the first, but it overshoots at a slow service's first burst. Nothing simpler than the second keeps a dead backlog out of the buyers' way.
+- The dead backlog of a long outage drains at about 6,000 calls a second over HTTP/1.1, and at up to 45,000 over HTTP/2. Some 22 s after the return over HTTP/1.1, buyers waited again in both runs. We did not find why.
+- A call that is made while its service is down still goes to the calls' thread and back. That thread then takes a tenth of a core, and the way back was under 4% of the show's profile, so we left it.
