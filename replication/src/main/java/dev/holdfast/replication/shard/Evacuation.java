@@ -15,13 +15,16 @@ import java.util.function.Predicate;
  * <p>The pause begins before the balancer has proposed anything, since by then the owner would have
  * taken on seconds of work. It is short unless a move follows, and bounded even then.
  *
- * <p>An owner that is starved of CPU hands a swamped shard to a steady voter of at least its own
- * size. It also sheds quiet shards, one at a time, until it has time to spare. See
+ * <p>An owner that is starved of CPU hands a busy shard to a steady voter of at least its own size.
+ * It also sheds quiet shards, one at a time, until it has time to spare. See
  * journal/hosts-with-no-time-to-spare.md.
  */
 final class Evacuation {
   /** A tenth of a second's work or more, so a pause in vain adds to waits that are long anyway. */
   private static final int SWAMPING_REQUESTS_PER_CORE = 256;
+
+  /** A starved node's busiest shards have this many in hand, and free the most by leaving. */
+  private static final int BUSY_REQUESTS = 32;
 
   /** An owner whose queue takes longer to grow is answering much of its crowd, and goes on. */
   private static final long SWAMPING_NANOS_MAX = 200_000_000;
@@ -97,7 +100,7 @@ final class Evacuation {
 
   private void leaveStarvedHost() {
     int own = host.capacityOf(host.self.node());
-    if (owner.requestsInHand() >= SWAMPING_REQUESTS_PER_CORE) {
+    if (owner.requestsInHand() >= BUSY_REQUESTS) {
       handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own);
     } else if (isQuiet()
         && host.probation.shouldShed()

@@ -201,13 +201,14 @@ public final class Balancer {
     }
   }
 
-  /** Hot shards move at any time, and the others only if {@code isCalm}. */
+  /** Hot shards and those in their way move at any time, and the others only if {@code isCalm}. */
   private void balance(Map<Integer, Integer> heats, boolean isCalm) {
     Set<NodeId> onProbation = onProbation();
     var draft = new Draft(host.map(), available, weights.steady(), heats, onProbation);
     var proposals = new ArrayList<>(new HotMoves(draft).propose());
     // An owner declines a hot shard's next step while its newcomer is still a moment behind.
     hasHotNews = !proposals.isEmpty() && !host.hasPassed(roundNanos, hotMovedAt);
+    proposals.addAll(new Clearing(draft).propose());
     if (isCalm) {
       proposals.addAll(new ReplicaMoves(draft).propose());
       proposals.addAll(new OwnerMoves(draft).propose());

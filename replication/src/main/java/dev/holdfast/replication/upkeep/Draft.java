@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -101,6 +102,10 @@ final class Draft {
   /** The station of a voter of a {@linkplain #isMovable movable} shard. */
   Station stationOf(ReplicaId voter) {
     return Objects.requireNonNull(stations.get(voter.node()));
+  }
+
+  Optional<Station> ownerOf(ShardMetadata record) {
+    return Optional.ofNullable(record.owner()).map(owner -> stations.get(owner.node()));
   }
 
   int weight(ShardMetadata record) {

@@ -1,5 +1,6 @@
 package dev.holdfast.server.process;
 
+import dev.holdfast.server.metrics.Waits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,15 +8,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells whether this virtual machine is <em>starved</em>: its host withholds more CPU time than it
- * grants, or a quarter of a machine that has no time to spare. Such a node never stalls for long
- * enough to be replaced, but has a fraction of the capacity that it registered. Only Linux tells.
- * See journal/leaving-a-swamped-host.md.
+ * Tells whether this virtual machine is <em>starved</em>: its host withholds a quarter of its CPU
+ * time, and its objects' outputs wait long meanwhile. Such a node never stalls for long enough to
+ * be replaced, but has a fraction of the capacity that it registered. Only Linux tells. See
+ * journal/leaving-a-swamped-host.md.
  */
 public final class StealWatch {
   private static final Logger log = LoggerFactory.getLogger(StealWatch.class);
@@ -24,7 +26,10 @@ public final class StealWatch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
   /** A handover costs more than a bad second or two do. */
-  private static final int BAD_READINGS_MIN = 3;
+  private static final int BAD_READINGS_MIN = 2;
+
+  /** Hosts that lose whole cores and still cope keep their median well below this. */
+  private static final double LONG_WAIT_MILLIS = 50;
 
   private Times last = new Times(0, 0, 0);
   private int badReadings;
@@ -42,33 +47,43 @@ public final class StealWatch {
 
   StealWatch() {}
 
-  /** Tells {@code listener} of each change, on a thread of its own, until the result is closed. */
-  public static AutoCloseable start(Consumer<Boolean> listener) {
-    Thread thread = Thread.ofPlatform().name("steal").daemon().start(() -> run(listener));
+  /**
+   * Tells {@code listener} of each change, on a thread of its own, until the result is closed.
+   *
+   * @param gateWaits gives all that the node has counted so far
+   */
+  public static AutoCloseable start(Supplier<Waits> gateWaits, Consumer<Boolean> listener) {
+    Thread thread =
+        Thread.ofPlatform().name("steal").daemon().start(() -> run(gateWaits, listener));
     return thread::interrupt;
   }
 
-  /** Takes the line that sums up all cores, and returns whether the machine is starved now. */
-  boolean onReading(String line) {
+  /**
+   * Takes the line that sums up all cores, and the median wait since the last, and returns whether
+   * the machine is starved now.
+   */
+  boolean onReading(String line, double waitMillis) {
     Times now = Times.of(line);
     long ran = now.ran - last.ran;
     long stolen = now.stolen - last.stolen;
     long idle = now.idle - last.idle;
     long all = ran + stolen + idle;
-    // A machine that is nearly idle can wait longer for each wake-up than it then runs.
-    // Any full one may lose a sixth, and its neighbours are then no better off.
-    boolean looksStarved = 4 * stolen > all && (stolen > ran || 16 * idle < all);
+    // Any full machine may lose a sixth. Long waits alone may be due to a follower.
+    boolean looksStarved = 4 * stolen > all && waitMillis >= LONG_WAIT_MILLIS;
     last = now;
     badReadings = looksStarved ? Math.min(badReadings + 1, BAD_READINGS_MIN) : 0;
     return badReadings == BAD_READINGS_MIN;
   }
 
-  private static void run(Consumer<Boolean> listener) {
+  private static void run(Supplier<Waits> gateWaits, Consumer<Boolean> listener) {
     try {
       var watch = new StealWatch();
       boolean isStarved = false;
+      Waits counted = Waits.NONE;
       while (true) {
-        if (watch.onReading(firstLine()) != isStarved) {
+        Waits before = counted;
+        counted = gateWaits.get();
+        if (watch.onReading(firstLine(), counted.minus(before).millisUnder(0.5)) != isStarved) {
           isStarved = !isStarved;
           log.warn(
               "The host {} the CPU that this machine needs",

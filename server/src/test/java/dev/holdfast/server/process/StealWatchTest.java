@@ -10,10 +10,12 @@ class StealWatchTest {
   private long idle;
   private long stolen;
 
+  private double waitMillis = 100;
+
   @Test
-  void aMachineIsStarvedAfterThreeBadSecondsAndUntilAGoodOne() {
+  void aMachineIsStarvedAfterTwoBadSecondsAndUntilAGoodOne() {
     assertThat(pass(60, 300, 490, 10)).isFalse();
-    assertThat(pass(2, 250, 150, 400)).isFalse();
+    assertThat(pass(1, 250, 150, 400)).isFalse();
     assertThat(pass(1, 250, 150, 400)).isTrue();
     assertThat(pass(9, 250, 150, 400)).isTrue();
     assertThat(pass(1, 300, 490, 10)).isFalse();
@@ -21,22 +23,25 @@ class StealWatchTest {
 
   @Test
   void badSecondsMustComeInARow() {
-    pass(2, 250, 150, 400);
+    pass(1, 250, 150, 400);
     pass(1, 300, 490, 10);
 
-    assertThat(pass(2, 250, 150, 400)).isFalse();
+    assertThat(pass(1, 250, 150, 400)).isFalse();
   }
 
   @Test
-  void aMachineWithNoIdleTimeIsStarvedOnceItLosesAQuarter() {
+  void aMachineWhoseOutputsWaitIsStarvedOnceItLosesAQuarter() {
     assertThat(pass(3, 165, 5, 30)).isFalse();
     assertThat(pass(3, 135, 5, 60)).isTrue();
+    assertThat(pass(10, 10, 760, 30)).isFalse();
   }
 
   @Test
-  void neitherABusyMachineThatLosesAThirdNorAnIdleOneIsStarved() {
-    assertThat(pass(10, 500, 50, 250)).isFalse();
-    assertThat(pass(10, 10, 760, 30)).isFalse();
+  void oneThatCopesIsNotStarvedHoweverMuchItLoses() {
+    waitMillis = 10;
+
+    assertThat(pass(10, 130, 120, 150)).isFalse();
+    assertThat(pass(10, 135, 5, 60)).isFalse();
   }
 
   private boolean pass(int seconds, int ranTicks, int idleTicks, int stolenTicks) {
@@ -45,7 +50,8 @@ class StealWatchTest {
       ran += ranTicks;
       idle += idleTicks;
       stolen += stolenTicks;
-      isStarved = watch.onReading("cpu  %d 0 0 %d 0 0 0 %d 0 0".formatted(ran, idle, stolen));
+      isStarved =
+          watch.onReading("cpu  %d 0 0 %d 0 0 0 %d 0 0".formatted(ran, idle, stolen), waitMillis);
     }
     return isStarved;
   }
