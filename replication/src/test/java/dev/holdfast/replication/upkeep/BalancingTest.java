@@ -164,6 +164,28 @@ class BalancingTest {
   }
 
   @Test
+  void aLargeNodeGivesItsOtherShardsAwayBeforeItOwnsAHotOne() {
+    found(members(3));
+    map.learn(ownedBy(map.record(7), new NodeId("n1")));
+    var heats = Map.of(7, Weights.of(20_000));
+    var draft = new Draft(map, withLarge(members(3), 1), Map.of(), heats, Set.of());
+
+    List<Message.HandOver> moves = new Clearing(draft).propose();
+
+    assertThat(moves).hasSize(64);
+    assertThat(moves).extracting(it -> it.record().owner().node().name()).containsOnly("n0");
+    assertThat(moves).extracting(it -> it.successor().name()).containsOnly("n1", "n2");
+  }
+
+  @Test
+  void amongNodesThatAreAlikeNobodyIsClearedAtOnce() {
+    found(members(3));
+    var draft = new Draft(map, members(3), Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
+
+    assertThat(new Clearing(draft).propose()).isEmpty();
+  }
+
+  @Test
   void aHotShardIsHandedToALargeVoterWhileAnotherVoterIsAway() {
     found(members(3));
     map.learn(ownedBy(map.record(7), new NodeId("n1")));
@@ -300,8 +322,9 @@ class BalancingTest {
     for (int round = 0; round < 100; round++) {
       var draft = new Draft(map, members, weights, weights, onProbation);
       List<Message.WithRecord> hot = new HotMoves(draft).propose();
+      var handovers = new ArrayList<>(new Clearing(draft).propose());
       var moves = new ArrayList<>(new ReplicaMoves(draft).propose());
-      var handovers = new ArrayList<>(new OwnerMoves(draft).propose());
+      handovers.addAll(new OwnerMoves(draft).propose());
       for (Message.WithRecord proposal : hot) {
         if (proposal instanceof Message.Move move) {
           moves.add(move);
