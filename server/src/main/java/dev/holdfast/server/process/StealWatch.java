@@ -28,7 +28,7 @@ public final class StealWatch {
   /** A handover costs more than a bad second or two do. */
   private static final int BAD_READINGS_MIN = 2;
 
-  /** Hosts that lose whole cores and still cope keep their median well below this. */
+  /** The bound of the first bucket beyond 25 ms. Hosts that lose cores and cope stay below it. */
   private static final double LONG_WAIT_MILLIS = 50;
 
   private Times last = new Times(0, 0, 0);
