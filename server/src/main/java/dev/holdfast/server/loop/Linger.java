@@ -18,7 +18,9 @@ public final class Linger {
 
   private static final int REQUESTS_FOR_ALL = 8;
 
-  /** So many more requests stretch the time by its own length. */
+  /**
+   * So many more requests stretch the time by its own length. Only a host that is full has them.
+   */
   private static final int REQUESTS_PER_STRETCH = 32;
 
   private static final int BURSTS_AVERAGED = 32;

@@ -77,7 +77,6 @@ final class Assembly {
   private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
   private static final int TURNS_MAX = HeapBudget.ofThisProcess().turnsMax();
   private static final int TURN_THREADS = Math.min(Math.clamp(CORES / 2, 2, 8), TURNS_MAX);
-  private static final Lingers LINGERS = new Lingers(CORES);
 
   private static final Duration TURN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -89,6 +88,7 @@ final class Assembly {
   private final int peerStrangersMax;
   private final Loop loop = new Loop("loop");
   private final Pulse pulse = new Pulse(loop, Settings.TICK_NANOS);
+  private final Lingers lingers = new Lingers(CORES, System::nanoTime);
   private final Workers workers;
   private @Nullable DataFolder data;
   private boolean isFounder;
@@ -191,7 +191,7 @@ final class Assembly {
     InetSocketAddress address = engine.links().listen(config.peer());
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
-    loop.linger(LINGERS.ofLoop(engine.node()::requestsInHand));
+    loop.linger(lingers.ofLoop(engine.node()::requestsInHand));
     instruments.watch(engine.links());
     return address;
   }
@@ -229,11 +229,14 @@ final class Assembly {
                   doorstep,
                   sideDoor,
                   atlas,
-                  (request, done) -> node.submit(request, watchers, done),
+                  (request, done) -> {
+                    lingers.onRequest();
+                    return node.submit(request, watchers, done);
+                  },
                   twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {
-            thread.linger(LINGERS.ofHttpThread(loop::lingerNanos, gateway::requestsInHand));
+            thread.linger(lingers.ofHttpThread(gateway::requestsInHand));
           }
           return gateway;
         };

@@ -5,40 +5,69 @@ import java.time.Duration;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
-/** How long the threads that carry requests linger, on a host with so many cores. */
-record Lingers(int cores) {
+/** How long the threads that carry one node's requests linger. */
+final class Lingers {
   private static final int LARGE_HOST_CORES = 8;
 
   /**
-   * A crowd makes a large host linger for up to 0.375 ms. That costs each buyer about a
-   * millisecond, and saves up to a quarter of the CPU. See journal/what-a-crowd-shares.md.
+   * Beyond this many requests a second from its own clients, a large host lingers in proportion to
+   * them. Requests in hand are no measure of that: they grow with the linger itself, and with every
+   * stall. See journal/what-a-crowd-shares.md.
    */
-  private static final int LARGE_HOST_STRETCH = 3;
+  private static final double FLOOD_PER_SECOND = 10_000;
+
+  /** That costs each client under two milliseconds, and saves up to a fifth of the CPU. */
+  private static final double FLOOD_STRETCH_MAX = 3;
+
+  private static final long COUNT_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final int cores;
+  private final LongSupplier clock;
+
+  /**
+   * A request meets a lingering loop about six times. Where cores are few, wake-ups are dearer than
+   * that delay. See journal/an-ordinary-second.md.
+   */
+  private final long usualNanos;
+
+  private long countingSinceNanos;
+  private int requests;
+  private volatile long floodNanos;
+
+  Lingers(int cores, LongSupplier clock) {
+    this.cores = cores;
+    this.clock = clock;
+    usualNanos = Duration.ofMillis(1).toNanos() / Math.min(cores, LARGE_HOST_CORES);
+    floodNanos = usualNanos;
+    countingSinceNanos = clock.getAsLong();
+  }
+
+  /** A client's request has reached the loop. Call it there. */
+  void onRequest() {
+    requests++;
+  }
 
   /**
    * A crowded host of one or two cores lingers for up to 2 ms. With less, wake-ups and packets
    * leave it no CPU for a sale's buyers. See journal/a-write-in-the-fleet.md.
    */
   Linger ofLoop(IntSupplier requestsInHand) {
-    int stretch = isLarge() ? LARGE_HOST_STRETCH : cores <= 2 ? 2 * cores : 1;
-    return new Linger(usualNanos(), requestsInHand).stretched(stretch);
+    return new Linger(this::review, requestsInHand).stretched(cores <= 2 ? 2 * cores : 1);
   }
 
-  /** Each of a large host's HTTP threads sees only a part of the crowd, so they follow the loop. */
-  Linger ofHttpThread(LongSupplier loopsNanos, IntSupplier requestsInHand) {
-    return new Linger(
-        () -> Math.max(usualNanos(), isLarge() ? loopsNanos.getAsLong() : 0), requestsInHand);
+  Linger ofHttpThread(IntSupplier requestsInHand) {
+    return new Linger(() -> floodNanos, requestsInHand);
   }
 
-  /**
-   * A request meets a lingering loop about six times. Where cores are few, wake-ups are dearer than
-   * that delay. See journal/an-ordinary-second.md.
-   */
-  private long usualNanos() {
-    return Duration.ofMillis(1).toNanos() / Math.min(cores, LARGE_HOST_CORES);
-  }
-
-  private boolean isLarge() {
-    return cores >= LARGE_HOST_CORES;
+  private long review() {
+    long elapsedNanos = clock.getAsLong() - countingSinceNanos;
+    if (cores >= LARGE_HOST_CORES && elapsedNanos >= COUNT_NANOS) {
+      double perSecond = requests * 1e9 / elapsedNanos;
+      floodNanos =
+          (long) (usualNanos * Math.clamp(perSecond / FLOOD_PER_SECOND, 1, FLOOD_STRETCH_MAX));
+      countingSinceNanos += elapsedNanos;
+      requests = 0;
+    }
+    return floodNanos;
   }
 }

@@ -8,30 +8,68 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LingersTest {
-  private static final long LONG_BURST_NANOS = 1_000_000_000;
+  private static final long MILLISECOND = 1_000_000;
+
+  /** So long that no linger is left to sleep. */
+  private static final long LONG_BURST_NANOS = 1000 * MILLISECOND;
+
+  private long now;
+  private int inHand = 1000;
+  private Lingers lingers = new Lingers(32, () -> now);
+  private Linger loop = lingers.ofLoop(() -> inHand);
+  private Linger http = lingers.ofHttpThread(() -> inHand);
 
   @ParameterizedTest
-  @CsvSource({"1, 2000, 1000", "2, 2000, 500", "4, 250, 250", "8, 375, 375", "32, 375, 375"})
-  void aCrowdWaitsForSoManyMicroseconds(int cores, long onLoop, long onHttpThread) {
-    var lingers = new Lingers(cores);
-    Linger loop = lingers.ofLoop(() -> 1000);
+  @CsvSource({
+    "1, 50, 2000, 1000",
+    "2, 50, 2000, 500",
+    "4, 50, 250, 250",
+    "8, 6, 125, 125",
+    "8, 20, 250, 250",
+    "32, 50, 375, 375"
+  })
+  void aCrowdWaitsByTheHostsCoresAndTheRateOfItsClients(
+      int cores, int requestsPerMilli, long loopMicros, long httpMicros) {
+    lingers = new Lingers(cores, () -> now);
+    loop = lingers.ofLoop(() -> inHand);
+    http = lingers.ofHttpThread(() -> inHand);
 
-    assertThat(settledMicros(loop)).isEqualTo(onLoop);
-    assertThat(settledMicros(lingers.ofHttpThread(loop::nanos, () -> 250))).isEqualTo(onHttpThread);
+    serveForASecond(requestsPerMilli);
+
+    assertThat(microsOf(loop)).isEqualTo(loopMicros);
+    assertThat(microsOf(http)).isEqualTo(httpMicros);
   }
 
   @Test
-  void aLoneRequestWaitsOnNoThreadEvenBesideACrowd() {
-    var lingers = new Lingers(32);
+  void aLoneRequestWaitsOnNoThreadHoweverQuicklyTheNextFollows() {
+    inHand = 1;
 
-    assertThat(settledMicros(lingers.ofLoop(() -> 1))).isZero();
-    assertThat(settledMicros(lingers.ofHttpThread(() -> 375_000, () -> 1))).isZero();
+    serveForASecond(50);
+
+    assertThat(loop.nanos()).isZero();
+    assertThat(http.nanos()).isZero();
   }
 
-  private static long settledMicros(Linger linger) {
-    for (int i = 0; i < 1000; i++) {
-      linger.after(LONG_BURST_NANOS);
+  @Test
+  void theLongerWaitEndsWithTheFloodThoughManyRequestsAreStillInHand() {
+    serveForASecond(50);
+    serveForASecond(1);
+
+    assertThat(microsOf(loop)).isEqualTo(125);
+  }
+
+  private void serveForASecond(int requestsPerMilli) {
+    for (int millis = 0; millis < 1000; millis++) {
+      for (int i = 0; i < requestsPerMilli; i++) {
+        lingers.onRequest();
+      }
+      now += MILLISECOND;
+      loop.after(LONG_BURST_NANOS);
+      http.after(LONG_BURST_NANOS);
     }
+  }
+
+  private static long microsOf(Linger linger) {
     return Math.round(linger.nanos() / 1000.0);
   }
 }
