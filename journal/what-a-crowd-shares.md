@@ -1,6 +1,6 @@
 # What a crowd shares
 
-**Decision.** On eight cores or more, a crowd stretches the loop's linger from 0.125 ms to 0.375, and the HTTP threads follow the loop (`Lingers`). A hot object's thread spins only while its work takes a fifth of a core (`Spin`).
+**Decision.** On eight cores or more, the loop and the HTTP threads linger for 0.125 ms, and for up to 0.375 as the node's own clients go from 10,000 to 30,000 requests a second (`Lingers`). A hot object's thread spins only while its work takes a fifth of a core (`Spin`).
 
 ## The problem
 
@@ -46,6 +46,11 @@ The sale's host withheld 296, 19 and 19 core-seconds. In the first run the show 
 | **both changes** | 10.7; 4.8; 4.8 | 42; 11.0; 11.9 | 14.2; 12.9; 13.0 | 0.8; 0.5; 0.8 |
 | a linger that stretches only from 40 requests, and 0.8 between syncs | 206; 4.6; 4.7 | 733; 12.8; 12.2 | 13.6; 12.6; 12.2 | 0.8; 0.6; 0.5 |
 | four cohorts of watchers in place of eight, and 0.8 between syncs | 12.0; 3.8; 7.4 | 30; 11.8; 21.9 | 13.8; 13.4; 13.2 | 0.9; 1.4; 0.7 |
+
+## By rate, not by requests in hand
+
+In those runs the linger grew with the requests in hand. The sale's owner then always had the longest: its tickets count, and a longer linger itself keeps more in hand.
+In later runs the sale's typical p99 was 8 to 10, where an earlier build had 6 to 7. The buyers' wait comes before the CPU, so the rule now goes by the clients' rate, which no wait can raise. The sale brings each node under 6,000 a second.
 
 ## What lost
 
