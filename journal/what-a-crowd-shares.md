@@ -52,6 +52,18 @@ The sale's host withheld 296, 19 and 19 core-seconds. In the first run the show 
 In those runs the linger grew with the requests in hand. The sale's owner then always had the longest: its tickets count, and a longer linger itself keeps more in hand.
 In later runs the sale's typical p99 was 8 to 10, where an earlier build had 6 to 7. The buyers' wait comes before the CPU, so the rule now goes by the clients' rate, which no wait can raise. The sale brings each node under 6,000 a second.
 
+b8e6c6d2 has the rules behind one knob. These are three runs on Zen 3, whose host withheld 563, 286 and 93 core-seconds of the sales, and 178, 155 and 11 of the holds. Only the last of each says much about waits.
+
+| | p50 | p99 | the gate's p99, at most | cores |
+|---|---|---|---|---|
+| **the sale, by rate:** 0.125 | 484; 9.8; 3.0 | 608; 30; 9.1 | 25; 15; 5 | 13.8; 13.4; 13.0 |
+| by requests in hand | 109; 8.7; 4.3 | 312; 23; 11.3 | 17.5; 10; 7.5 | 13.4; 13.1; 12.6 |
+| always 0.25 | 278; 13.2; 4.3 | 533; 35; 11.4 | 20; 15; 7.5 | 13.5; 13.2; 13.6 |
+| **10,000 shows, by rate:** 0.375 | 6.1; 8.8; 5.1 | 14.1; 18.9; 9.1 | 7.5; 10; 5 | 13.3; 13.0; 12.2 |
+| always 0.125 | 4.9; 7.5; 4.0 | 12.7; 20.6; 11.6 | 7.5; 12.5; 6.2 | 14.7; 14.4; 14.5 |
+
+**So the sale still takes 13 cores on such a host, and we wanted 12.** The longer linger would save 0.4 of them. The pushes, the sockets and the syncs are the kernel's work, and the rest of the profile is flat.
+
 ## What lost
 
 These had one run each, on the fast host.
@@ -61,5 +73,7 @@ These had one run each, on the fast host.
 - **A millisecond between syncs** saved 0.2 cores. Beside the longer linger it saves under 0.1, and adds to the gate's wait.
 - **HTTP always on its own threads** cost the sale 1.3 cores, and doubled its p99.
 - **Four cohorts** save 0.15 cores of encoding, and add to a lag that has little to spare.
+
+A parser of our own for plain requests was not built. Netty's is 3% of the loops and 7% of the HTTP threads, which bounds the gain at 0.1 cores of the sale, for a second copy of the rules of framing.
 
 Hosts of under eight cores linger as before. There a crowd in hand may only mean that the host is starved.
