@@ -115,8 +115,11 @@ final class LogWriter implements AutoCloseable {
   }
 
   private void sync() throws IOException {
+    long a = System.nanoTime();
     drain();
+    long b = System.nanoTime();
     file.force(false);
+    dev.holdfast.server.loop.Trace.note("sync", a, System.nanoTime() - a, "" + (b - a));
   }
 
   /** Writes whole pages. The last stays in the buffer until it is full, and is written again. */

@@ -103,9 +103,12 @@ public final class SegmentedLog implements WriteAheadLog {
     Precedence.carryRequests();
     try {
       boolean open = true;
+      long last = System.nanoTime();
       while (open) {
         var batch = new ArrayList<Request>();
         batch.add(requests.take());
+        java.util.concurrent.locks.LockSupport.parkNanos(last + dev.holdfast.server.loop.Knobs.gap * 1000 - 50_000 - System.nanoTime());
+        last = System.nanoTime();
         requests.drainTo(batch);
         open = !batch.removeIf(request -> request == CLOSE);
         write(batch);

@@ -69,11 +69,13 @@ final class LoopRoom implements LoadGauge {
     long sinceChangeNanos = nowNanos - changedAtNanos;
     if (full && sinceChangeNanos >= awayNanos && wouldFit(load)) {
       full = false;
+      dev.holdfast.server.loop.Trace.note("away", changedAtNanos, sinceChangeNanos, "");
       changedAtNanos = nowNanos;
     } else if (!full && fills(load)) {
       long wanted = sinceChangeNanos < AWAY_NANOS_MIN ? 2 * awayNanos : 0;
       awayNanos = Math.clamp(wanted, AWAY_NANOS_MIN, AWAY_NANOS_MAX);
       full = true;
+      dev.holdfast.server.loop.Trace.note("full", nowNanos, 1_000_001, load.toString().replace(" ", "") + " late=" + lateReports + " away=" + awayNanos);
       changedAtNanos = nowNanos;
     }
     refusals = 0;
@@ -81,7 +83,7 @@ final class LoopRoom implements LoadGauge {
 
   private boolean wouldFit(Load load) {
     double cores = clientsCores.getAsDouble();
-    return cores < SLIGHT_CORES || load.share() + cores < SHARE_WITH_CLIENTS_MAX;
+    return cores < SLIGHT_CORES || load.share() + cores / (dev.holdfast.server.loop.Knobs.a == 1 ? 2 : 1) < SHARE_WITH_CLIENTS_MAX;
   }
 
   private boolean fills(Load load) {

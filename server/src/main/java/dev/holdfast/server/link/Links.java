@@ -167,6 +167,7 @@ public final class Links implements Network {
   }
 
   void deliver(Peer from, byte[] frame) {
+    loop.burstNanos();
     receiver.onFrame(from, frame);
   }
 

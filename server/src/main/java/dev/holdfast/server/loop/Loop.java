@@ -37,6 +37,7 @@ public final class Loop implements Executor, AutoCloseable {
   private final SingleThreadIoEventLoop thread;
 
   private volatile Linger linger = Linger.NONE;
+  private final Trace.Span span;
   private boolean flushing;
   private boolean burstIsTimed;
   private long burstBeganAtNanos;
@@ -52,6 +53,7 @@ public final class Loop implements Executor, AutoCloseable {
 
   private Loop(String name, IoHandlerFactory io) {
     this.name = name;
+    span = new Trace.Span(name, name.equals("loop"));
     var threads = new DefaultThreadFactory(name, true);
     RejectedExecutionHandler never = (_, _) -> {};
     thread =
@@ -69,7 +71,10 @@ public final class Loop implements Executor, AutoCloseable {
             TASK_QUANTUM_MILLIS) {
           @Override
           protected int runIo() {
+            span.end();
+            long napped = System.nanoTime();
             linger.after(burstNanos());
+            Trace.note("nap-" + name, napped, System.nanoTime() - napped, "");
             burstIsTimed = false;
             int events = super.runIo();
             burstNanos();
@@ -123,6 +128,7 @@ public final class Loop implements Executor, AutoCloseable {
     if (!burstIsTimed) {
       burstIsTimed = true;
       burstBeganAtNanos = now;
+      span.begin(now);
     }
     return now - burstBeganAtNanos;
   }

@@ -184,7 +184,7 @@ final class Assembly {
     InetSocketAddress address = engine.links().listen(config.peer());
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
-    loop.linger(LINGERS.ofLoop(engine.node()::requestsInHand));
+    loop.linger(LINGERS.ofLoop(() -> dev.holdfast.server.loop.Knobs.b == 9 ? Math.min(8, engine.node().requestsInHand()) : engine.node().requestsInHand() * (1 + (int) dev.holdfast.server.loop.Knobs.b)));
     instruments.watch(engine.links());
     return address;
   }

@@ -15,6 +15,7 @@ import org.rocksdb.SstFileWriter;
  */
 final class TableFile extends AtomicWrite {
   private final Path path;
+  private final dev.holdfast.server.loop.Trace.Span span = new dev.holdfast.server.loop.Trace.Span("table", false);
   private final SstFileWriter file;
   private final Function<RocksDBException, RuntimeException> failure;
 
@@ -24,6 +25,7 @@ final class TableFile extends AtomicWrite {
 
   TableFile(Path path, SstFileWriter file, Function<RocksDBException, RuntimeException> failure) {
     this.path = path;
+    span.begin(System.nanoTime());
     this.file = file;
     this.failure = failure;
   }
@@ -54,6 +56,7 @@ final class TableFile extends AtomicWrite {
    * Frees the writer, and removes the file's name. The database has its own, if it took the file.
    */
   void delete() throws IOException {
+    span.end();
     file.close();
     keySlice.close();
     valueSlice.close();
