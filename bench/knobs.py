@@ -52,7 +52,7 @@ with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env={**os.envi
         if phase == 1:
             before, waits = cpu(), []
         elif before:
-            waits.append((rate, p50, p99))
+            waits.append((rate, p50, p99, float(re.search(r"gate +([\d.]+)", line)[1]) if re.search(r"gate +([\d.]+)", line) else 0))
         if phase == 0:
             if before:
                 after, kinds, busiest = cpu(), defaultdict(float), 0
@@ -76,5 +76,5 @@ print(f"{'':26} rate p50 p99 worst " + " ".join(shown))
 for setting in settings:
     if cells[setting]:
         waits = [w for ws, _ in cells[setting] for w in ws]
-        print(f"{setting:26} {st.mean(w[0] for w in waits)/1000:.0f} {st.median(w[1] for w in waits):.2f} {st.median(w[2] for w in waits):.1f} {max(w[2] for w in waits):.0f} | "
+        print(f"{setting:26} {st.mean(w[0] for w in waits)/1000:.0f} {st.median(w[1] for w in waits):.2f} {st.median(w[2] for w in waits):.1f} {max(w[2] for w in waits):.0f} gate {st.median(w[3] for w in waits):.1f} | "
               + " ".join(f"{st.mean(k[kind] for _, k in cells[setting]):.2f}" for kind in shown))
