@@ -83,3 +83,14 @@ Sales at the full rate, with `--at 26s:kill-follower:3s`. The node rehearsed fro
 The price is a colder node. Its first clients gave the sale one second of 31 to 51, against 34 to 80 before. A longer rehearsal would make clients wait for longer when a whole cluster restarts, so we kept its length.
 
 The same commit has the rehearsal run out of sockets for a moment. A sale's owner does that within 50 ms, and met about ten traps there. The first seconds were no better for it: 29, 27 and 75, against 46, 23 and 30.
+
+## The third second
+
+Seconds 3 and 4 often had a p99 of 14 to 30. The balancer then hands its first shards over, and every node's loop met up to ten traps in the code that reads and writes links.
+The rehearsal has handovers too, but its coordinator answered at once. A real one is often slower than a peer, so a voter asks the others to read its note (D11), with two kinds of message that no compiled code had seen.
+One throw-away node now hears from its coordinator 80 ms late. On three nodes and five cores, the traps in the links' codec and the replicas fell from over 20 to 3, in one run each. Those three were for a note with content, which it now has too. This was not timed by itself.
+
+## Left
+
+- A successor still meets about ten traps on the show's thread in its first two seconds, in the filters and the read-ahead of tables that it did not fill itself. [Rehearsing a large takeover](faults-at-the-full-rate.md) did not remove them before.
+- Slow watchers fill their sockets after eight seconds, which costs each node about 20 traps in Netty's writes. We saw no clear cost to buyers.

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.server.link.Jars;
+import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.HeapBudget;
@@ -58,6 +59,14 @@ final class ScratchCluster {
 
   /** Long enough for most clients to queue up, and far too short for a takeover. */
   private static final long STALL_NANOS = Duration.ofMillis(15).toNanos();
+
+  /**
+   * It hears from the coordinator late, as real nodes often do. A change of owner then takes
+   * further kinds of message (D11), whose first would throw away all the code that reads a link.
+   */
+  private static final NodeId LATE_NODE = new NodeId("scratch-2");
+
+  private static final long LATE_NANOS = Duration.ofMillis(80).toNanos();
 
   private static final Executor THREAD_EACH = Thread.ofPlatform().name("rehearsal").daemon()::start;
 
@@ -156,7 +165,7 @@ final class ScratchCluster {
 
   private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics, int format) {
     try {
-      Engine engine = node.join(coordinator.membership(node.loop()), Jars.ANY, _ -> true);
+      Engine engine = node.join(coordinator.membership(newsFor(name, node)), Jars.ANY, _ -> true);
       node.data().raiseFormat(format);
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
@@ -168,6 +177,11 @@ final class ScratchCluster {
       coordinator.abandon(failure);
       throw new CompletionException(failure);
     }
+  }
+
+  private static Executor newsFor(NodeId name, Assembly node) {
+    Loop loop = node.loop();
+    return name.equals(LATE_NODE) ? news -> loop.execute(() -> loop.after(LATE_NANOS, news)) : loop;
   }
 
   /** The other ends of the nodes' sockets are in this process too, and so is the real node. */

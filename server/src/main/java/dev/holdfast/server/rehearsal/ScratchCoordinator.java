@@ -41,6 +41,9 @@ public final class ScratchCoordinator {
   private final List<Consumer<ShardMetadata>> followers = new ArrayList<>();
   private final CompletableFuture<List<ShardMetadata>> placed = new CompletableFuture<>();
 
+  /** Any node's will do, since it only has to travel. */
+  private volatile @Nullable Progress lastNote;
+
   /** Each of the {@code nodes} has a replica of every shard. */
   public ScratchCoordinator(int nodes) {
     this.nodes = nodes;
@@ -117,7 +120,9 @@ public final class ScratchCoordinator {
     }
 
     @Override
-    public void noteProgress(Progress progress) {}
+    public void noteProgress(Progress progress) {
+      lastNote = progress;
+    }
 
     @Override
     public void fetchReceipt(Progress progress, Runnable done) {
@@ -126,12 +131,12 @@ public final class ScratchCoordinator {
 
     @Override
     public void readNote(NodeId node, Consumer<Optional<Progress>> done) {
-      loop.execute(() -> done.accept(Optional.empty()));
+      loop.execute(() -> done.accept(Optional.ofNullable(lastNote)));
     }
 
     @Override
     public boolean hasForgotten(Progress note) {
-      return false; // None is kept.
+      return false; // No throw-away node is resumed from a snapshot.
     }
 
     @Override
