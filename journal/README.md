@@ -121,6 +121,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The state store](state-store.md): RocksDB, the first design of folds, and what counts as damage.
 - [Sieving the folds](sieving-the-folds.md): keeping short-lived keys out of RocksDB.
 - [Backup and restore](backup.md): a consistent cut that holds only the outboxes.
+- [Continuous backup](continuous-backup.md): dating the log, idle shards that cost nothing, and a deposed owner that goes on vouching.
 - [What a restore must prove](what-a-restore-must-prove.md): a shard that opened with part of its backup, a forgotten jar, and what `accept-loss` says.
 - [A restore is bound to one cluster](restore-is-bound-to-one-cluster.md): a cluster that was replaced during a restore, and jars that were admitted before the backup's schemas arrived.
 - [Damaged backups, and losses after a restore](damaged-backups-and-later-losses.md): a checksum over every byte, and remembering which shards have opened.
@@ -158,6 +159,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [A crowd that comes back](a-crowd-that-comes-back.md): why shedding collapsed the sale, and when not to refuse.
 - [Waiting for credits](waiting-for-credits.md): a crowd waits where it came in, in place of four controllers that refused it.
 - [When the provider returns](when-the-provider-returns.md): refunds behind the backlog, a slow start for a crowd of objects, and answers without seeks.
+- [Calls in time](calls-in-time.md): calls lag so that buyers need not, and a short outage loses no hold.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
@@ -184,6 +186,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Upgrading Holdfast](upgrading-holdfast.md), [the release](the-release.md), [seeing the data](seeing-the-data.md) and [ordinary hosting](ordinary-hosting.md).
 - [An operator's trial](an-operators-trial.md): a project, an incident, an export and an upgrade, by a model that had only the archive.
+- [The fleet, with room](the-fleet-with-room.md): clearing a hot show's next owner, and judging a host by its waits, on 33 machines.
 - [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
 - [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.

@@ -1,7 +1,9 @@
 package dev.holdfast.cli;
 
+import dev.holdfast.cli.changes.ChangesCommand;
 import dev.holdfast.cli.operate.AcceptLossCommand;
 import dev.holdfast.cli.operate.BackupCommand;
+import dev.holdfast.cli.operate.BackupSource;
 import dev.holdfast.cli.operate.CallsCommand;
 import dev.holdfast.cli.operate.CheckAppCommand;
 import dev.holdfast.cli.operate.DeclareLostCommand;
@@ -19,6 +21,7 @@ import dev.holdfast.cli.operate.SuspendCommand;
 import dev.holdfast.cli.operate.TopCommand;
 import dev.holdfast.cli.operate.VersionCommand;
 import dev.holdfast.host.log.Logs;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -26,6 +29,9 @@ import java.net.URISyntaxException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,6 +75,7 @@ import picocli.CommandLine.TypeConversionException;
       BackupCommand.class,
       RestoreCommand.class,
       ExportCommand.class,
+      ChangesCommand.class,
       CheckAppCommand.class,
       DeployCommand.class,
       FinishUpgradeCommand.class,
@@ -97,6 +104,8 @@ public final class Commands {
         .registerConverter(String.class, Commands::text)
         .registerConverter(Duration.class, Commands::duration)
         .registerConverter(Path.class, Commands::path)
+        .registerConverter(Location.class, Commands::location)
+        .registerConverter(Instant.class, Commands::moment)
         .setExpandAtFiles(false)
         .setOverwrittenOptionsAllowed(true)
         .setParameterExceptionHandler((failure, _) -> badUsage(failure))
@@ -135,8 +144,25 @@ public final class Commands {
     return Path.of(text);
   }
 
+  private static Location location(String text) {
+    try {
+      return Location.parse(text(text));
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static Instant moment(String text) {
+    try {
+      Instant moment = OffsetDateTime.parse(text).toInstant();
+      return Instant.ofEpochMilli(moment.toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw new TypeConversionException("'" + text + "' is not a time " + BackupSource.TIME);
+    }
+  }
+
   private static Duration duration(String text) {
-    Matcher parts = Pattern.compile("(\\d{1,6})(ms|s|m|h)").matcher(text);
+    Matcher parts = Pattern.compile("(\\d{1,6})(ms|s|m|h|d)").matcher(text);
     if (!parts.matches()) {
       throw new TypeConversionException("'" + text + "' is not a time such as 500ms, 30s or 5m");
     }
@@ -145,7 +171,8 @@ public final class Commands {
       case "ms" -> Duration.ofMillis(amount);
       case "s" -> Duration.ofSeconds(amount);
       case "m" -> Duration.ofMinutes(amount);
-      default -> Duration.ofHours(amount);
+      case "h" -> Duration.ofHours(amount);
+      default -> Duration.ofDays(amount);
     };
   }
 

@@ -46,7 +46,8 @@ class WireVersionTest {
           "cf563ee8",
           "a3770f02",
           "a3770f02",
-          "76065a89");
+          "76065a89",
+          "5ed08582");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

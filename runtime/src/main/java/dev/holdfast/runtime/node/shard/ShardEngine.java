@@ -6,6 +6,7 @@ import dev.holdfast.codec.SchemaConflictException;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.FormerNames;
+import dev.holdfast.runtime.backup.upload.DatedShard;
 import dev.holdfast.runtime.object.turn.Instance;
 import dev.holdfast.runtime.object.turn.InternalEventSource;
 import dev.holdfast.runtime.object.turn.Label;
@@ -60,6 +61,7 @@ public final class ShardEngine {
   private final long timelineEpoch;
   private final String timeline;
   private final Origin origin;
+  private final DatedShard dated;
   private final Rota.Place place;
   private final ObjectHost objects;
   private final ParkedEvents parked;
@@ -85,6 +87,7 @@ public final class ShardEngine {
     epoch = ownership.epoch();
     timelineEpoch = node.timelineEpochOf(ownership.shard());
     origin = Origin.of(head);
+    dated = node.backup().open(ownership, head, timelineEpoch);
     timeline = origin.timeline(timelineEpoch, node.timelineGeneration());
     place = node.rota().newPlace();
     objects =
@@ -114,7 +117,7 @@ public final class ShardEngine {
     queues = new ShardQueues(objects, origin.ordinalOf(ownership), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
     timers = new ShardTimers(parked, node.ports().clock(), objects.limits());
-    messages = new ShardMessages(objects, queues, node.forwarder(), node.messages());
+    messages = new ShardMessages(objects, queues, node.forwarder(), node.messages(), dated);
     place.begin(this);
   }
 
@@ -171,7 +174,11 @@ public final class ShardEngine {
       case Invocation.Delivery delivery ->
           objects.offer(
               delivery.object(),
-              new DeliveryEvent(delivery, parked, objects.ports().format().getAsInt(), done));
+              new DeliveryEvent(
+                  delivery,
+                  parked,
+                  objects.ports().format().getAsInt(),
+                  messages.onDelivery(delivery, done)));
       case Invocation.Answer passedOn ->
           done.accept(
               calls.take(passedOn)
@@ -208,6 +215,7 @@ public final class ShardEngine {
   }
 
   void fence() {
+    dated.fence();
     place.end();
     objects.fence();
     shardLister.fence();

@@ -8,6 +8,7 @@ import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.admission.Credits;
 import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 import dev.holdfast.runtime.guard.Initializers;
 import dev.holdfast.runtime.legacy.Migrations;
 import dev.holdfast.runtime.object.turn.Activations;
@@ -71,6 +72,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   private final ReplyNotifier replyNotifier;
   private final SocketSessions socketSessions;
   private final NodeMessages messages;
+  private final ContinuousBackup backup;
   private final Rota rota;
   private final Map<Integer, ShardEngine> served = new LinkedHashMap<>();
   private final SortedMap<Integer, SealedShard> sealed = new TreeMap<>();
@@ -97,6 +99,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     activations = new Activations(limits);
+    backup = new ContinuousBackup(self, map, ports);
     rota = new Rota(ports.clock());
     refusalRoom = new RefusalRoom(limits.keyLifeNanos(), ports.clock().nanos());
     messages = new NodeMessages(limits, ports.clock().nanos());
@@ -272,6 +275,11 @@ public final class Shards implements OwnershipListener.Factory, Reception {
   /** Returns the engine of an object's shard, if this node is serving it. */
   public Optional<ShardEngine> engineOf(ObjectAddress object) {
     return Optional.ofNullable(serving(object.shard(map)));
+  }
+
+  /** Returns the node's part in the continuous backup. */
+  public ContinuousBackup backup() {
+    return backup;
   }
 
   /** Begins a backup of the shards that are being served now. */

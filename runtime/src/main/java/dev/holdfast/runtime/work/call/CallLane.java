@@ -120,11 +120,10 @@ final class CallLane implements QueueConsumer {
     if (!outbox.hasReady()) {
       live.forgetAll();
     }
-    caller
-        .window()
-        .setPressing(
-            Pacing.isTimed(caller) && !live.isEmpty(),
-            live.savable(nowMillis, caller.timeOutMillis()));
+    // What is read for a service that is down would be too late, and in the way, when it is back.
+    long timeOutMillis = caller.timeOutMillis();
+    double savable = room.isAnswered(nowMillis) ? live.savable(nowMillis, timeOutMillis) : 0;
+    caller.window().setSavable(savable, timeOutMillis);
     boolean hasReady = outbox.hasReady() && mayReadAhead();
     if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
       backlogDueMillis = Lane.NEVER;
@@ -466,7 +465,7 @@ final class CallLane implements QueueConsumer {
     BiConsumer<ItemNumber, byte[]> sender =
         (number, value) -> rows.handOver(rows.readyCall(number, value));
     if (live.isOvertaken()) {
-      live.sendNewest((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
+      live.send((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
     } else {
       outbox.sendReadyWhile(hasRoom, sender.andThen((number, _) -> live.forgetThrough(number)));
     }
