@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.By;
@@ -37,7 +38,7 @@ class ConsoleIT {
   private static Path tls;
 
   @BeforeAll
-  static void open() throws IOException {
+  static void open(@TempDir Path bucket) throws IOException {
     browser = new Chromium();
     site =
         new Site(
@@ -45,6 +46,8 @@ class ConsoleIT {
             "--nodes=3",
             "--shards=6",
             "--tls",
+            // Only a node that has a backup reports on it.
+            "--backup=" + bucket,
             "--app=" + Jars.of(Unruly.class),
             "--node-option=--log-format=json");
     door = site.node(0);

@@ -12,18 +12,19 @@ final class JarChoice {
   private JarChoice() {}
 
   /**
-   * A node with no note cannot tell when it was given its own. It prefers that only if other nodes
-   * have been restarted on the same since the last deploy.
+   * A node that has no note, or has missed a deploy, cannot tell which it was given last. It
+   * prefers its own only if other nodes have been restarted on the same since that deploy.
    */
   static Note atStart(Optional<Note> stored, Survey cluster, Jar own) {
-    if (stored.isEmpty()) {
-      boolean othersDo =
-          cluster.nodes().stream().anyMatch(it -> it.prefersOwn() && it.runs().isSameAs(own));
-      return new Note(cluster.deployment(), own.digest(), othersDo);
-    }
-    Note known = after(stored.get(), cluster.deployment(), stored.get().ownDigest());
+    Note known =
+        stored
+            .map(it -> after(it, cluster.deployment(), own.digest()))
+            .orElse(new Note(cluster.deployment(), own.digest(), false));
     Settled settled = known.deployment().settled();
-    boolean prefersOwn = known.prefersOwn() || !known.ownDigest().equals(own.digest());
+    boolean prefersOwn =
+        known.prefersOwn()
+            || !known.ownDigest().equals(own.digest())
+            || cluster.nodes().stream().anyMatch(it -> it.prefersOwn() && it.runs().isSameAs(own));
     return new Note(
         known.deployment(),
         own.digest(),

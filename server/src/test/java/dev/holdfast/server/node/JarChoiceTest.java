@@ -34,6 +34,12 @@ class JarChoiceTest {
   }
 
   @Test
+  void aNodeThatMissedADeployTakesItThoughItsOwnJarChangedMeanwhile() {
+    assertThat(JarChoice.of(start(AFTER_A_DEPLOY, settled(9, DEPLOYED), LATER), LATER))
+        .isEqualTo(DEPLOYED);
+  }
+
+  @Test
   void aCoordinatorThatHasForgottenTheDeployChangesNothing() {
     assertThat(JarChoice.of(start(AFTER_A_DEPLOY, Deployment.NONE, OWN), OWN)).isEqualTo(DEPLOYED);
   }
