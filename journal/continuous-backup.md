@@ -64,6 +64,20 @@ It goes from moment to moment, with each shard's position as its cursor, since a
 It keeps only each object's schemas and feed marks, shared among objects, and no copy of the rows. Wherever it cannot go on, it begins again
 with the whole state. Reloading only the one shard would be quicker, but every consumer of the lines would have to know shards.
 
+## What was measured
+
+All of it is on three shared cores, and none at the sale's rate.
+
+| | |
+|---|---|
+| writes lost when every node is destroyed, at 200 a second | the last 0.50 s with a folder, 0.36 s with SeaweedFS, and at most 0.74 s in ten shots just after another fault |
+| SeaweedFS hung for 40 s, at that rate | a p99 of 10 ms before and during it, and caught up in 1.1 s |
+| the age of PostgreSQL's tables, at about 1,500 hot holds a second | p50 1.0 s, p99 1.6 s, worst 1.8 s |
+| that sale's 57,618 holds | 14 MB of files, which `export` folded and printed in 3 s |
+
+**The cost to the default sale's p99 and CPU has not been measured,** nor the restore of 2 million objects. One pair of sales at 2,000 holds a second overloaded those
+cores both ways (p99 31 s without the backup, 22 s with it), and shows nothing. Measure it with `./holdfast bench sale -- --backup DIR`.
+
 ## Wrong guesses
 
 - The first pruner kept what the horizon needed, and so removed the only restorable moment while one node could not upload. Seed 41 found that. It now first proves that a later moment is whole.
