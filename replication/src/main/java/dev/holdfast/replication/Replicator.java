@@ -82,7 +82,7 @@ public final class Replicator {
     heartbeats = new Heartbeats(host);
     vigil = new Vigil(host, replicas);
     repair = new Repair(host, replicas.values());
-    balancer = new Balancer(host, replicas, enteredWrites);
+    balancer = new Balancer(host, ports.sideline(), replicas, enteredWrites);
     var recovery = new Recovery(registration, disk, ports.mark().read());
     host.keeper().startWith(Remembered.on(disk).records(), registration.roster());
     for (ShardMetadata record : registration.records()) {

@@ -27,6 +27,14 @@ public final class ShardMap {
     vouched = new ShardMetadata[shardCount];
   }
 
+  /** Returns a map with the present records, which learns no more and so stays as it is. */
+  public ShardMap snapshot() {
+    var copy = new ShardMap(records.length, generation);
+    System.arraycopy(records, 0, copy.records, 0, records.length);
+    System.arraycopy(vouched, 0, copy.vouched, 0, vouched.length);
+    return copy;
+  }
+
   /** That of all the records. */
   public Generation generation() {
     return generation;

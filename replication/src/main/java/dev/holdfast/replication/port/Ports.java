@@ -7,4 +7,5 @@ public record Ports(
     MarkFile mark,
     Store store,
     LogArchive archive,
-    Coordinator coordinator) {}
+    Coordinator coordinator,
+    Sideline sideline) {}

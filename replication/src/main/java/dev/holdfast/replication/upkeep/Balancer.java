@@ -2,12 +2,13 @@ package dev.holdfast.replication.upkeep;
 
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.Message.ShardLoad;
+import dev.holdfast.replication.port.Sideline;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +37,7 @@ public final class Balancer {
   /** Rounds after a hot shard's last step. Its nodes have no strength for other moves till then. */
   private static final int HOT_CALM_ROUNDS = 4;
 
-  /** Evening out reads the whole map on a loop that serves, so a larger map is read less often. */
+  /** Evening out reads the whole map, so a larger map is read less often. */
   private static final int SHARDS_PER_ROUND = 8192;
 
   // Rounds that a report is believed for.
@@ -44,6 +45,7 @@ public final class Balancer {
   private static final int DEMAND_ROUNDS = 2;
 
   private final Host host;
+  private final Sideline sideline;
   private final Map<Integer, Replica> replicas;
   private final Supplier<Map<Integer, Long>> enteredWrites;
   private final long roundNanos;
@@ -61,6 +63,7 @@ public final class Balancer {
   private boolean hasNews = true;
   private boolean hasHotNews;
   private boolean hasReports;
+  private boolean isPlanning;
 
   /**
    * The last report may have gone to an earlier balancer, or was of a rise and counted the calm
@@ -76,8 +79,9 @@ public final class Balancer {
    * @param enteredWrites how many have entered at this node since it was last asked, by shard
    */
   public Balancer(
-      Host host, Map<Integer, Replica> replicas, Supplier<Map<Integer, Long>> enteredWrites) {
+      Host host, Sideline sideline, Map<Integer, Replica> replicas, Supplier<Map<Integer, Long>> enteredWrites) {
     this.host = host;
+    this.sideline = sideline;
     this.replicas = replicas;
     this.enteredWrites = enteredWrites;
     roundNanos = host.settings().repairGraceNanos() / ROUNDS_PER_GRACE;
@@ -211,23 +215,35 @@ public final class Balancer {
     }
   }
 
-  /** Hot shards move at any time, and the others only if {@code isCalm}. */
-  private void balance(Map<Integer, Integer> heats, boolean isCalm) {
+  /** News that comes while a plan is being made waits for the next. */
+  private void balance(Map<Integer, Integer> heats, boolean evensOut) {
+    if (isPlanning) {
+      hasReports = true;
+      return;
+    }
+    isPlanning = true;
+    hasNews = !evensOut;
+    hasHotNews = false;
+    lastHeats = heats;
     Set<NodeId> onProbation = onProbation();
-    var draft = new Draft(host.map(), available, weights.steady(), heats, onProbation);
-    var proposals = new ArrayList<>(new HotMoves(draft).propose());
-    // An owner declines a hot shard's next step while its newcomer is still a moment behind.
-    hasHotNews = !proposals.isEmpty() && !host.hasPassed(roundNanos, hotMovedAt);
-    if (isCalm) {
-      proposals.addAll(new ReplicaMoves(draft).propose());
-      proposals.addAll(new OwnerMoves(draft).propose());
+    if (evensOut) {
       lastOnProbation = onProbation;
       evenedOutAt = host.now();
     }
-    lastHeats = heats;
+    ShardMap map = host.map().snapshot();
+    List<Member> members = available;
+    Map<Integer, Integer> steady = weights.steady();
+    sideline.compute(
+        () -> Plan.of(new Draft(map, members, steady, heats, onProbation), evensOut), this::propose);
+  }
+
+  private void propose(Plan plan) {
+    isPlanning = false;
+    // An owner declines a hot shard's next step while its newcomer is still a moment behind.
+    hasHotNews |= plan.movesHotShard() && !host.hasPassed(roundNanos, hotMovedAt);
     // A proposal may be lost or declined, so only a calm round with none lets the balancer rest.
-    hasNews = !isCalm || !proposals.isEmpty();
-    proposals.forEach(this::deliver);
+    hasNews |= !plan.proposals().isEmpty();
+    plan.proposals().forEach(this::deliver);
   }
 
   private NodeId elected() {

@@ -218,7 +218,8 @@ public final class NodeProcess {
             cluster.witness,
             workers::onRead),
         new FakeArchive(self.node(), machine.drive(), loop, cluster.story),
-        cluster.coordinator().connect(self, loop, new Inbound()));
+        cluster.coordinator().connect(self, loop, new Inbound()),
+        new FakeSideline(loop));
   }
 
   private RuntimePorts runtimePorts() {
