@@ -79,7 +79,10 @@ public final class Balancer {
    * @param enteredWrites how many have entered at this node since it was last asked, by shard
    */
   public Balancer(
-      Host host, Sideline sideline, Map<Integer, Replica> replicas, Supplier<Map<Integer, Long>> enteredWrites) {
+      Host host,
+      Sideline sideline,
+      Map<Integer, Replica> replicas,
+      Supplier<Map<Integer, Long>> enteredWrites) {
     this.host = host;
     this.sideline = sideline;
     this.replicas = replicas;
@@ -234,7 +237,8 @@ public final class Balancer {
     List<Member> members = available;
     Map<Integer, Integer> steady = weights.steady();
     sideline.compute(
-        () -> Plan.of(new Draft(map, members, steady, heats, onProbation), evensOut), this::propose);
+        () -> Plan.of(new Draft(map, members, steady, heats, onProbation), evensOut),
+        this::propose);
   }
 
   private void propose(Plan plan) {

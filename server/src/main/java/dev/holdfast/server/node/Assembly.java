@@ -171,7 +171,14 @@ final class Assembly {
                     new Node(
                         registration,
                         found,
-                        new Ports(network, wal, mark, folder.store(), folder.archive(), membership, new SideThread(loop)),
+                        new Ports(
+                            network,
+                            wal,
+                            mark,
+                            folder.store(),
+                            folder.archive(),
+                            membership,
+                            new SideThread(loop)),
                         config.replication(),
                         appDefinition.withCheckedState(isStateChecked),
                         runtime,
