@@ -26,6 +26,20 @@ class ShardMapTest {
     assertThat(map.record(0)).isEqualTo(later);
   }
 
+  @Test
+  void aSnapshotKeepsItsRecordsWhileTheMapLearnsOthers() {
+    var map = new ShardMap(1);
+    map.learnFromCoordinator(FIRST);
+    ShardMap snapshot = map.snapshot();
+    ShardMetadata later = FIRST.claimedBy(B);
+
+    map.learnFromCoordinator(later);
+
+    assertThat(snapshot.record(0)).isEqualTo(FIRST);
+    assertThat(snapshot.isVouchedFor(FIRST)).isTrue();
+    assertThat(snapshot.isVouchedFor(later)).isFalse();
+  }
+
   private static ShardMetadata changed(ShardMetadata record) {
     return record.planning(List.of());
   }

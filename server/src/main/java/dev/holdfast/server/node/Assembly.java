@@ -77,7 +77,6 @@ final class Assembly {
   private static final int HTTP_THREADS = Math.clamp(CORES / 4, 1, 4);
   private static final int TURNS_MAX = HeapBudget.ofThisProcess().turnsMax();
   private static final int TURN_THREADS = Math.min(Math.clamp(CORES / 2, 2, 8), TURNS_MAX);
-  private static final Lingers LINGERS = new Lingers(CORES);
 
   private static final Duration TURN_TIMEOUT = Duration.ofSeconds(2);
 
@@ -89,8 +88,10 @@ final class Assembly {
   private final int peerStrangersMax;
   private final Loop loop = new Loop("loop");
   private final Pulse pulse = new Pulse(loop, Settings.TICK_NANOS);
+  private final Lingers lingers = new Lingers(CORES, System::nanoTime);
   private final Workers workers;
   private @Nullable DataFolder data;
+  private boolean isFounder;
 
   /** The latest first, which is the order in which they are closed. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -125,6 +126,11 @@ final class Assembly {
     return Objects.requireNonNull(data);
   }
 
+  /** Whether it joined as one of a new cluster's first nodes, which all start together. */
+  boolean isFounder() {
+    return isFounder;
+  }
+
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */
   Engine join(Membership membership, Jars jars, Predicate<String> isStateChecked)
       throws IOException, InterruptedException {
@@ -153,6 +159,7 @@ final class Assembly {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    isFounder = registration.isNew() && !registration.records().isEmpty();
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);
     instruments.watch(folder.store());
@@ -191,7 +198,7 @@ final class Assembly {
     InetSocketAddress address = engine.links().listen(config.peer());
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
-    loop.linger(LINGERS.ofLoop(engine.node()::requestsInHand));
+    loop.linger(lingers.ofLoop(engine.node()::requestsInHand));
     instruments.watch(engine.links());
     return address;
   }
@@ -229,11 +236,14 @@ final class Assembly {
                   doorstep,
                   sideDoor,
                   atlas,
-                  (request, done) -> node.submit(request, watchers, done),
+                  (request, done) -> {
+                    lingers.onRequest();
+                    return node.submit(request, watchers, done);
+                  },
                   twoWay::upgrade,
                   tripBytesMax);
           if (!thread.equals(loop)) {
-            thread.linger(LINGERS.ofHttpThread(loop::lingerNanos, gateway::requestsInHand));
+            thread.linger(lingers.ofHttpThread(gateway::requestsInHand));
           }
           return gateway;
         };
