@@ -133,7 +133,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Rebuilding the coordinator](rebuilding-the-coordinator.md): from the records that nodes keep, when all its disks are lost (R1 to R6).
 - [A rebuilt record is provisional](provisional-records.md): why a rebuild that missed disks deletes nothing and can be repeated, and the one case that no disk can detect.
 - [Placement](placement.md): copysets, built in rounds.
-- [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
+- [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards. [Planning beside the loop](planning-beside-the-loop.md).
 - [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.
 - [When a node is cut off](cut-off-nodes.md): failing its probes without making every node fail them.
 - [A sale that nobody announced](an-unannounced-sale.md): counting demand where it enters, and a move in a second.
