@@ -15,6 +15,8 @@ import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.PageQuery;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
+import dev.holdfast.runtime.backup.upload.Site;
 import dev.holdfast.runtime.node.shard.Shards;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
@@ -54,6 +56,7 @@ public final class Node {
   private final Shards shards;
   private final Ingress ingress;
   private final Feeds feeds;
+  private final Ports ports;
   private final Clerks clerks;
   private final ViewReads viewReads;
 
@@ -67,6 +70,7 @@ public final class Node {
       RuntimePorts runtimePorts,
       Limits limits) {
     this.application = application;
+    this.ports = ports;
     replicator =
         new Replicator(
             registration,
@@ -104,6 +108,12 @@ public final class Node {
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
     ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
     viewReads = new ViewReads(application, runtimePorts, limits, feeds, ingress::submit);
+  }
+
+  /** Has the node upload its shards' logs. Call it before the start. */
+  public void backUpTo(Site site) {
+    replicator.keepLogsForBackup();
+    shards.backup().uploadTo(site, ports.store(), this::tellPeers);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -160,6 +170,7 @@ public final class Node {
     switch (new Decoder(frame).tag()) {
       case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
       case Detours.PROTOCOL -> detours.onFrame(from, frame);
+      case ContinuousBackup.PROTOCOL -> shards.backup().onFrame(frame);
       default -> onRuntimeFrame(from, frame);
     }
   }
@@ -178,7 +189,11 @@ public final class Node {
    */
   public long nanosUntilTick() {
     boolean awaited = shards.isWaiting() || feeds.hasWatchers() || !viewReads.isAtRest();
-    return awaited ? Settings.TICK_NANOS : Math.max(Settings.TICK_NANOS, replicator.restNanos());
+    return awaited
+        ? Settings.TICK_NANOS
+        : Math.max(
+            Settings.TICK_NANOS,
+            Math.min(replicator.restNanos(), shards.backup().nanosUntilTick()));
   }
 
   /** Call this as often as {@link #nanosUntilTick} says. */
@@ -190,6 +205,7 @@ public final class Node {
     if (isCutOff()) {
       feeds.dismissAll();
     }
+    shards.backup().tick(isCutOff());
     feeds.tick();
     viewReads.tick();
     feeds.dismissStranded(reachability::isCutOffFrom);
@@ -230,6 +246,15 @@ public final class Node {
   /** Returns how much the runtime holds now. */
   public RuntimeStats stats() {
     return shards.stats();
+  }
+
+  private void tellPeers(byte[] frame) {
+    for (NodeId peer : replicator.roster().members().keySet()) {
+      if (!peer.equals(replicator.self().node())
+          && ports.network().speaks(peer, ContinuousBackup.LINK_VERSION)) {
+        ports.network().sendLingering(peer, frame);
+      }
+    }
   }
 
   private void onDetouredFrame(Peer from, byte[] frame) {

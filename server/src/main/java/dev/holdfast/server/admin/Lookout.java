@@ -5,6 +5,8 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.backup.upload.BackupStanding;
+import dev.holdfast.runtime.backup.upload.Mark;
 import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.node.inspect.ObjectView;
 import dev.holdfast.runtime.node.inspect.StateQuery;
@@ -22,6 +24,7 @@ public final class Lookout {
   private static final byte VITALS = (byte) 254;
   private static final byte PARKED = (byte) 253;
   private static final byte CALLS = (byte) 250;
+  private static final byte BACKUP = (byte) 230;
   private static final int ASKINGS_MAX = 6;
   private static final Duration OUT_OF_MEMORY_SHOWN_FOR = Duration.ofMinutes(10);
 
@@ -30,6 +33,7 @@ public final class Lookout {
   private final Canvass<Vitals> vitals;
   private final Canvass<Parked> parked;
   private final Canvass<TroubledCalls> calls;
+  private final Canvass<Optional<BackupStanding>> backup;
   private final OwnerOrders ownerOrders;
   private final OwnerRequests stateQueries;
   private final long startedAtNanos = System.nanoTime();
@@ -53,6 +57,15 @@ public final class Lookout {
             reach,
             new Canvass.Question<>(
                 CALLS, ASKINGS_MAX, this::listCalls, TroubledCalls::write, TroubledCalls::read));
+    backup =
+        new Canvass<>(
+            reach,
+            new Canvass.Question<>(
+                BACKUP,
+                ASKINGS_MAX,
+                done -> done.accept(node.shards().backup().standing()),
+                BackupHealth::write,
+                BackupHealth::read));
     ownerOrders = new OwnerOrders(reach, node);
     stateQueries =
         new OwnerRequests(reach, StateReader.PROTOCOL, new StateReader(loop, node.shards()));
@@ -64,6 +77,7 @@ public final class Lookout {
       case VITALS,
           PARKED,
           CALLS,
+          BACKUP,
           OwnerOrders.PROTOCOL,
           OwnerOrders.UNANSWERED_PROTOCOL,
           StateReader.PROTOCOL ->
@@ -78,6 +92,7 @@ public final class Lookout {
       case VITALS -> vitals.onFrame(from, frame);
       case PARKED -> parked.onFrame(from, frame);
       case CALLS -> calls.onFrame(from, frame);
+      case BACKUP -> backup.onFrame(from, frame);
       case StateReader.PROTOCOL -> stateQueries.onFrame(from, frame);
       default -> ownerOrders.onFrame(from, frame);
     }
@@ -88,6 +103,7 @@ public final class Lookout {
     vitals.onLinkClosed(peer);
     parked.onLinkClosed(peer);
     calls.onLinkClosed(peer);
+    backup.onLinkClosed(peer);
   }
 
   /** Whether the node has lately had a crowd, or stalled. */
@@ -103,6 +119,13 @@ public final class Lookout {
 
   CompletableFuture<Parked> parked() {
     return parked.take().thenApply(Parked::ofAll);
+  }
+
+  /** Before the format of continuous backups, a peer may not know the question. */
+  CompletableFuture<BackupHealth> backup(int format) {
+    return format >= Mark.FIRST_FORMAT
+        ? backup.take().thenApply(BackupHealth::of)
+        : CompletableFuture.completedFuture(BackupHealth.NONE);
   }
 
   CompletableFuture<TroubledCalls> calls() {
