@@ -9,7 +9,9 @@ import java.util.List;
  * fleet, so it is not done on the loop. An owner declines one whose record has changed meanwhile.
  */
 record Plan(List<Message.WithRecord> proposals, boolean movesHotShard) {
-  /** Hot shards and those in their way move at any time, and the others only if {@code evensOut}. */
+  /**
+   * Hot shards and those in their way move at any time, and the others only if {@code evensOut}.
+   */
   static Plan of(Draft draft, boolean evensOut) {
     var proposals = new ArrayList<>(new HotMoves(draft).propose());
     boolean movesHotShard = !proposals.isEmpty();
