@@ -2,6 +2,9 @@
 
 **Decision.** The balancer copies the map on the loop, and makes its plan on another thread (`Plan`, `Sideline`). Links still ping as before.
 
+**It is built, and not merged.** The quick tests of the simulator and of replication passed before `Clearing` joined the plan, and only the analysers and the map's test since.
+Still to run: those tests again, the long seeds, `ExpectIT`, `HealingIT` and `RehearsalIT`. No real cluster has run it.
+
 ## The problem
 
 The balancer is one of the serving nodes, and each of its rounds read the whole map on the loop. Among 309 hosts that took 0.29 cores, and every request of that node waited for a round's end.
