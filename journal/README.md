@@ -135,6 +135,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [A rebuilt record is provisional](provisional-records.md): why a rebuild that missed disks deletes nothing and can be repeated, and the one case that no disk can detect.
 - [Placement](placement.md): copysets, built in rounds.
 - [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
+- [Planning beside the loop](planning-beside-the-loop.md): the balancer on a thread of its own, built and yet to be tested.
 - [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.
 - [When a node is cut off](cut-off-nodes.md): failing its probes without making every node fail them.
 - [A sale that nobody announced](an-unannounced-sale.md): counting demand where it enters, and a move in a second.
