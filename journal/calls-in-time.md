@@ -51,15 +51,25 @@ One unaudited run each, at the full rate. **The first row is from another host.*
 
 | order of an overtaken backlog | 14 s, HTTP/2 | 30 s, HTTP/1.1 |
 |---|---|---|
-| newest first, 1,024 attempts | 25 | 16, and a relapse to 0.8 s |
-| oldest first, at a pace that faded in 5 s | 13. A flood, and then it ran just behind the time-outs | 12, and a relapse to 0.4 s |
+| newest first, 1,024 attempts (e91f6876) | 25 | 16, and a relapse to 0.8 s |
+| oldest first, at a pace that faded in 5 s (e65cf5de) | 13. A flood, and then it ran just behind the time-outs | 12, and a relapse to 0.4 s |
 
 The pace now stands still until the backlog has been saved, and follows the time that an answer takes. **That was not run at the full rate.** In `BacklogOrderTest` it saves every hold that had four seconds left, where a fixed number of attempts lost 1,170.
 
 We also wrote a version that gives such a backlog only spare time, and dropped it unmeasured: it saves no hold, and leaves all of the expiries.
 
+## Two small sales
+
+These were audited, with the last build: 800 holds a second on three nodes and two cores, and a provider that allows 340 connections. No answer was wrong.
+
+| faults | result |
+|---|---|
+| owner paused for 15 s, and the next killed | 82 holds expired, none uncharged. Buyers were still 2 s behind at the end, and 2,309 gave up |
+| provider down for 2 s, and then for 14 s | Nobody noticed the first. After the second, buyers were 2 s behind to the end, and **only some hundreds of 8,000 open holds were saved** |
+
 ## What is left
 
+- Where slots are short, an overtaken backlog probably waits in memory for longer than its head start, since it is read ahead by what it is assured and not by what it gets. That would explain the second small sale. Read less ahead, or let the calls' thread skip what has become late.
 - `Pacing` and `BacklogWindow` remain. One measured pace of departures could replace the first, but it overshoots at a slow service's first burst. Nothing simpler than the second keeps a dead backlog out of the buyers' way.
 - The dead backlog of a long outage drains at about 6,000 calls a second over HTTP/1.1, and at up to 45,000 over HTTP/2. Some 22 s after the return over HTTP/1.1, buyers waited again in both runs. We did not find why.
 - A call that is made while its service is down still goes to the calls' thread and back. That thread then takes a tenth of a core, and the way back was under 4% of the show's profile, so we left it.
