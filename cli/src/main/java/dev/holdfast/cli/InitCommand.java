@@ -1,10 +1,13 @@
 package dev.holdfast.cli;
 
+import dev.holdfast.cli.operate.BackupSource;
 import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.coordinator.Founding;
 import dev.holdfast.host.security.Security;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,15 +51,24 @@ final class InitCommand implements Callable<Integer> {
 
   @Option(
       names = "--restore",
-      paramLabel = "DIR",
+      paramLabel = "BACKUP",
       description =
           "A backup. --shards is then its number, or a multiple. The cluster serves nobody until"
               + " holdfast restore has loaded it.")
-  @Nullable Path restore;
+  @Nullable Location restore;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description =
+          "The moment of a continuous backup, "
+              + BackupSource.TIME
+              + ". The default is the newest.")
+  @Nullable Instant at;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var beginning = Beginning.of(restore);
+    var beginning = Beginning.of(BackupSource.of(restore, at, "--restore"));
     var wanted = ClusterSettings.ofNewCluster(beginning.shards(shards, nodes), replicas, nodes);
     ClusterSettings made =
         Founding.initialise(

@@ -2,6 +2,7 @@ package dev.holdfast.replication;
 
 import dev.holdfast.replication.cluster.Fate;
 import dev.holdfast.replication.cluster.Peer;
+import java.util.Optional;
 
 /**
  * One node's ownership of one shard for one epoch: all that the runtime needs to write and to gate.
@@ -74,4 +75,9 @@ public interface Ownership {
    * them then believes itself the owner, and no earlier member can still start a call.
    */
   boolean isFollowedByAll();
+
+  /** The log itself, for a continuous backup, unless it is of a kind that cannot have one. */
+  default Optional<OwnedLog> log() {
+    return Optional.empty();
+  }
 }

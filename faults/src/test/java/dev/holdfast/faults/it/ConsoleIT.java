@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 
 /** What an operator sees of a real cluster with TLS: the console, commands, metrics and logs. */
@@ -37,7 +38,7 @@ class ConsoleIT {
   private static Path tls;
 
   @BeforeAll
-  static void open() throws IOException {
+  static void open(@TempDir Path bucket) throws IOException {
     browser = new Chromium();
     site =
         new Site(
@@ -45,6 +46,8 @@ class ConsoleIT {
             "--nodes=3",
             "--shards=6",
             "--tls",
+            // Only a node that has a backup reports on it.
+            "--backup=" + bucket,
             "--app=" + Jars.of(Unruly.class),
             "--node-option=--log-format=json");
     door = site.node(0);

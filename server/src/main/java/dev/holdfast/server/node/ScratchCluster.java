@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -233,6 +234,7 @@ final class ScratchCluster {
         Map.of(),
         hastened(real.replication()),
         withSmallCache(real.limits()),
-        real.rehearsal());
+        real.rehearsal(),
+        Optional.empty());
   }
 }
