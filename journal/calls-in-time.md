@@ -45,7 +45,7 @@ Since calls may now lag, the successor needs only to admit no further watcher, a
 When the provider returns, the holds of the last ten seconds are still open. Each needs an expiry or an answer, beside the sale, and either costs the show some 16 to 20 µs, since its rows are in the store by then. The profile is flat.
 That is about four seconds of its thread, which no order avoids. So the order should at least save the holds, and spare the show their refunds.
 
-Until now a backlog that a time-out had overtaken went newest first, with 1,024 attempts. That saved a fifth, and its reads, backwards, defeated the store's read-ahead. Now it goes oldest first, and gives up an eighth whenever it is overtaken.
+Until now a backlog that a time-out had overtaken went newest first, with 1,024 attempts. That saved a fifth, and its reads, backwards, defeated the store's read-ahead. Now it goes oldest first, and gives up a quarter whenever it is overtaken.
 
 One unaudited run each, at the full rate. **The first row is from another host.** Seconds are from the provider's return until buyers' p99 was within 100 ms.
 
@@ -60,16 +60,18 @@ We also wrote a version that gives such a backlog only spare time, and dropped i
 
 ## Two small sales
 
-These were audited, with the last build: 800 holds a second on three nodes and two cores, and a provider that allows 340 connections. No answer was wrong.
+These were audited, before the last change below: 800 holds a second on three nodes and two cores, and a provider that allows 340 connections. No answer was wrong.
 
 | faults | result |
 |---|---|
 | owner paused for 15 s, and the next killed | 82 holds expired, none uncharged. Buyers were still 2 s behind at the end, and 2,309 gave up |
 | provider down for 2 s, and then for 14 s | Nobody noticed the first. After the second, buyers were 2 s behind to the end, and **only some hundreds of 8,000 open holds were saved** |
 
+The backlog had been read ahead by what it was assured, not by what it got, so its calls waited in memory for longer than their head start. A test with short slots showed the same: it saved 225 of 20,000.
+Reading one round trip ahead saved 2,435. Giving up a quarter, where all runs above gave up an eighth, saved over 4,000. Real nodes have not run that.
+
 ## What is left
 
-- Where slots are short, an overtaken backlog probably waits in memory for longer than its head start, since it is read ahead by what it is assured and not by what it gets. That would explain the second small sale. Read less ahead, or let the calls' thread skip what has become late.
 - `Pacing` and `BacklogWindow` remain. One measured pace of departures could replace the first, but it overshoots at a slow service's first burst. Nothing simpler than the second keeps a dead backlog out of the buyers' way.
 - The dead backlog of a long outage drains at about 6,000 calls a second over HTTP/1.1, and at up to 45,000 over HTTP/2. Some 22 s after the return over HTTP/1.1, buyers waited again in both runs. We did not find why.
 - A call that is made while its service is down still goes to the calls' thread and back. That thread then takes a tenth of a core, and the way back was under 4% of the show's profile, so we left it.

@@ -12,4 +12,4 @@
 
 **Cost.** The buyers' worst second in that run had a p99 of 3.4 s, against 0.9 s.
 
-**Tests.** `BacklogOrderTest.norDoesOneWhoseObjectIsSlowToTakeItsAnswers` and `TimedCallsTest.norMoreThanMemoryCanKeepUnderWay`. The two bounds on a backlog's memory have no test of their own. `a-short-outage-expires-holds.py` is expected to fail.
+**Tests.** `BacklogOrderTest.norDoesOneWhoseObjectIsSlowToTakeItsAnswers` and `TimedCallsTest.norMoreThanMemoryCanKeepUnderWay`. The two bounds on a backlog's memory have no test of their own. [A later change](../calls-in-time.md) saved a short outage's holds.

@@ -456,8 +456,11 @@ final class CallLane implements QueueConsumer {
     if (!live.isOvertaken() && destinationHas(other -> other.live.isOvertaken())) {
       return inHand < Outbox.PAGE_ROWS;
     }
-    return !live.hasHadCalls()
-        || inHand < caller.backlogUnderWay() + Math.max(caller.window().assured(), READ_AHEAD);
+    // More than a round trip's worth would wait in memory for longer than its head start.
+    int underWay = caller.backlogUnderWay();
+    long ahead =
+        Math.min(caller.window().assured(), live.isOvertaken() ? underWay : Long.MAX_VALUE);
+    return !live.hasHadCalls() || inHand < underWay + Math.max(ahead, READ_AHEAD);
   }
 
   private void sendReady() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveBacklog {
   /** So much of it is given up when it is overtaken, as a head start for the rest. */
-  private static final int GIVEN_UP_PART = 8;
+  private static final int GIVEN_UP_PART = 4;
 
   /** Null while it is empty. */
   private @Nullable ItemNumber first;

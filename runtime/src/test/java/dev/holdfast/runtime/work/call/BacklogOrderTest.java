@@ -118,6 +118,20 @@ class BacklogOrderTest {
     assertThat(expired.stream().filter(it -> it >= firstWithFourSecondsLeft).count()).isZero();
   }
 
+  @Test
+  void andManyIfItsSlotsAreShort() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1600));
+    declare();
+    int holdsPerStep = 200;
+    sellThroughAnOutage(14, holdsPerStep);
+    int open = holds - expired.size();
+    expired.clear();
+
+    pass(11, holdsPerStep);
+
+    assertThat(open - expired.size()).as("saved").isGreaterThan(open / 5);
+  }
+
   private void sellThroughAnOutage(int seconds) {
     sellThroughAnOutage(seconds, HOLDS_PER_STEP);
   }
