@@ -138,13 +138,18 @@ class BacklogStoriesTest extends Stories {
     sellFor(seconds(3));
     long refused = world.story.countOf(Moment.REFUSED_OVERLOADED);
     int crowd = waiting.size();
+    int served = seats - crowd;
     long workNanos = owner().node().orElseThrow().workNanos();
     sellFor(seconds(1));
 
+    assertThat(crowd).as("of the 3,500 who have come").isGreaterThan(2500);
     assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED) - refused)
         .as("refusals in a second, which is how long each buyer waits for one")
         .isGreaterThan(crowd * 4L / 5);
     assertThat(owner().node().orElseThrow().workNanos() - workNanos).isGreaterThan(millis(950));
+    // If all were as much dearer as a turn is, it would serve this.
+    double calmCapacity = seconds(1) / GAP / load * COSTS.turnNanos() / micros(700);
+    assertThat(seats - waiting.size() - served).isGreaterThan((int) (0.85 * calmCapacity));
   }
 
   @Test

@@ -48,6 +48,9 @@ final class Line {
   private int answersUntilDoubling;
   private long neededAtNanos;
 
+  /** Answers come in clumps, so a gain counts only if it leaves less demand than the last did. */
+  private int demandToBeat = Integer.MAX_VALUE;
+
   private int arrivalsSinceReview;
   private int answersSinceReview;
   private long reviewedAtNanos;
@@ -159,15 +162,26 @@ final class Line {
   }
 
   /** An owner that says nothing is not overloaded, nor one that has only just begun again. */
+  private boolean isWaking(long nowNanos) {
+    return isSilent(nowNanos) || nowNanos - heardSinceNanos < limits.burstNanos();
+  }
+
   private long waitNanosMax(long nowNanos) {
-    if (isSilent(nowNanos) || nowNanos - heardSinceNanos < limits.burstNanos()) {
+    if (isWaking(nowNanos)) {
       return limits.deadlineNanos();
     }
     return nowNanos - patientUntilNanos < 0 ? limits.deadlineNanos() / 2 : limits.burstNanos();
   }
 
   private void review(long nowNanos) {
-    if (!sheds && arrivalsSinceReview < GAINING * answersSinceReview) {
+    PendingInvocation oldest = waiting.peek();
+    if (oldest == null
+        || nowNanos - oldest.startedAtNanos < limits.burstNanos() / 2
+        || isWaking(nowNanos)) {
+      demandToBeat = Integer.MAX_VALUE;
+    }
+    if (!sheds && arrivalsSinceReview < GAINING * answersSinceReview && demand() < demandToBeat) {
+      demandToBeat = demand();
       // Twice as long, since other nodes' bursts may be served between two of this one's.
       patientUntilNanos =
           nowNanos + Math.max(patientUntilNanos - nowNanos, 2 * limits.burstNanos());

@@ -115,11 +115,12 @@ class CreditsTest {
   void aQueueThatStopsDrainingIsCutBack(int turnsPerMilli) {
     play(34_000, millis -> millis < 3000 ? 26 : turnsPerMilli);
 
-    assertThat(crowd.firstRefusalMillis).isGreaterThan(3000);
-    assertThat(crowd.queuedAtOwner()).isLessThan(turnsPerMilli * 210);
+    // 16,000 are left by then, and none may be refused before they amount to 1.2 s of work.
+    int dueMillis = 3000 + (1200 * turnsPerMilli - 16_000) / (DUE_PER_MILLI - turnsPerMilli);
+    assertThat(crowd.firstRefusalMillis).isBetween(3000, Math.max(6250, dueMillis + 250));
     assertThat(crowd.unusedTurns).isZero();
-    // With a twentieth too many, a node's line now and then gains ground, and is not cut.
-    assertThat(crowd.longestWaitMillis).isLessThan(2000);
+    assertNobodyWaited(2000);
+    assertHeldToItsCredits(turnsPerMilli);
   }
 
   @Test
@@ -129,6 +130,17 @@ class CreditsTest {
 
     assertThat(crowd.firstRefusalMillis).isEqualTo(10_000);
     assertHeldToItsCredits(15);
+  }
+
+  @Test
+  void aCrowdThatComesWellAfterAQuietHandoverIsShedWhenTheNewOwnersTimeIsUp() {
+    crowd.giveNewOwnerItsTime();
+    run(4000, 0, 7);
+    play(0, _ -> 7);
+
+    assertThat(crowd.firstRefusalMillis).isBetween(5000, 10_000);
+    assertNobodyWaited(5250);
+    assertHeldToItsCredits(7);
   }
 
   @Test
@@ -285,8 +297,14 @@ class CreditsTest {
     assertThat(crowd.queuedAtOwner()).isLessThan(turnsPerMilli * 210);
     crowd.resetCounts();
     run(2000, DUE_PER_MILLI, turnsPerMilli);
-    assertThat(crowd.longestWaitMillis).isLessThan(WAIT_MILLIS_MAX);
+    assertNobodyWaited(WAIT_MILLIS_MAX);
     assertThat(crowd.unusedTurns).isZero();
+  }
+
+  private void assertNobodyWaited(int millis) {
+    assertThat(crowd.longestWaitMillis).isLessThan(millis);
+    assertThat(crowd.longestRefusalMillis).isLessThan(millis);
+    assertThat(crowd.timeOuts).isZero();
   }
 
   private void run(int millis, int duePerMilli, int turnsPerMilli) {
