@@ -37,8 +37,23 @@ A model of the sale, with rough constant costs and 20% of headroom, gave these s
   We then rationed all refusals by the node, 128 at once and the rest after 250 ms. That delayed first refusals as well, and 17 tests said so. The class stays, and is smaller.
 - **That a line could judge its gain by each quarter second, and be patient for one.** Answers come in clumps, a node's burst at a time, so a line that was draining looked stuck for over a second. It is patient for two.
   Smoothing the gain instead refused 7% of a burst, whose arrivals outweighed the answers for too long.
+  The clumps also made a line that grew by a twentieth seem to gain, and its waits reached 1.44 s. So a gain must now leave less demand than the last. Going by demand alone refused bursts again.
 - **That a wait could be counted through an owner's silence.** All who had waited 5 s were then refused in the moment when it came back. It now has a second first.
 - **That a node can tell a takeover from an outage by its oldest request.** One that was itself paused sees only fresh ones, and gave the new owner ten seconds' grace.
+
+## A crowd that would leave, through nginx
+
+Three nodes shared two cores, and nginx and the buyers two more. The sale offered 6,000 holds a second for 20 s, which was too much, through 4,000 connections with `--refusals count`. Other shows had 100 a second.
+Each row is one run, on a machine that was busy with other work. No answer was wrong, but the first two runs left requests unanswered.
+
+| | nginx's `keepalive` | granted a second | 429s a second | p99, s | other shows' p99, s | gave up |
+|---|---|---|---|---|---|---|
+| shedding (16f8fa05) | 64 | 1,769 | 73 | 32.5 | 12.2 | 67,975 |
+| credits (f8708a2d) | 64 | 2,582 | 0 | 32.1 | 8.1 | 15,620 |
+| shedding | 4,096 | 3,493 | 2,149 | 8.7 | 1.0 | 0 |
+| credits | 4,096 | 4,196 | 0 | 14.5 | 0.8 | 0 |
+
+Credits granted a fifth more, but shed nobody, so those who were served waited longer. The larger effect was the proxy's: with 64, each request opened a connection, and the crowd waited in the accept queues, where no rule sees it. The example now has 4,096.
 
 ## What it costs
 
