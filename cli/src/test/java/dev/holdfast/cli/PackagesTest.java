@@ -32,10 +32,11 @@ class PackagesTest {
   /** A module's layers run from the bottom up. A package may use only those that come before it. */
   @ParameterizedTest
   @CsvSource({
-    "runtime, guard port app state admission object queue routing work serving upgrade legacy node",
+    "runtime, guard port app state backup admission object queue routing work serving upgrade"
+        + " legacy node",
     "host, thread log release folder security",
-    "server, metrics process store disk loop turn link call http feed socket backup admin rehearsal"
-        + " node"
+    "server, metrics process store disk loop turn link call http feed socket bucket backup admin"
+        + " rehearsal node"
   })
   void aPackageUsesOnlyTheLayersBelowIt(String module, String order) {
     String prefix = "dev.holdfast." + module + ".";
@@ -84,6 +85,8 @@ class PackagesTest {
     "org.apache.zookeeper.., dev.holdfast.coordinator..",
     "org.apache.curator.., dev.holdfast.coordinator..",
     "org.rocksdb.., dev.holdfast.server.store..",
+    "software.amazon.., dev.holdfast.server.bucket..",
+    "org.postgresql.., dev.holdfast.cli.changes..",
     "picocli.., dev.holdfast.cli.."
   })
   void aLibraryStaysInItsPackage(String library, String home) {

@@ -3,6 +3,7 @@ package dev.holdfast.cli.operate;
 import dev.holdfast.host.folder.Folders;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Format1Backup;
+import dev.holdfast.server.backup.History;
 import dev.holdfast.server.backup.Multiplication;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,12 +14,18 @@ import java.nio.file.Files;
  */
 record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoCloseable {
 
-  static ReadableBackup of(BackupFolder named, ApplicationOptions application)
+  static ReadableBackup of(BackupSource source, ApplicationOptions application)
       throws IOException, InterruptedException {
-    if (!named.manifest().needsConverting()) {
+    BackupFolder named = source.snapshot().orElse(null);
+    if (named != null && !named.manifest().needsConverting()) {
       return new ReadableBackup(named, /* isTemporary= */ false);
     }
-    return temporary(copy -> Format1Backup.convert(named, application.declarations(), copy));
+    if (named != null) {
+      return temporary(copy -> Format1Backup.convert(named, application.declarations(), copy));
+    }
+    try (var history = History.open(source.location())) {
+      return temporary(copy -> history.write(source.at(), copy));
+    }
   }
 
   /** Returns the same backup in so many shards, which must be a multiple of its own. */

@@ -2,26 +2,28 @@ package dev.holdfast.cli.operate;
 
 import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.Roll;
-import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.backup.Manifest;
+import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "restore",
     description = {
       "Fill a new cluster from a backup. The cluster must have been made with holdfast init"
-          + " --restore DIR, and its nodes started. On one machine, holdfast cluster --restore DIR"
-          + " does it all.",
+          + " --restore BACKUP, and its nodes started. On one machine, holdfast cluster --restore"
+          + " BACKUP does it all.",
       "A shard serves nobody until all its data is there. If this is interrupted, run it again.",
       "A backup of format 1 does not name its records' components, so it needs the application's"
           + " jar and settings."
@@ -31,6 +33,7 @@ import picocli.CommandLine.Parameters;
       "That jar must declare all that the backup holds, with components in their old order."
           + " The temporary folder then needs room for a copy, as it does if the cluster has more"
           + " shards than the backup.",
+      "For a continuous backup, the temporary folder needs room for two copies of the data.",
       "Run this from the nodes' release. It refuses a cluster that was not made for this"
           + " backup, and exits with 1 if a shard that had opened has since lost every copy."
     })
@@ -38,8 +41,19 @@ public final class RestoreCommand implements Callable<Integer> {
   private static final int LOOKS_MAX = 50;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  @Parameters(paramLabel = "DIR", description = "What holdfast backup wrote.")
-  Path dir;
+  @Parameters(
+      paramLabel = "BACKUP",
+      description = "What holdfast backup wrote, or where the nodes' --backup went.")
+  Location location;
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description =
+          "The moment of a continuous backup, "
+              + BackupSource.TIME
+              + ". The default is the one that init chose.")
+  @Nullable Instant at;
 
   @Mixin AdminPort admin;
 
@@ -48,9 +62,12 @@ public final class RestoreCommand implements Callable<Integer> {
 
   /** Does what the command does, for the launcher of a local cluster. */
   public static void restore(
-      Path backup, ApplicationOptions application, InetSocketAddress adminPort, @Nullable Path tls)
+      BackupSource backup,
+      ApplicationOptions application,
+      InetSocketAddress adminPort,
+      @Nullable Path tls)
       throws IOException, InterruptedException {
-    run(adminAt(adminPort, tls), new BackupFolder(backup), application, new Report());
+    run(adminAt(adminPort, tls), backup, application, new Report());
   }
 
   /** For the same launcher: returns whether any shard is still waiting for a restore. */
@@ -78,23 +95,45 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    return run(admin, new BackupFolder(dir), application, report) ? 0 : 1;
+    return run(admin, new BackupSource(location, at), application, report) ? 0 : 1;
   }
 
   private static boolean run(
-      AdminPort admin, BackupFolder backup, ApplicationOptions application, Report report)
+      AdminPort admin, BackupSource backup, ApplicationOptions application, Report report)
       throws IOException, InterruptedException {
-    try (var readable = ReadableBackup.of(backup, application);
+    BackupSource source = backup.snapshot().isPresent() ? backup : momentFor(admin, backup, report);
+    try (var readable = ReadableBackup.of(source, application);
         var fitted = readable.in(shardsWanted(admin, readable.folder().manifest(), report))) {
       return new Restore(admin, fitted.folder(), report, System::nanoTime).run();
     }
+  }
+
+  /** Folding takes long, so a cluster that was made for something else is refused first. */
+  private static BackupSource momentFor(AdminPort admin, BackupSource backup, Report report)
+      throws IOException, InterruptedException {
+    Imports.Standing target = Restore.awaitAnyNode(admin, report, System::nanoTime);
+    BackupSource chosen = new BackupSource(backup.location(), null).forBackup(target.backup());
+    if (chosen.at() == null || (backup.at() != null && !backup.at().equals(chosen.at()))) {
+      throw new IOException(
+          "cluster %s was %s, and nothing was changed. Make a new one with holdfast init --restore %s%s"
+              .formatted(
+                  target.cluster(),
+                  chosen.at() == null
+                      ? "not made for this backup"
+                      : "made for the moment " + chosen.at(),
+                  backup.location(),
+                  backup.at() == null ? "" : " --at " + backup.at()));
+    }
+    report.progress("Reading the moment %s from %s.".formatted(chosen.at(), chosen.location()));
+    return chosen;
   }
 
   /** Nothing is multiplied for a cluster that {@link Restore} will refuse anyway. */
   private static int shardsWanted(AdminPort admin, Manifest backup, Report report)
       throws IOException, InterruptedException {
     int own = backup.shards().size();
-    boolean isMeant = admin.get("/restore", Imports.Standing.class).backup().equals(backup.id());
+    boolean isMeant =
+        Restore.awaitAnyNode(admin, report, System::nanoTime).backup().equals(backup.id());
     int wanted = isMeant ? admin.nodesUp().shards() : own;
     if (wanted != own) {
       report.progress("Dividing the backup's %d shards into %d.".formatted(own, wanted));

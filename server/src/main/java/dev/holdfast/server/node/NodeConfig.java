@@ -6,10 +6,12 @@ import dev.holdfast.host.security.WebNames;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.backup.BackupTarget;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * All that an operator says about one node.
@@ -32,6 +34,7 @@ import java.util.Map;
  * @param replication the protocol's timings and bounds
  * @param limits the runtime's timings and bounds
  * @param rehearsal how long the node rehearses before it takes clients; zero for not at all
+ * @param backup where the node uploads its log, if anywhere
  */
 public record NodeConfig(
     NodeId name,
@@ -52,7 +55,8 @@ public record NodeConfig(
     Map<String, String> settings,
     Settings replication,
     Limits limits,
-    Duration rehearsal) {
+    Duration rehearsal,
+    Optional<BackupTarget> backup) {
   NodeConfig withRehearsal(Duration time) {
     return new NodeConfig(
         name,
@@ -73,7 +77,8 @@ public record NodeConfig(
         settings,
         replication,
         limits,
-        time);
+        time,
+        backup);
   }
 
   /** Where others are told to reach this node. */
