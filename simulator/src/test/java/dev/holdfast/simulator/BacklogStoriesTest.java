@@ -148,7 +148,7 @@ class BacklogStoriesTest extends Stories {
         .isGreaterThan(crowd * 4L / 5);
     assertThat(owner().node().orElseThrow().workNanos() - workNanos).isGreaterThan(millis(950));
     // If all were as much dearer as a turn is, it would serve this.
-    double calmCapacity = seconds(1) / GAP / load * COSTS.turnNanos() / micros(700);
+    double calmCapacity = seconds(1) / (GAP * load) * COSTS.turnNanos() / micros(700);
     assertThat(seats - waiting.size() - served).isGreaterThan((int) (0.85 * calmCapacity));
   }
 
