@@ -45,18 +45,30 @@ Since calls may now lag, the successor needs only to admit no further watcher, a
 When the provider returns, the holds of the last ten seconds are still open. Each needs an expiry or an answer, beside the sale, and either costs the show some 16 to 20 µs, since its rows are in the store by then. The profile is flat.
 That is about four seconds of its thread, which no order avoids. So the order should at least save the holds, and spare the show their refunds.
 
-Until now a backlog that a time-out had overtaken went newest first, with 1,024 attempts. That saved a fifth, and its reads, backwards, defeated the store's read-ahead. Now it goes oldest first, and gives up an eighth whenever it is overtaken.
+Until now a backlog that a time-out had overtaken went newest first, with 1,024 attempts. That saved a fifth, and its reads, backwards, defeated the store's read-ahead. Now it goes oldest first, and gives up a quarter whenever it is overtaken.
 
 One unaudited run each, at the full rate. **The first row is from another host.** Seconds are from the provider's return until buyers' p99 was within 100 ms.
 
 | order of an overtaken backlog | 14 s, HTTP/2 | 30 s, HTTP/1.1 |
 |---|---|---|
-| newest first, 1,024 attempts | 25 | 16, and a relapse to 0.8 s |
-| oldest first, at a pace that faded in 5 s | 13. A flood, and then it ran just behind the time-outs | 12, and a relapse to 0.4 s |
+| newest first, 1,024 attempts (e91f6876) | 25 | 16, and a relapse to 0.8 s |
+| oldest first, at a pace that faded in 5 s (e65cf5de) | 13. A flood, and then it ran just behind the time-outs | 12, and a relapse to 0.4 s |
 
 The pace now stands still until the backlog has been saved, and follows the time that an answer takes. **That was not run at the full rate.** In `BacklogOrderTest` it saves every hold that had four seconds left, where a fixed number of attempts lost 1,170.
 
 We also wrote a version that gives such a backlog only spare time, and dropped it unmeasured: it saves no hold, and leaves all of the expiries.
+
+## Two small sales
+
+These were audited, before the last change below: 800 holds a second on three nodes and two cores, and a provider that allows 340 connections. No answer was wrong.
+
+| faults | result |
+|---|---|
+| owner paused for 15 s, and the next killed | 82 holds expired, none uncharged. Buyers were still 2 s behind at the end, and 2,309 gave up |
+| provider down for 2 s, and then for 14 s | Nobody noticed the first. After the second, buyers were 2 s behind to the end, and **only some hundreds of 8,000 open holds were saved** |
+
+The backlog had been read ahead by what it was assured, not by what it got, so its calls waited in memory for longer than their head start. A test with short slots showed the same: it saved 225 of 20,000.
+Reading one round trip ahead saved 2,435. Giving up a quarter, where all runs above gave up an eighth, saved over 4,000. Real nodes have not run that.
 
 ## What is left
 
