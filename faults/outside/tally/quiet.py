@@ -6,7 +6,7 @@ It exits with 1 if a promise broke. It judges by the clock, with three seconds t
 import asyncio, signal, sys, tempfile, time
 from stage import Cluster, ask, build, require
 
-THINGS, LATE_MILLIS_MAX = 150, 3000
+THINGS, BUSY, LATE_MILLIS_MAX = 150, 12, 3000
 broken = []
 
 
@@ -24,27 +24,34 @@ async def play(cluster):
         """n3 slept through the timers' setting, and must have caught up unasked to replace n2."""
         await kill()
 
-    for fault in nothing, kill, pause, lagging_follower:
+    async def kill_while_young():
+        """Some objects have cancelled so many timers that their newest are only in the owner's memory and the log."""
+        await kill()
+
+    for fault in kill_while_young, nothing, kill, pause, lagging_follower:
         require(await cluster.is_whole(), "the cluster is not whole")
         if fault is lagging_follower:
             await pause()
         names = [f"{fault.__name__}{number}" for number in range(THINGS)]
-        answers = await asyncio.gather(
-            *(ask(cluster.port("n1"), "POST", f"/t/{name}?op=1&how=wake&in={17000 + 20 * number}", name) for number, name in enumerate(names))
-        )
+        for name in names[:BUSY] * 2:
+            await ask(cluster.port("n1"), "POST", f"/t/{name}?op=2&steps=700")
+        paths = [f"/t/{name}?op=1&how=wake&in={17000 + 20 * number}" for number, name in enumerate(names)]
+        answers = await asyncio.gather(*(ask(cluster.port("n1"), "POST", path, name) for path, name in zip(paths, names)))
         require(all(status == 200 for status, _ in answers), "a timer was not set")
         cluster.signal("n3", signal.SIGCONT)
-        await asyncio.sleep(13)
+        quiet_seconds = 0 if fault is kill_while_young else 13
+        await asyncio.sleep(quiet_seconds)
         await fault()
-        await asyncio.sleep(12)
+        await asyncio.sleep(25 - quiet_seconds)
         audits = [await ask(cluster.port("n1"), "GET", f"/t/{name}/audit") for name in names]
-        late = [it["lateMillis"] if status == 200 and it["fired"] == 1 else float("inf") for status, it in audits]
+        late = [it["lateMillis"] if status == 200 and it["fired"] and not it["timers"] else float("inf") for status, it in audits]
         print(time.strftime("%T"), fault.__name__, "latest:", sorted(late)[-3:], "ms")
         if max(late) > LATE_MILLIS_MAX:
             broken.append(fault.__name__)
         cluster.signal("n3", signal.SIGCONT)
-        if fault in (kill, lagging_follower):
+        if fault in (kill_while_young, kill, lagging_follower):
             cluster.start("n2")
+    broken.extend((await ask(cluster.port("n1"), "GET", "/t/surprises/audit"))[1]["surprises"])
 
 
 with tempfile.TemporaryDirectory() as folder, Cluster(folder + "/cluster", build(folder, "a"), "--shards", "256") as cluster:
