@@ -1,19 +1,18 @@
 package dev.holdfast.cli;
 
+import dev.holdfast.cli.operate.BackupSource;
 import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.admin.Schemas;
-import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Manifest;
 import dev.holdfast.server.backup.Multiplication;
 import java.io.IOException;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** What a new cluster starts from: a backup, or nothing. */
 record Beginning(@Nullable Manifest manifest) {
-  static Beginning of(@Nullable Path backup) throws IOException {
-    return new Beginning(backup == null ? null : new BackupFolder(backup).manifest());
+  static Beginning of(@Nullable BackupSource backup) throws IOException {
+    return new Beginning(backup == null ? null : backup.manifest());
   }
 
   /** The backup's id, or empty. */

@@ -2,6 +2,8 @@ package dev.holdfast.cli.operate;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.holdfast.host.release.Rollout;
+import dev.holdfast.runtime.backup.upload.Mark;
+import dev.holdfast.server.admin.BackupHealth;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Parked;
 import dev.holdfast.server.admin.SteadyHealth;
@@ -18,11 +20,11 @@ import picocli.CommandLine.Mixin;
     name = "status",
     description = {
       "Show the nodes, and which shards are shut or short of a replica, why, and what to do.",
-      "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping"
-          + " or the coordinator is out of reach,"
-          + " 5 if short disks have writes refused,"
-          + " an object is quarantined, suspended, stuck, backlogged or waiting, an"
-          + " event is parked or a node has lately run out of heap, and otherwise with 0.",
+      "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping or"
+          + " the coordinator is out of reach, 5 if short disks have writes refused, an object is"
+          + " quarantined, suspended, stuck, backlogged or waiting, an event is parked, the"
+          + " continuous backup is in trouble or a node has lately run out of heap, and otherwise"
+          + " with 0.",
       "It also reports outside calls that keep failing, and any zone or machine that holds a"
           + " shard's majority. Neither changes how it exits."
     })
@@ -41,7 +43,8 @@ public final class StatusCommand implements Callable<Integer> {
       @JsonUnwrapped ClusterHealth health,
       Parked application,
       Rollout releases,
-      List<TroubledCalls.Call> failingCalls) {}
+      List<TroubledCalls.Call> failingCalls,
+      BackupHealth backup) {}
 
   @Mixin AdminPort admin;
 
@@ -57,9 +60,13 @@ public final class StatusCommand implements Callable<Integer> {
         admin.get("/calls", TroubledCalls.class).calls().stream()
             .filter(it -> it.attempts() >= FAILED_ATTEMPTS_MIN)
             .toList();
+    BackupHealth backup =
+        rollout.format() >= Mark.FIRST_FORMAT
+            ? admin.get("/continuous-backup", BackupHealth.class)
+            : BackupHealth.NONE;
     report.result(
-        new Status(health, parked, rollout, failing),
-        StatusText.of(health, rollout) + heldUp + textOf(failing));
+        new Status(health, parked, rollout, failing, backup),
+        StatusText.of(health, rollout) + heldUp + textOf(failing) + BackupText.of(backup));
     if (health.unservedShards() > 0) {
       return SHUT;
     }
@@ -69,7 +76,9 @@ public final class StatusCommand implements Callable<Integer> {
         || !health.startingOrStopping().isEmpty()) {
       return SHORT;
     }
-    return heldUp.isEmpty() && health.troubles().isEmpty() ? 0 : HELD_UP;
+    boolean isWell =
+        heldUp.isEmpty() && health.troubles().isEmpty() && BackupText.troublesOf(backup).isEmpty();
+    return isWell ? 0 : HELD_UP;
   }
 
   private static String textOf(List<TroubledCalls.Call> failing) {

@@ -3,7 +3,9 @@ package dev.holdfast.simulator.disk;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.LogPoint;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,10 @@ public final class ShardState implements Changes.Visitor {
 
   public byte @Nullable [] firstKeyFrom(byte[] from) {
     return values.ceilingKey(from);
+  }
+
+  public SortedMap<byte[], byte[]> rows() {
+    return Collections.unmodifiableSortedMap(values);
   }
 
   public long digest() {
