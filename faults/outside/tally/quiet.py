@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Leaves many shards alone with a timer each, and hurts nodes meanwhile. No request may be needed for a timer to fire in time.
 
-It exits with 1 if a promise broke. It judges by the clock, with three seconds to spare.
+With --disks it empties each node's disk in turn instead. It exits with 1 if a promise broke. It judges by the clock, with three seconds to spare.
 """
 import asyncio, signal, sys, tempfile, time
 from stage import Cluster, ask, build, require
@@ -54,7 +54,25 @@ async def play(cluster):
     broken.extend((await ask(cluster.port("n1"), "GET", "/t/surprises/audit"))[1]["surprises"])
 
 
+async def empty_each_disk(cluster):
+    """Only the cluster's own word says that the quiet shards have been copied again."""
+    for number in range(THINGS):
+        require((await ask(cluster.port("n1"), "POST", f"/t/kept{number}?op=1", "k"))[0] == 200, "a write was refused")
+    await asyncio.sleep(12)
+    for name in cluster.nodes:
+        cluster.signal(name, signal.SIGKILL)
+        await asyncio.sleep(1)
+        cluster.wipe(name)
+        cluster.start(name)
+        if not await cluster.is_whole(90):
+            broken.append(f"not whole after {name} was emptied")
+            return
+        print(time.strftime("%T"), name, "was emptied and filled")
+    answers = [await ask(cluster.port("n1"), "GET", f"/t/kept{number}") for number in range(THINGS)]
+    broken.extend(f"lost: {it}" for status, it in answers if status != 200 or it["n"] != 1)
+
+
 with tempfile.TemporaryDirectory() as folder, Cluster(folder + "/cluster", build(folder, "a"), "--shards", "256") as cluster:
-    asyncio.run(play(cluster))
+    asyncio.run(empty_each_disk(cluster) if "--disks" in sys.argv else play(cluster))
 print(f"FAIL: {broken}" if broken else "PASS")
 sys.exit(bool(broken))

@@ -5,6 +5,7 @@ from pathlib import Path
 JDK = Path(os.environ.get("JAVA_HOME") or glob.glob("/usr/lib/jvm/*25*")[0]) / "bin"
 PROVIDER_PORT = 23999
 sys.stdout.reconfigure(line_buffering=True)
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 
 
 def require(condition, otherwise):
