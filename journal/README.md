@@ -203,6 +203,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, which limits were missed, and three reviews of that.
 - [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
+- [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [The simulator](simulator.md): making sure that it can fail.
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md): eight, with how rare each was.
