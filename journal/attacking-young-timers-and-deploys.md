@@ -20,7 +20,7 @@ No confirmed write was lost, and no read was stale. These are single short runs,
 | `check.py`, seeds 1 to 3 | 34,076 confirmed writes, 149,586 reads from views, 2,975 repeated keys and 2,779 refusals. Undone turns, deletions, a kill, pauses of the owner and of a majority, an interrupted deploy, a kill of all nodes in a deploy, and a restored backup |
 | `quiet.py` | 256 resting shards. No timer was over 383 ms late, with owners killed or paused, with young timers, or with a follower that had slept |
 | `quiet.py --disks` | Each disk of a quiet cluster was emptied in turn |
-| `deploys.py` | Objects that waited after a rollback resumed with the next deploy. A killed coordinator and a paused node only delayed a deploy |
+| `deploys.py` | Objects that waited after a rollback resumed with the next deploy. A killed coordinator and a paused node only delayed a deploy. A jar of 200 MiB reached an emptied node, and survived a restart of all |
 
 ## Not reached
 
