@@ -37,6 +37,7 @@ The two changes were not run apart. The second and fourth rows each show only on
 
 **Starved hosts.** Stolen time alone said little: the old rule gave 23 verdicts on seven hosts, and the new one a single verdict. A host must now lose a quarter of its CPU while most of its outputs wait over 25 ms, for two seconds.
 Shards with 32 requests in hand leave it first, where it took 256. That limit is fixed, and is not yet a comparison with its peers. Nothing bounds the share on probation.
+A node that has no outputs in a second, as one that only follows or stands still, is no longer found starved. The old rule did find it.
 
 ## Not done
 
