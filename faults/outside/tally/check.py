@@ -3,7 +3,18 @@
 
 Run it from the root of a built checkout. It exits with 1 if a promise broke, and with 2 if it could not be staged.
 """
-import argparse, asyncio, collections, itertools, json, math, random, shutil, signal, sys, tempfile, time
+import argparse
+import asyncio
+import collections
+import itertools
+import json
+import math
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import time
 from stage import PROVIDER_PORT, Cluster, Connection, ask, build, provide, require, within
 
 # Each object's writers, and what they ask for. "slow" is overloaded, and "gone" is deleted now and then.

@@ -3,7 +3,13 @@
 
 Name the cases to run only those. It exits with 1 if a promise broke, and with 2 if it could not be staged.
 """
-import asyncio, os, shutil, signal, sys, tempfile, time
+import asyncio
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import time
 from stage import PROVIDER_PORT, Cluster, ask, build, provide, require, within
 
 broken = []

@@ -3,7 +3,11 @@
 
 With --disks it empties each node's disk in turn instead. It exits with 1 if a promise broke. It judges by the clock, with three seconds to spare.
 """
-import asyncio, signal, sys, tempfile, time
+import asyncio
+import signal
+import sys
+import tempfile
+import time
 from stage import Cluster, ask, build, require
 
 THINGS, BUSY, LATE_MILLIS_MAX = 150, 12, 3000

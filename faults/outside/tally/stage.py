@@ -1,5 +1,13 @@
 """A cluster that runs Tally, and a small HTTP client for it."""
-import asyncio, glob, json, os, shutil, signal, subprocess, sys, time
+import asyncio
+import glob
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
 from pathlib import Path
 
 JDK = Path(os.environ.get("JAVA_HOME") or glob.glob("/usr/lib/jvm/*25*")[0]) / "bin"
