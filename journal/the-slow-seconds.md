@@ -94,3 +94,22 @@ One throw-away node now hears from its coordinator 80 ms late. On three nodes an
 
 - A successor still meets about ten traps on the show's thread in its first two seconds, in the filters and the read-ahead of tables that it did not fill itself. [Rehearsing a large takeover](faults-at-the-full-rate.md) did not remove them before.
 - Slow watchers fill their sockets after eight seconds, which costs each node about 20 traps in Netty's writes. We saw no clear cost to buyers.
+
+## All the changes together
+
+The default sale on 32 quiet cores, and the same with its owner killed at second 8. 700c1f59 and d0de95a4 ran in turn, three times each, and every answer was right. The later has the young timers, credits and calls' room too. The roofline was not run beside them.
+
+| | 700c1f59 | d0de95a4 |
+|---|---|---|
+| calm: buyers' p99, ms | 430; 115; 36 | 30.0; 12.2; 9.4 |
+| its worst second, ms | 578; 293; 78 | 64; 63; 33 |
+| its charges'; watchers' p99, ms | 479, 216, 169; 750, 553, 545 | 184, 127, 104; 541, 541, 537 |
+| its servers' cores | 13.2; 13.2; 12.9 | 12.7; 12.6; 12.3 |
+| its steal, s | 76; 26; 6 | 110; 8; 2 |
+| killed: within 100 ms again after | never, three times | 3 s; never; 0 s |
+| its p99, ms | 18,874; 5,145; 2,851 | 553; 651; 363 |
+| its steal, s | 42; 23; 1 | 9; 47; 3 |
+
+So the goal of 10 ms was met once in three runs, and that of 5 s twice. The run that did not come back is unexplained.
+
+A case that makes 720,000 objects with sleeping timers had managed only 1,500 a second. Its eight connections pipelined their changes, which run one at a time. With 128 connections it passed once, in 233 s of its 240.

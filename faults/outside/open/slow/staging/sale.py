@@ -7,6 +7,7 @@ import tempfile
 
 CORES_MIN = 32
 LAST_SECONDS = 5
+HOLD_MS = 10_000
 
 
 def not_staged(why):
@@ -37,3 +38,9 @@ def must_end_calm(seconds, *events):
     worst = max(it or float("inf") for it in p99s(r"hot [^|]* p99", seconds, events)[-LAST_SECONDS:])
     print(f"the buyers' p99 was up to {worst:.0f} ms in the last {LAST_SECONDS} of {seconds} s")
     sys.exit(0 if worst < 1000 else 1)
+
+
+def must_charge_in_time(seconds, *events):
+    worst = max(it or 0 for it in p99s("charge", seconds, events))
+    print(f"the charges' p99 was up to {worst:.0f} ms, and a hold lasts {HOLD_MS}")
+    sys.exit(0 if worst < HOLD_MS else 1)

@@ -136,9 +136,10 @@ class FewConnectionsTest {
 
     IntStream.range(0, 1000).forEach(_ -> comeAndStay());
 
-    assertThat(countOf(200, stayers)).isBetween(1L, 20L);
+    long atOnce = countOf(200, stayers);
+    assertThat(atOnce).isBetween(1L, 20L);
     assertAllStayersAreAnsweredAndChargedPromptly();
-    assertThat(countOf(200, stayers)).as("more, as room came").isGreaterThan(50);
+    assertThat(countOf(200, stayers) - atOnce).as("more, as room came").isGreaterThanOrEqualTo(60);
   }
 
   @Test
