@@ -15,8 +15,7 @@ class RecipesTest {
 
   @Test
   void onlyProcessesThatShareASmallHostDoWithoutTheSecondCompiler() {
-    assertThat(Recipes.forSharing(7))
-        .containsExactly("-XX:TieredStopAtLevel=1", "-XX:-AlwaysPreTouch");
+    assertThat(Recipes.forSharing(7)).containsExactly("-XX:TieredStopAtLevel=1");
     assertThat(Recipes.forSharing(8)).isEmpty();
   }
 }

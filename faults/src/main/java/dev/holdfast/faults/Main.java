@@ -207,7 +207,6 @@ public final class Main implements Callable<Integer> {
     options.add("--node-option=--repair-grace=" + repairGraceSeconds + "s");
     // A rehearsing node says "ready" long after it has rejoined, and faults would miss their cue.
     options.add("--node-option=--rehearsal=0s");
-    options.add("--jvm-option=-XX:-AlwaysPreTouch");
     if (tls != null) {
       options.add("--tls");
     }

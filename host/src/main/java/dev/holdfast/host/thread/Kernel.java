@@ -28,6 +28,7 @@ public final class Kernel {
   private static final @Nullable MethodHandle SYSCALL = linkSyscall();
   private static final long FAILED = -1;
   private static final int F_DUPFD_CLOEXEC = 1030;
+  private static final int MADV_POPULATE_WRITE = 23;
   private static final int MADV_COLLAPSE = 25;
   private static final int PRIO_PROCESS = 0;
   private static final int MASK_WORDS = 16;
@@ -61,6 +62,11 @@ public final class Kernel {
   /** Returns whether that memory is now in huge pages. */
   public static boolean collapse(long address, long bytes) {
     return call(Call.MADVISE, address, bytes, MADV_COLLAPSE) != FAILED;
+  }
+
+  /** Maps that memory now, so that its first use meets no page fault. Linux does it since 5.14. */
+  public static void populate(long address, long bytes) {
+    call(Call.MADVISE, address, bytes, MADV_POPULATE_WRITE);
   }
 
   static void setNice(int threadId, int nice) {

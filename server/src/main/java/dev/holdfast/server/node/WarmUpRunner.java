@@ -94,8 +94,12 @@ final class WarmUpRunner {
     }
     try {
       Folders.deleteTree(folder);
-      if (application.rehearsal().isPresent() && config.rehearsal().isPositive()) {
-        playActs(application, application.rehearsal().get());
+      if (config.rehearsal().isPositive()) {
+        if (application.rehearsal().isPresent()) {
+          playActs(application, application.rehearsal().get());
+        } else {
+          HugePages.request();
+        }
       }
     } catch (Exception failure) {
       fail(failure);
