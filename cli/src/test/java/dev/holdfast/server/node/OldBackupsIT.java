@@ -70,7 +70,7 @@ class OldBackupsIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 3", "2, 3", "3, 3", "4, 3", "5, 3", "6, 3", "6, 48"})
+  @CsvSource({"1, 3", "2, 3", "3, 3", "4, 3", "5, 3", "6, 3", "6, 48", "7, 3"})
   void allStateIsThereAndAllWorkFinishesOnce(int format, int shards) throws Exception {
     Path backup = BACKUPS.resolve("format-" + format);
     assertThat(new BackupFolder(backup).manifest().format()).isEqualTo(format);
@@ -90,7 +90,7 @@ class OldBackupsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {5, 6})
+  @ValueSource(ints = {5, 6, 7})
   void dataFoldersOpenWithAllTheirStateAndWork(int format) throws Exception {
     try (var zip = FileSystems.newFileSystem(BACKUPS.resolve("data-folders-" + format + ".zip"));
         var entries = Files.walk(zip.getPath("/"))) {
