@@ -33,6 +33,10 @@ Read these first. The sections after this one list every file by topic, includin
 | [Relays serve watchers, who have a version and no queue](feeds.md) | A crowd costs its object nothing. |
 | [Waiting clients](replies-that-wait.md) and [sockets](two-way-sockets.md) stay on their entry nodes | They outlive a takeover. |
 | [Only new work is refused](one-rule-for-overload.md), after [a wait where it comes in](waiting-for-credits.md) | The owner's time goes to work that it can finish. |
+| [A crowd's reads are answered from a view, after one probe](reads-from-a-view.md) | They cost the object little, and are never stale. |
+| [Nodes upload a dated log](continuous-backup.md) | One mechanism gives the backup, any past moment and the change stream. |
+| [A deploy switches class loaders](deploying-a-jar.md) | No node restarts, and no socket drops. |
+| [Shards do not split](growing-without-splits.md), and [idle ones rest](idle-shards.md) | A cluster can start with many, and a restore multiplies them. |
 | [An author's mistakes are contained](containing-an-authors-mistakes.md) | One handler must not stop a node. |
 | [Production code runs in a seeded simulator](simulator.md), and [real processes are judged from outside](history-check.md) | A failure can be replayed, and what is not simulated is still checked. |
 | [The benchmark is open loop, and checks every answer](the-sale-benchmark.md) | Otherwise it hides stalls, or times wrong answers. |
@@ -76,10 +80,13 @@ Read these first. The sections after this one list every file by topic, includin
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
 - [An API for all of HTTP](the-http-api.md): headers, forms and real calls. [Replies that wait](replies-that-wait.md), and [two-way sockets](two-way-sockets.md).
 - [Calls in doubt](calls-in-doubt.md): the one rule that keeps an approved hold from expiring, and [the outcomes of an attempt](attempt-outcomes.md) that it rests on. [One thread that stalls](one-thread-that-stalls.md) causes no doubt, and nor does [an approval in the network](an-approval-in-the-network.md).
+- [Answers that are never denied](answers-that-are-never-denied.md): why an answered call no longer expires.
+- [Calls wait in one place](calls-wait-in-one-place.md): a service's limit on connections comes under the rules of fairness.
+- [Names, and what other programs send](names-and-other-programs-input.md): following a service's address, and reading its answers with one meaning.
+- [JSON admits a list of types](a-list-of-json-types.md), after three rounds of mending single values.
+- [Refusing maps, and marking copies](refusing-maps-and-marking-copies.md): two guesses that gave wrong answers, and are deleted.
 - [An object's catalog](an-objects-catalog.md): noticing a moved cell without a scan.
 - [A key's age](a-keys-age.md): why nodes judge it, and not the client's clock.
-- [A heap that follows the machine](a-heap-that-follows-the-machine.md): one rule for nodes and local clusters.
-- [Placement by machine](placement-by-machine.md): a design that is not built.
 - [Forgotten keys' dates](forgotten-keys-dates.md): why no clock can make a repeat run twice.
 - [The object API](the-object-api.md): handlers declared in the constructor, and refusals as values.
 - [Schemas by name](stored-schemas.md): changing stored records, what old code keeps, the check at start, and text that did not read back.
@@ -133,7 +140,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The coordinator's own disks](coordinator-disks.md): a member that comes back old must not vote (D6).
 - [Rebuilding the coordinator](rebuilding-the-coordinator.md): from the records that nodes keep, when all its disks are lost (R1 to R6).
 - [A rebuilt record is provisional](provisional-records.md): why a rebuild that missed disks deletes nothing and can be repeated, and the one case that no disk can detect.
-- [Placement](placement.md): copysets, built in rounds.
+- [Placement](placement.md): copysets, built in rounds. [Placement by machine](placement-by-machine.md) spreads them within a zone.
 - [Repair and balancing](balancing.md): no master, and one rule for evenness and hot shards.
 - [Planning beside the loop](planning-beside-the-loop.md): the balancer on a thread of its own, built and yet to be tested.
 - [A full host on probation](probation.md): why it was handed back each shard that it lost, and no longer is.
@@ -160,6 +167,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [A crowd that comes back](a-crowd-that-comes-back.md): why shedding collapsed the sale, and when not to refuse.
 - [Waiting for credits](waiting-for-credits.md): a crowd waits where it came in, in place of four controllers that refused it.
 - [When the provider returns](when-the-provider-returns.md): refunds behind the backlog, a slow start for a crowd of objects, and answers without seeks.
+- [Coming back from a fault](coming-back-from-a-fault.md): what kept the full sale down before it had credits.
 - [Calls in time](calls-in-time.md): calls lag so that buyers need not, and a short outage loses no hold.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
@@ -172,12 +180,12 @@ Read these first. The sections after this one list every file by topic, includin
 - [Three other designs](three-other-designs.md): io_uring, RocksDB's log and turns on the loop, built and dropped.
 - [Shedding a crowd](overload.md): refusing at the owner, at the other nodes and at the load balancer, and telling a crowd from a stall.
 - [The observer's share](the-observer.md): two thirds of the slow requests came while the benchmark scraped the nodes.
-- [One heap, one budget](one-heap.md): adding up all the bounds.
+- [One heap, one budget](one-heap.md): adding up all the bounds. [A heap that follows the machine](a-heap-that-follows-the-machine.md): one rule for nodes and local clusters.
 - [An ordinary second](an-ordinary-second.md): a request's time hop by hop, the linger, and what makes a bad second.
 - [What a crowd shares](what-a-crowd-shares.md): a linger that grows with it, and less spinning.
 - [The slow seconds](the-slow-seconds.md): the core that takes the disk's interrupts, trims of the native heap, and a rehearsal in the wrong format.
 - [Tracing the sale's tail](tracing-the-tails.md): where slow requests wait, traps, pinned threads, and a rehearsal that ends by its work.
-- [Timing the release](timing-the-release.md): every last run, five new seeds, the peers, and why neither pinning nor a pipeline is in use. [Figures of earlier builds](figures-of-earlier-builds.md) were not taken again.
+- [Timing the release](timing-the-release.md): every last run, five new seeds, the peers, and why neither pinning nor a pipeline is in use. [The figures of 0.1.0](the-figures-of-0.1.0.md) sum it up. [Figures of earlier builds](figures-of-earlier-builds.md) were not taken again.
 - [Huge pages](huge-pages.md): what a cache miss costs, and why ZGC stays.
 - [Memory outside the heap](memory-outside-the-heap.md): what grew in a long sale, and why `malloc` gets eight arenas.
 - [What a stranger can make a node hold](what-a-stranger-can-hold.md): connections, replies in transit, threads and descriptors, and whom to close.
@@ -206,6 +214,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
+- [Old reports, staged again](old-reports-staged-again.md): expired and late holds whose causes had only been guessed.
+- [Checks at rest](checks-at-rest.md): comparing an object's rows with everything that is derived from them.
 - [The simulator](simulator.md): making sure that it can fail.
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md): eight, with how rare each was.
 - [The last durable mark](the-last-durable-mark.md): one seed in 10,000, in which two nodes waited for each other.

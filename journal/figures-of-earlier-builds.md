@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-These were taken before 0.1.0, and have not been taken again. Times are in milliseconds. [The manual](../docs/performance.md) has the method and the release's figures.
+These were taken before 0.1.0, and have not been taken again. Times are in milliseconds. [The figures of 0.1.0](the-figures-of-0.1.0.md) have the method.
 
 ## The sale
 

@@ -1,7 +1,7 @@
 # Timing the release
 
 **Decision.** No thread is pinned, and the hot thread gets no pipeline. Neither won clearly.
-[The scorecard](../docs/performance.md) sums up what follows. This file has every run.
+This file and [the figures of 0.1.0](the-figures-of-0.1.0.md) have every run.
 
 Each section's runs shared one virtual machine with 32 EPYC cores, which ran nothing but the nodes and the load. Times are in ms.
 *Steal* is the core-seconds that the host withheld while the load was measured. Where a run was *cut*, we ended it before its audit, and its steal includes its set-up.
@@ -97,7 +97,7 @@ All three collapsed after the provider came back, in second 33. The slow start o
 ## The release
 
 The runs of 96a716f5 went round three times: the roofline, 2a26d29, `baseline`, a default sale, and a sale with its owner killed.
-[The scorecard](../docs/performance.md#the-sale) has each run of the roofline and of the release.
+[The figures of 0.1.0](the-figures-of-0.1.0.md#the-sale) have each run of the roofline and of the release.
 
 **The third default sale collapsed, while its host withheld ten cores.** It was a second behind after two seconds, and never caught up. Buyers timed out 1,368,968 times and gave up on 2,756 requests. No answer was wrong.
 The roofline's first run lost as many cores, and granted everything at a p99 of 45. So Holdfast's five more cores are not only a cost: they are the slack that it lacks on a bad host.
@@ -133,7 +133,7 @@ A first look, on one machine, with one run each. Every run that ended had every 
 
 We had suspected 7e7d33ff of making 150,000 worse. Its parent did not end within 80 s either, at 150,000 or at 100,000, so that is still open. Our limit was too short.
 
-[The scorecard](../docs/performance.md#plain-holds) has the release's runs. Those at 80,000 are of 3482f6d7, whose servers are the same code, on a machine of their own.
+[The figures of 0.1.0](the-figures-of-0.1.0.md#plain-holds) have the release's runs. Those at 80,000 are of 3482f6d7, whose servers are the same code, on a machine of their own.
 **They are worse than the one run above:** 34 to 93, against 5.3. Each answered about 80,600 a second, so it began its measured part with a backlog from the warm-up.
 The older commit's 61 at 60,000 shows that it had such runs too. We did not run the two in turn, so a regression is not ruled out.
 
