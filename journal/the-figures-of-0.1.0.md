@@ -64,6 +64,8 @@ No [fault of a node](faults-at-the-full-rate.md#the-table) and no [overload](ove
 | | Aeron Cluster | 63; 9.9; 13.5 | 9.0; 10.9; 9.8 | 83; 31; 50 |
 | | Apache Ratis | 18.3; 15.7; 16.3 | 8.3; 8.5; 8.7 | 2; 0; 2 |
 
+<img src="curves/plain-holds-at-0.1.0.svg" width="760" alt="The p99 and the cores of the table above, with a dot for each run">
+
 The goal at 20,000 was a lower p99 than Aeron's, on a third of its CPU. Holdfast has the same, on 37%.
 **Both peers [go higher](figures-of-earlier-builds.md#plain-holds):** Ratis to 100,000 a second, and Aeron to 200,000.
 

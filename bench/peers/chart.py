@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Draws the README's chart from runs of bench/peers/compare.
+"""Draws a chart from runs of bench/peers/compare.
 
-    bench/peers/chart.py docs/speed.csv >docs/speed.svg
+    bench/peers/chart.py journal/curves/plain-holds-at-0.1.0.csv >chart.svg
 
 Each row is a run: system, rate, p99_ms, cores. Every run gets a dot, and a line joins the medians.
 """
