@@ -33,7 +33,9 @@ These are all the traced sales, on 32 EPYC cores, at the default rate but shorte
 
 ## What is left
 
-**The first seconds are still worse than the release's.** From the eighth on, a second's p99 is 8 to 50 ms, against 8 to 62.
+This has [since been mended](../the-slow-seconds.md#all-the-changes-together): in three sales, no second had a p99 over 64 ms.
+
+**The first seconds were still worse than the release's.** From the eighth on, a second's p99 is 8 to 50 ms, against 8 to 62.
 Both sales that still met 429s were their builds' first on those machines, had rehearsed less than their builds' other runs, and were compiling most. Most of those refusals were for overload, and 2,417 were `backlogged` for a cause that the trace missed.
 
 As a sale opens, its owner's compiled code meets 72 to 180 traps, all over the engine. A handful are at the first denied connection.
