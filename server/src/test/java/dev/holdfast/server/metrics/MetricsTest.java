@@ -13,8 +13,14 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.recovery.Trust;
 import dev.holdfast.runtime.port.RuntimeMetrics;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MetricsTest {
   private final Metrics metrics = new Metrics();
@@ -34,6 +40,30 @@ class MetricsTest {
             "holdfast_gate_wait_seconds_bucket{le=\"+Inf\"} 4",
             "holdfast_gate_wait_seconds_count 4",
             "holdfast_gate_wait_seconds_sum 60.023");
+  }
+
+  @Test
+  void openFilesAreCounted(@TempDir Path folder) throws IOException {
+    var files = new ArrayList<OutputStream>();
+    double before = openFiles();
+    for (int i = 0; i < 200; i++) {
+      files.add(Files.newOutputStream(folder.resolve("file-" + i)));
+    }
+    double after = openFiles();
+    for (OutputStream file : files) {
+      file.close();
+    }
+
+    // Other threads of this JVM may open and close a few.
+    assertThat(after - before).isBetween(150.0, 250.0);
+  }
+
+  private double openFiles() {
+    String name = "process_open_fds ";
+    return lines().stream()
+        .filter(line -> line.startsWith(name))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .sum();
   }
 
   @Test
