@@ -13,7 +13,7 @@ import io.netty.channel.ChannelProgressiveFuture;
 import io.netty.channel.ChannelProgressiveFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -69,7 +69,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private final Channel channel;
 
   /** Null unless bytes may go to it as they are. */
-  private final @Nullable FileDescriptor socket;
+  private final @Nullable Socket socket;
 
   private final boolean wantsHeartbeats;
   private final boolean encrypted;
@@ -88,7 +88,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     this.number = number;
     channel = accepted.channel();
     encrypted = channel.pipeline().get(SslHandler.class) != null;
-    socket = channel instanceof UnixChannel unix && !encrypted ? unix.fd() : null;
+    socket = channel instanceof UnixChannel unix && !encrypted ? (Socket) unix.fd() : null;
     this.watch = watch;
     wantsHeartbeats = handshake.wantsHeartbeats();
     owesFirstFrame = handshake.speaksFirst();
@@ -157,7 +157,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     }
     ByteBuffer bytes = frame.internalNioBuffer(frame.readerIndex(), frame.readableBytes());
     try {
-      return socket.write(bytes, bytes.position(), bytes.limit());
+      return socket.send(bytes, bytes.position(), bytes.limit());
     } catch (IOException _) {
       return 0; // Netty meets the same error, and closes the channel.
     }
