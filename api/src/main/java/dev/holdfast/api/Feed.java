@@ -93,7 +93,10 @@ public sealed interface Feed<V, C> {
   interface Reader<V> {
     /**
      * Returns the reply that the route's own handler would give at {@code version}, or nothing to
-     * leave the request to that handler. It must not change {@code view}, which other reads share.
+     * leave the request to that handler.
+     *
+     * @param view is lent for this read alone. Its lists and maps refuse changes, and each array is
+     *     copied when it is first reached. So keep a large array in a list of small ones.
      */
     Optional<Reply> read(V view, long version, Request request);
   }

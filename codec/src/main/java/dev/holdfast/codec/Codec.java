@@ -7,6 +7,7 @@ import java.lang.reflect.Type;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one class of stored value, and reads any version of it. Any thread may use it. */
@@ -74,6 +75,15 @@ public final class Codec<V> {
   /** Returns whether nobody can change a value that this codec has just decoded. */
   public boolean isImmutable(V decoded) {
     return Immutability.holds(type, Objects.requireNonNull(decoded));
+  }
+
+  /**
+   * Returns what gives each caller a {@link Loan} of {@code value}, through which it cannot be
+   * changed. The value must stay as it is for as long as any loan is in use.
+   */
+  @SuppressWarnings("unchecked") // A loan has its value's type.
+  public Supplier<V> lender(V value) {
+    return isImmutable(value) ? () -> value : () -> (V) new Loan().of(type, value);
   }
 
   /** Returns roughly how much memory a value takes that this codec has decoded. */

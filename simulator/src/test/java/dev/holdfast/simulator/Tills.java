@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
 /** Each till has two drawers. A reading says whether a turn made it or a view, and in which jar. */
 record Tills(String jar) implements Application {
   /** {@code ballast} only makes it large. */
-  @SuppressWarnings("ArrayRecordComponent") // A handler is to be caught changing it.
+  @SuppressWarnings("ArrayRecordComponent") // A handler tries to change it.
   record Drawers(long left, long right, byte[] ballast) {}
 
   record Change(long left, long right) {}
@@ -116,6 +116,7 @@ record Tills(String jar) implements Application {
   }
 
   private Optional<Reply> read(Drawers view, long version, Request request) {
+    long scribbled = view.ballast.length == 0 ? 0 : view.ballast[0];
     switch (request.query("reader").orElse("")) {
       case "passes" -> {
         return Optional.empty();
@@ -124,7 +125,6 @@ record Tills(String jar) implements Application {
       case "scribbles" -> view.ballast[0]++;
       default -> {}
     }
-    long scribbled = view.ballast.length == 0 ? 0 : view.ballast[0];
     return Optional.of(
         Reply.ok(new Reading(view.left + scribbled, view.right, version, "view", jar)));
   }

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads that are answered from a view, among three nodes with room for 1 MiB of views each. */
 class ViewReadStoriesTest {
@@ -214,15 +216,18 @@ class ViewReadStoriesTest {
         .containsOnly(new Reading(10, 0, 0, "turn", "first"));
   }
 
-  @Test
-  void aReaderThatChangesItsViewIsNotBelieved() {
-    command("burden?n=1");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100_000})
+  void whatAReaderDoesToItsViewIsSeenByNoOtherRead(int ballastBytes) {
+    command("burden?n=" + ballastBytes);
     readInCrowd(door);
+    read(door);
 
     assertThat(await(send(door, "GET", TILL + "?reader=scribbles", 5)))
         .extracting(this::reading)
-        .containsOnly(new Reading(10, 0, 0, "turn", "first"));
-    assertThat(readInCrowd(door).left()).isEqualTo(10);
+        .containsOnly(new Reading(10, 0, 0, "view", "first"));
+    command("add?n=1");
+    assertThat(readInCrowd(door)).isEqualTo(new Reading(11, 0, 1, "view", "first"));
   }
 
   @Test

@@ -95,6 +95,18 @@ class ViewReadsTest {
   }
 
   @Test
+  void larkfieldsViewFollowsSeatsOnEveryPage() {
+    cluster.setHeader("User", "ann");
+    cluster.put("/shows/s", Map.of("seats", 2050));
+    cluster.getInCrowd("/shows/s");
+    cluster.post("/shows/s/holds", Map.of("buyer", "b", "seats", List.of(1023, 1024, 2049)));
+
+    for (String path : List.of("", "/seats/0", "/seats/1023", "/seats/1024", "/seats/2049")) {
+      assertThat(cluster.getInCrowd("/shows/s" + path)).isEqualTo(cluster.get("/shows/s" + path));
+    }
+  }
+
+  @Test
   void aRouteThatCannotBeAnsweredFromAViewIsRefusedWithTheReason() {
     Feed.Reader<Long> reader = (_, _, _) -> Optional.empty();
     Feed<Long, Long> binary = Feed.binary("bits", Long.class, Long.class, _ -> null);

@@ -3,25 +3,43 @@ package dev.holdfast.larkfield;
 import dev.holdfast.api.Feed;
 import dev.holdfast.api.Reply;
 import dev.holdfast.api.Request;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * What most of an on-sale's visitors ask for, again and again. Each node that has such a crowd
  * answers it from a copy of this, and leaves the show's time to the buyers.
  *
- * @param packed every seat's state, as a {@link SeatMap} packs them
+ * @param pages every seat's state, as a {@link SeatMap} packs them. A read is given a copy of each
+ *     array that it looks at, so they are small.
  */
-@SuppressWarnings("ArrayRecordComponent") // Changes are folded into it in place.
-record Availability(int seats, int held, int sold, byte[] packed) {
+record Availability(int seats, int held, int sold, List<byte[]> pages) {
+  private static final int PAGE_BYTES = 256;
+  private static final int SEATS_PER_PAGE = PAGE_BYTES * SeatMap.SEATS_PER_BYTE;
+
   static final Feed<Availability, SeatFeed.Change> FEED =
       Feed.json("availability", Availability.class, SeatFeed.Change.class, Availability::after);
 
-  private Availability after(SeatFeed.Change change) {
-    var map = new SeatMap(packed, held, sold);
-    for (int seat : change.seats()) {
-      map.set(seat, SeatState.ofBits(change.stateBits()));
+  static Availability of(int seats, int held, int sold, byte[] packed) {
+    var pages = new ArrayList<byte[]>();
+    for (int at = 0; at < packed.length; at += PAGE_BYTES) {
+      pages.add(Arrays.copyOfRange(packed, at, Math.min(packed.length, at + PAGE_BYTES)));
     }
-    return new Availability(seats, map.held(), map.sold(), packed);
+    return new Availability(seats, held, sold, pages);
+  }
+
+  private Availability after(SeatFeed.Change change) {
+    int nowHeld = held;
+    int nowSold = sold;
+    for (int seat : change.seats()) {
+      SeatMap page = pageOf(seat);
+      page.set(seat % SEATS_PER_PAGE, SeatState.ofBits(change.stateBits()));
+      nowHeld += page.held();
+      nowSold += page.sold();
+    }
+    return new Availability(seats, nowHeld, nowSold, pages);
   }
 
   Optional<Reply> summary(long version, Request request) {
@@ -31,9 +49,13 @@ record Availability(int seats, int held, int sold, byte[] packed) {
 
   /** Only the show knows whose a taken seat is. */
   Optional<Reply> freeSeat(long version, Request request) {
-    var map = new SeatMap(packed, held, sold);
     return Requests.seat(request.path("seat"))
-        .filter(seat -> seat >= 0 && seat < seats && map.get(seat) == SeatState.FREE)
+        .filter(seat -> seat >= 0 && seat < seats)
+        .filter(seat -> pageOf(seat).get(seat % SEATS_PER_PAGE) == SeatState.FREE)
         .map(_ -> Reply.ok(Replies.Seat.of(SeatState.FREE, Optional.empty(), version)));
+  }
+
+  private SeatMap pageOf(int seat) {
+    return SeatMap.uncounted(pages.get(seat / SEATS_PER_PAGE));
   }
 }

@@ -13,15 +13,19 @@ final class SeatMap {
 
   /** Takes over {@code packed}. */
   SeatMap(byte[] packed) {
-    this.packed = packed;
-    count(packed);
+    this(packed, true);
   }
 
-  /** The same for bytes that have been counted. */
-  SeatMap(byte[] packed, int held, int sold) {
+  private SeatMap(byte[] packed, boolean counts) {
     this.packed = packed;
-    this.held = held;
-    this.sold = sold;
+    if (counts) {
+      count(packed);
+    }
+  }
+
+  /** Like the constructor, but the counts then say only how much they have changed. */
+  static SeatMap uncounted(byte[] packed) {
+    return new SeatMap(packed, false);
   }
 
   SeatState get(int seat) {

@@ -116,7 +116,7 @@ final class Seats {
   }
 
   Availability availability() {
-    return new Availability(size, held, sold, packed());
+    return Availability.of(size, held, sold, packed());
   }
 
   private SeatMap blockOf(int page) {

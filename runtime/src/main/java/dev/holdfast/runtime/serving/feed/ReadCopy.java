@@ -2,7 +2,6 @@ package dev.holdfast.runtime.serving.feed;
 
 import dev.holdfast.api.Feed;
 import dev.holdfast.codec.Codec;
-import dev.holdfast.codec.Header;
 import dev.holdfast.codec.Schema;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.app.AppDefinition;
@@ -13,10 +12,10 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.serving.feed.ReadProbe.Content;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * at a time.
  *
  * <p>Unlike a {@link Mirror} it takes no pushes, which may end in the middle of a turn. It moves
- * only from one probe's answer to the next, so a read sees just what a turn could have seen.
+ * only from one probe's answer to the next, so a read sees just what a turn could have seen. Only
+ * the feed's {@code apply} is given the view itself, so no read can change what another sees (V3).
  */
 final class ReadCopy {
   private static final Logger LOG = LoggerFactory.getLogger(ReadCopy.class);
@@ -36,11 +36,11 @@ final class ReadCopy {
 
   private static final int RUN_BYTES_MAX = 1 << 20;
 
-  /** A view of up to this size is inspected in every run. */
-  private static final int SMALL_BYTES = 4 << 10;
+  /** Changes make a view grow, so it is weighed again once they come to this part of it. */
+  private static final int REWEIGH_DIVISOR = 16;
 
-  /** A larger one is once its size has been folded in, and each run counts as this much more. */
-  private static final int BYTES_PER_RUN = 256;
+  /** A short change may add much, so each probe's changes count as this much more. */
+  private static final int BYTES_PER_FOLD = 256;
 
   /** How a run went. */
   sealed interface Outcome {}
@@ -61,10 +61,10 @@ final class ReadCopy {
   private @Nullable AppDefinition load; // whose classes the view is made of
   private Feed.@Nullable Json<Object, Object> feed;
   private @Nullable Object view;
+  private @Nullable Supplier<Object> loans;
   private ReadProbe.@Nullable Answer reached;
   private long weightBytes;
-  private long uninspectedBytes;
-  private long encodedBytes; // at the last inspection
+  private long unweighedBytes;
   private boolean hasReportedFailure;
 
   ReadCopy(Topic topic, AppDefinition application, RuntimePorts ports) {
@@ -98,12 +98,7 @@ final class ReadCopy {
     if (answer != reached) {
       advanceTo(answer);
     }
-    uninspectedBytes += BYTES_PER_RUN;
-    byte[] before = encodedBytes <= Math.max(SMALL_BYTES, uninspectedBytes) ? inspect() : null;
     List<Optional<Response>> responses = answer(reads, answer.version());
-    if (before != null && !Arrays.equals(before, encodeView())) {
-      throw new IllegalStateException("a handler has changed the view that it was given to read");
-    }
     return application.newest() == newest
         ? new Answered(responses, weightBytes)
         : Spoiled.BY_A_RELOAD;
@@ -116,7 +111,7 @@ final class ReadCopy {
       feed = (Feed.Json<Object, Object>) load().router().viewFeed(topic.object(), topic.feed());
       Codec<Object> codec = Codec.of(feed().viewType());
       view = codec.decode(requireSame(codec, Schema.read(in)), in);
-      encodedBytes = 0;
+      weightBytes = answer.weightBytes();
     } else {
       Codec<Object> codec = Codec.of(feed().changeType());
       var header = new ChangeHeader(requireSame(codec, answer.stamp().lineage().changes()));
@@ -124,8 +119,14 @@ final class ReadCopy {
         var change = new Decoder(in.bytes());
         view = feed().apply().apply(view(), codec.decode(header.read(change), change));
       }
-      uninspectedBytes += answer.bytes().length;
+      unweighedBytes += answer.bytes().length + BYTES_PER_FOLD;
     }
+    Codec<Object> views = Codec.of(feed().viewType());
+    if (unweighedBytes >= weightBytes / REWEIGH_DIVISOR) {
+      unweighedBytes = 0;
+      weightBytes = views.weightBytes(view());
+    }
+    loans = views.lender(view());
     reached = answer;
   }
 
@@ -135,19 +136,6 @@ final class ReadCopy {
       throw new IllegalStateException("the object and the route declare it with different types");
     }
     return codec.schema();
-  }
-
-  /** Weighs the view, which changes make grow, and returns what handlers must leave it as. */
-  private byte[] inspect() {
-    byte[] encoded = encodeView();
-    encodedBytes = encoded.length;
-    uninspectedBytes = 0;
-    weightBytes = Math.max(encodedBytes, Codec.of(feed().viewType()).weightBytes(view()));
-    return encoded;
-  }
-
-  private byte[] encodeView() {
-    return Codec.of(feed().viewType()).encode(view(), Header.INLINE, ports.format().getAsInt());
   }
 
   private List<Optional<Response>> answer(List<ObjectRequest> reads, long version) {
@@ -168,7 +156,8 @@ final class ReadCopy {
   /** Whatever is unusual is left to a turn, which knows how to refuse it. */
   private Optional<Response> answer(ObjectRequest read, long version) {
     try {
-      return Guard.call(() -> load().router().invokeOnView(topic.feed(), view(), version, read))
+      Supplier<Object> views = Objects.requireNonNull(loans);
+      return Guard.call(() -> load().router().invokeOnView(topic.feed(), views.get(), version, read))
           .filter(response -> response.body().length <= ObjectFeed.VIEW_BYTES_MAX);
     } catch (ApplicationException e) {
       if (!hasReportedFailure) {
