@@ -22,7 +22,16 @@ and a second feed would have had each turn publish twice. Hence `Context.view`, 
 **What is a crowd.** A rate would count one client that reads in a loop, which shares no probe and would only get slower. The first rule counted any read that overlapped another.
 By arithmetic, the ordinary sale's 300 such reads a second on each node would have met it, and its reads of taken seats would then have paid two round trips. So a read counts only if it finds four others in hand.
 
-**A reader could change its view,** and Java cannot forbid that. The view is encoded before and after a run: always up to 4 KiB, and beyond that the first time and then in proportion to the changes. A reader that only seldom changes a large view goes unnoticed.
+**A reader could change its view,** and later reads then showed that. At first the view was encoded before and after a run: always up to 4 KiB, and beyond that only now and then. So a reader that seldom changed a large view went unnoticed.
+Now only `apply` has the view itself, and each read gets a `Loan`. Its lists and maps are thin wrappers that refuse changes, and an array is copied when it is first reached. A view that nobody can change is lent as itself.
+
+| option | why not |
+|---|---|
+| Compare after every run | Larkfield's view is a megabyte, and a change that a later read of the same run undoes would still have been seen. |
+| Refuse view types that can be changed | The type does not say: `apply` may return a `HashMap`. And each of 40,000 changes a second would copy a path through a tree, on every node. |
+| A store of the runtime's own for views, with a read-only face | A second kind of feed, and a larger API. |
+
+The price is that a large array which lies directly in the view is copied for every read, as is a collection that a record's constructor copies. So Larkfield's seats are now in pages of 256 bytes.
 
 ## The checks
 
