@@ -1,6 +1,6 @@
 # Refusing maps, and marking copies
 
-Two guesses had each been patched twice, and still gave wrong answers. Both are deleted. No format changed.
+Two guesses had each been patched twice, and still gave wrong answers. Both are deleted.
 
 ## A map's lookup
 
@@ -22,7 +22,11 @@ The same goes for a sorted map's ranges, whose `get` is their map's. A `LinkedHa
 In two runs of a loop on a shared machine, storing a record with a wrapped map of five entries took 1.1 and 1.3 µs, against 0.82 and 0.85 before. A bare map took 0.5 and 0.8, against 0.75 and 0.78. Types without a map pay nothing for this.
 
 **What it costs authors.** A comparator that only orders, and a library's map that goes by `equals`, cannot be told from those that do more, so they are refused too.
-An old mark does not say which comparator earned it. One from `comparing(String::toLowerCase)` now reads as `CASE_INSENSITIVE_ORDER`, which also takes a dotless i for an i. That program must make its map in its constructor anyway, which gives what is stored its own comparator back.
+
+**An old mark does not say which comparator earned it.** For a time it read as `CASE_INSENSITIVE_ORDER`, so a map made with `comparing(String::toLowerCase)` took a dotless i for an i. We held that no reader could do better, but a reader need not answer.
+A key that is not stored as it is spelt is now looked up in all three usual ways: by that order, in lower case and in upper case. If they disagree, `get` throws, and says to make the map in its record's constructor.
+Format 11 adds a second mark for `CASE_INSENSITIVE_ORDER` itself, so that new maps never throw. An old one keeps its mark when it is written back.
+What 0.1.0 never stored stays lost: a comparator that also stripped spaces, say, lost that as the map was stored. To refuse every miss would stop all right programs too.
 
 ## Accessors
 

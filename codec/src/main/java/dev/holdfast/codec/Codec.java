@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class Codec<V> {
   private static final ClassCache<Codec<?>> BY_CLASS = new ClassCache<>(Codec::new);
   private static final int USUAL_BYTES_MAX = 256;
-  private static final int LOOSE_MAPS_FORMAT = 7;
 
   private final String name;
 
@@ -121,7 +120,7 @@ public final class Codec<V> {
     int headerBytes = out.size();
     Lookups lookups = Lookups.NONE;
     if (mayReadBackChanged && hasMaps) {
-      lookups = Lookups.metBy(() -> type.write(value, out, 0), format >= LOOSE_MAPS_FORMAT);
+      lookups = Lookups.metBy(() -> type.write(value, out, 0), format);
     } else {
       type.write(value, out, 0);
     }

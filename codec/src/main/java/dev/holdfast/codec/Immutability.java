@@ -28,7 +28,7 @@ final class Immutability {
               Map.of(),
               Map.of(1, 1),
               Collections.emptyMap(),
-              new LooseMap(Map.of()),
+              new LooseMap(Map.of(), LooseMap.Mark.LOOSE),
               Collections.unmodifiableMap(new HashMap<>()))
           .map(Object::getClass)
           .collect(Collectors.toUnmodifiableSet());

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * LooseMap} can stand for a few. The rest survive only if a record's constructor makes them again.
  */
 final class Lookups {
+  private static final int MARKS_FORMAT = 7;
+  private static final int CASE_MARK_FORMAT = 11;
+
   private static final ScopedValue<Lookups> PRESENT = ScopedValue.newInstance();
   private static final List<Comparator<?>> NATURAL =
       List.of(Comparator.<String>naturalOrder(), Comparator.<String>reverseOrder());
@@ -24,41 +27,47 @@ final class Lookups {
   private static final ClassCache<Boolean> HAS_OWN_LOOKUP = new ClassCache<>(Lookups::hasOwnLookup);
 
   /** Those of a value whose type has no map. */
-  static final Lookups NONE = new Lookups(false);
+  static final Lookups NONE = new Lookups(0);
 
-  private final boolean marks;
+  private final int format;
 
   /** By the class whose code finds the keys. */
   private final Map<Class<?>, Integer> counts = new LinkedHashMap<>();
 
-  private Lookups(boolean marks) {
-    this.marks = marks;
+  private Lookups(int format) {
+    this.format = format;
   }
 
   static void initialize() {
     var map = Collections.unmodifiableMap(new TreeMap<>(Map.of("", "")).descendingMap());
-    var _ = metBy(() -> note(map, Scalar.DECIMAL), true);
+    var _ = metBy(() -> note(map, Scalar.DECIMAL), CASE_MARK_FORMAT);
   }
 
   /** Runs {@code write}, which marks loose maps only if the cluster's format has such marks. */
-  static Lookups metBy(Runnable write, boolean marks) {
-    var met = new Lookups(marks);
+  static Lookups metBy(Runnable write, int format) {
+    var met = new Lookups(format);
     ScopedValue.where(PRESENT, met).run(write);
     return met;
   }
 
-  /** Notes a map that is being written, and returns whether to mark it as a {@link LooseMap}. */
-  static boolean note(Map<?, ?> map, ValueType keys) {
+  /** Notes a map that is being written, and returns its mark if it is to be a {@link LooseMap}. */
+  static LooseMap.@Nullable Mark note(Map<?, ?> map, ValueType keys) {
     if (!PRESENT.isBound()) {
-      return false;
+      return null;
     }
     Lookups met = PRESENT.get();
-    Class<?> code = codeOf(MapWrappers.innermost(map), keys);
-    if (code == null || (code == LooseMap.class && (!met.marks || map.isEmpty()))) {
-      return false;
+    Object inner = MapWrappers.innermost(map);
+    Class<?> code = codeOf(inner, keys);
+    if (code == null || (code == LooseMap.class && (met.format < MARKS_FORMAT || map.isEmpty()))) {
+      return null;
     }
     met.counts.merge(code, 1, Integer::sum);
-    return code == LooseMap.class;
+    if (code != LooseMap.class) {
+      return null;
+    } else if (keys != Scalar.STRING || met.format < CASE_MARK_FORMAT) {
+      return LooseMap.Mark.LOOSE;
+    }
+    return inner instanceof LooseMap read ? read.mark() : LooseMap.Mark.CASE_INSENSITIVE;
   }
 
   /**
@@ -71,7 +80,7 @@ final class Lookups {
       write.run();
       return;
     }
-    Map<Class<?>, Integer> kept = metBy(write, marks).counts;
+    Map<Class<?>, Integer> kept = metBy(write, format).counts;
     counts.forEach((code, count) -> {
       if (kept.getOrDefault(code, 0) < count) {
         throw new IllegalArgumentException(

@@ -79,8 +79,8 @@ final class Trees {
           throw new SchemaConflictException(
               "two keys of a stored map are equal as this jar reads them");
         }
-        yield value instanceof LooseMap
-            ? new LooseMap(converted)
+        yield value instanceof LooseMap loose
+            ? new LooseMap(converted, loose.mark())
             : Collections.unmodifiableMap(converted);
       }
       default -> value;

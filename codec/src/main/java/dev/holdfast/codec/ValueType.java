@@ -78,13 +78,11 @@ sealed interface ValueType
   }
 
   record MapOf(ValueType key, ValueType value) implements ValueType {
-    /** No map is so long. It comes before one that reads back as a {@link LooseMap}. */
-    private static final long LOOSE = 1L << 31;
-
     @Override
     public void write(Object map, Encoder out, int depth) {
-      if (Lookups.note((Map<?, ?>) map, key)) {
-        out.number(LOOSE);
+      LooseMap.Mark mark = Lookups.note((Map<?, ?>) map, key);
+      if (mark != null) {
+        out.number(mark.head);
       }
       out.list(
           ((Map<?, ?>) map).entrySet(),
@@ -97,7 +95,8 @@ sealed interface ValueType
     @Override
     public Object read(Decoder in, int depth) {
       long head = in.number();
-      long size = head == LOOSE ? in.number() : head;
+      LooseMap.Mark mark = LooseMap.Mark.of(head);
+      long size = mark != null ? in.number() : head;
       if (size < 0 || size > in.remaining()) {
         throw new MalformedException("a stored map is longer than its input");
       }
@@ -107,7 +106,7 @@ sealed interface ValueType
           throw new MalformedException("a stored map has one key twice");
         }
       }
-      return head == LOOSE ? new LooseMap(map) : Collections.unmodifiableMap(map);
+      return mark != null ? new LooseMap(map, mark) : Collections.unmodifiableMap(map);
     }
 
     @Override

@@ -39,9 +39,7 @@ class LoanTest {
 
   @Test
   void aLoanShowsTheWholeValue() {
-    Codec<Hall> codec = Codec.of(Hall.class);
-
-    assertThat(codec.encode(codec.lender(hall).get())).isEqualTo(codec.encode(hall));
+    assertThat(Codec.of(Hall.class).lender(hall).get()).usingRecursiveComparison().isEqualTo(hall);
   }
 
   @Test
@@ -59,7 +57,7 @@ class LoanTest {
 
     assertThat(loan.sales.get("ann")).containsExactly(new long[] {4});
     assertThat(codec.encode(hall)).isEqualTo(before);
-    assertThat(codec.encode(lender.get())).isEqualTo(before);
+    assertThat(lender.get()).usingRecursiveComparison().isEqualTo(codec.decode(before));
   }
 
   @Test
@@ -94,8 +92,7 @@ class LoanTest {
   void aLentMapFindsWhatItsOriginalFindsAndItsOwnKeys() {
     var byName = new TreeMap<String, Long>(String.CASE_INSENSITIVE_ORDER);
     byName.put("Ann", 1L);
-    Index loan =
-        Codec.of(Index.class).lender(new Index(byName, Map.of(new byte[] {7}, 2L))).get();
+    Index loan = Codec.of(Index.class).lender(new Index(byName, Map.of(new byte[] {7}, 2L))).get();
 
     assertThat(loan.byName.get("ANN")).isEqualTo(1);
     assertThat(loan.byName.containsKey("bob")).isFalse();

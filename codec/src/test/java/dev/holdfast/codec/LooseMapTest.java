@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A map that is read back finds the keys that it found before, or it was refused. */
@@ -126,6 +127,23 @@ class LooseMapTest {
     assertThat(encode(new Guests(Collections.unmodifiableMap(read.byName)), 7)).isEqualTo(stored);
   }
 
+  @ParameterizedTest
+  @CsvSource({"akin, akın", "AKIN, akın", "Straße, STRASSE", "izmir, İzmir"})
+  void anEarlierMarkRefusesAKeyThatWaysToIgnoreCaseDisagreeOn(String stored, String asked) {
+    record Later(String title, Map<String, Long> byName) {}
+    var map = sorted(String.CASE_INSENSITIVE_ORDER, "Ann", stored);
+    Guests old = Codec.of(Guests.class).decode(encode(new Guests(map), 7));
+
+    for (var read : List.of(old.byName, reread(reread(old, Later.class), Later.class).byName)) {
+      assertThatThrownBy(() -> read.get(asked)).hasMessageContaining("its record's constructor");
+      assertThat(read.get(stored)).isOne();
+      assertThat(read.get("aNN")).isZero();
+      assertThat(read.get("Işık")).isNull();
+    }
+    Later fresh = reread(reread(new Guests(map), Later.class), Later.class);
+    assertThat(fresh.byName.get(asked)).isEqualTo(map.get(asked));
+  }
+
   @Test
   void eachLetterFindsWhatItFoundBefore() {
     var map = sorted(String.CASE_INSENSITIVE_ORDER);
@@ -222,6 +240,6 @@ class LooseMapTest {
   }
 
   private static <V> V reread(Object value, Class<V> as) {
-    return Codec.of(as).decode(encode(value, 7));
+    return Codec.of(as).decode(encode(value, 11));
   }
 }

@@ -10,8 +10,12 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.api.ObjectType;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.api.Reply;
+import dev.holdfast.api.Request;
 import dev.holdfast.larkfield.Larkfield;
 import dev.holdfast.runtime.app.AppDefinition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +27,22 @@ class ViewReadsTest {
   private static final Feed<Long, Long> VOTES =
       Feed.json("votes", Long.class, Long.class, Long::sum);
 
+  record Ballots(Map<String, List<Long>> byChoice) {}
+
+  private static final Feed<Ballots, Long> BALLOTS =
+      Feed.json("ballots", Ballots.class, Long.class, ViewReadsTest::after);
+
+  private static Ballots after(Ballots view, long vote) {
+    var votes = new ArrayList<>(view.byChoice.getOrDefault("yes", List.of()));
+    votes.add(vote);
+    return new Ballots(new HashMap<>(Map.of("yes", votes)));
+  }
+
+  private static Optional<Reply> ballots(Ballots view, long version, Request request) {
+    request.query("clear").ifPresent(_ -> view.byChoice.values().forEach(List::clear));
+    return Optional.of(Reply.ok(view));
+  }
+
   private static final class Poll {
     final Counter votes;
     final Publisher<Long> feed;
@@ -30,6 +50,11 @@ class ViewReadsTest {
     Poll(Context self) {
       votes = self.counter("count");
       feed = self.publisher(VOTES, () -> Optional.of(votes.get()));
+      self.view(BALLOTS, feed, this::ballots);
+    }
+
+    Ballots ballots() {
+      return new Ballots(Map.of("yes", Collections.nCopies((int) votes.get(), 1L)));
     }
 
     Reply vote() {
@@ -58,7 +83,9 @@ class ViewReadsTest {
                                             votes + request.query("plus", 0, 0, 9),
                                             request.caller().orElseThrow(),
                                             request.header("Language").orElse("any")))))
-                    .withHeaders("Language");
+                    .withHeaders("Language")
+                    .get("/polls/{id}/ballots", (_, _) -> Reply.noContent())
+                    .fromView(BALLOTS, ViewReadsTest::ballots);
               })
           .withSetting("payments", "off");
 
@@ -75,6 +102,17 @@ class ViewReadsTest {
 
     assertThat(cluster.getInCrowd("/polls/p").as(String.class)).isEqualTo("view 2 for ann in fi");
     assertThat(cluster.getInCrowd("/polls/p?plus=x").code()).isEqualTo("bad_request");
+  }
+
+  @Test
+  void aReaderMayReplyWithItsViewButCannotChangeWhatApplyHasMade() {
+    cluster.setHeader("User", "ann");
+    cluster.getInCrowd("/polls/p/ballots");
+    cluster.post("/polls/p", Map.of());
+
+    assertThat(cluster.getInCrowd("/polls/p/ballots?clear=1").status()).isEqualTo(204);
+    assertThat(cluster.getInCrowd("/polls/p/ballots").as(Ballots.class))
+        .isEqualTo(new Ballots(Map.of("yes", List.of(1L))));
   }
 
   @Test

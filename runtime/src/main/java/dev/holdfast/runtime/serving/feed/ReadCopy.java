@@ -157,7 +157,8 @@ final class ReadCopy {
   private Optional<Response> answer(ObjectRequest read, long version) {
     try {
       Supplier<Object> views = Objects.requireNonNull(loans);
-      return Guard.call(() -> load().router().invokeOnView(topic.feed(), views.get(), version, read))
+      return Guard.call(
+              () -> load().router().invokeOnView(topic.feed(), views.get(), version, read))
           .filter(response -> response.body().length <= ObjectFeed.VIEW_BYTES_MAX);
     } catch (ApplicationException e) {
       if (!hasReportedFailure) {
