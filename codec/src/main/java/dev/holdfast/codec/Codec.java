@@ -7,13 +7,13 @@ import java.lang.reflect.Type;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one class of stored value, and reads any version of it. Any thread may use it. */
 public final class Codec<V> {
   private static final ClassCache<Codec<?>> BY_CLASS = new ClassCache<>(Codec::new);
   private static final int USUAL_BYTES_MAX = 256;
-  private static final int LOOSE_MAPS_FORMAT = 7;
 
   private final String name;
 
@@ -76,6 +76,15 @@ public final class Codec<V> {
     return Immutability.holds(type, Objects.requireNonNull(decoded));
   }
 
+  /**
+   * Returns what gives each caller a {@link Loan} of {@code value}, through which it cannot be
+   * changed. The value must stay as it is for as long as any loan is in use.
+   */
+  @SuppressWarnings("unchecked") // A loan has its value's type.
+  public Supplier<V> lender(V value) {
+    return isImmutable(value) ? () -> value : () -> (V) new Loan().of(type, value);
+  }
+
   /** Returns roughly how much memory a value takes that this codec has decoded. */
   public long weightBytes(V decoded) {
     return Footprint.of(type, Objects.requireNonNull(decoded));
@@ -111,7 +120,7 @@ public final class Codec<V> {
     int headerBytes = out.size();
     Lookups lookups = Lookups.NONE;
     if (mayReadBackChanged && hasMaps) {
-      lookups = Lookups.metBy(() -> type.write(value, out, 0), format >= LOOSE_MAPS_FORMAT);
+      lookups = Lookups.metBy(() -> type.write(value, out, 0), format);
     } else {
       type.write(value, out, 0);
     }
