@@ -23,7 +23,8 @@ final class ProcessGauges {
               @Override
               public void register(Collector usual) {
                 boolean hasCheaper =
-                    OPEN_FILES.equals(usual.getPrometheusName()) && DESCRIPTORS.length() > 0;
+                    OPEN_FILES.equals(usual.collect().getMetadata().getName())
+                        && DESCRIPTORS.length() > 0;
                 registry.register(hasCheaper ? openFiles() : usual);
               }
             });
