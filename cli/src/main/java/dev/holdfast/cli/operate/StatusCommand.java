@@ -61,7 +61,7 @@ public final class StatusCommand implements Callable<Integer> {
             .filter(it -> it.attempts() >= FAILED_ATTEMPTS_MIN)
             .toList();
     BackupHealth backup =
-        rollout.format() >= Mark.FIRST_FORMAT
+        rollout.sharedFormat() >= Mark.FIRST_FORMAT
             ? admin.get("/continuous-backup", BackupHealth.class)
             : BackupHealth.NONE;
     report.result(

@@ -92,17 +92,27 @@ class OldBackupsIT {
   @ParameterizedTest
   @ValueSource(ints = {5, 6})
   void dataFoldersOpenWithAllTheirStateAndWork(int format) throws Exception {
-    try (var zip = FileSystems.newFileSystem(BACKUPS.resolve("data-folders-" + format + ".zip"));
-        var entries = Files.walk(zip.getPath("/"))) {
-      for (Path entry : entries.skip(1).toList()) {
-        Files.copy(entry, folder.resolve(entry.toString().substring(1)));
-      }
-    }
-    try (var cluster = TestCluster.reopen(folder, Keepsakes.class)) {
+    try (var cluster = reopen(format, TestConfigs.Build.PLAIN)) {
       expectState(cluster);
       expectKeptReplies(cluster);
       expectWorkToFinish(cluster);
       expectEachParcelOnce(cluster);
+    }
+  }
+
+  @Test
+  void statusSaysThatAContinuousBackupWaitsForTheUpgradeToBeFinished(@TempDir Path place)
+      throws Exception {
+    try (var cluster = reopen(6, ContinuousBackupIT.uploadingTo(place.toString()))) {
+      TestCluster.await(() -> cluster.command("status").startsWith("5"));
+      assertThat(cluster.output(5, "status"))
+          .contains("continuous backup", "it begins after holdfast finish-upgrade");
+
+      assertThat(cluster.command("finish-upgrade")).isEmpty();
+
+      TestCluster.await(
+          () -> cluster.command("export", "box", "--backup", place.toString()).isEmpty());
+      expectExport(cluster.output("export", "box", "--backup", place.toString()));
     }
   }
 
@@ -115,6 +125,16 @@ class OldBackupsIT {
       assertThat(cluster.command("restore", backup.toString(), "--app=" + other))
           .contains("box/", "which the jar does not declare");
     }
+  }
+
+  private TestCluster reopen(int format, TestConfigs.Build build) throws Exception {
+    try (var zip = FileSystems.newFileSystem(BACKUPS.resolve("data-folders-" + format + ".zip"));
+        var entries = Files.walk(zip.getPath("/"))) {
+      for (Path entry : entries.skip(1).toList()) {
+        Files.copy(entry, folder.resolve(entry.toString().substring(1)));
+      }
+    }
+    return TestCluster.reopen(folder, Keepsakes.class, build);
   }
 
   private static void expectState(TestCluster cluster) {

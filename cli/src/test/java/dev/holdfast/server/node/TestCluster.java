@@ -92,14 +92,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Starts on the data folders that {@code holdfast cluster} has left in {@code folder}. */
-  static TestCluster reopen(Path folder, Class<? extends Application> application)
+  static TestCluster reopen(
+      Path folder, Class<? extends Application> application, TestConfigs.Build build)
       throws Exception {
     Path members = Files.createDirectory(folder.resolve("coordinator"));
     Files.move(folder.resolve("c1"), members.resolve("data-1"));
     for (int node = 1; node <= NODES; node++) {
       Files.move(folder.resolve("n" + node), folder.resolve("data" + node));
     }
-    return new TestCluster(folder, application.getName(), TestConfigs.Build.PLAIN, 1, _ -> {});
+    return new TestCluster(folder, application.getName(), build, 1, _ -> {});
   }
 
   /** Runs {@code holdfast init} with these further flags. */

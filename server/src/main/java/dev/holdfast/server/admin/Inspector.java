@@ -133,7 +133,7 @@ public final class Inspector {
   }
 
   CompletableFuture<BackupHealth> backup() {
-    return lookout.backup(format());
+    return lookout.backup();
   }
 
   CompletableFuture<TroubledCalls> calls() {

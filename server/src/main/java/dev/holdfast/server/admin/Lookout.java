@@ -6,7 +6,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.backup.upload.BackupStanding;
-import dev.holdfast.runtime.backup.upload.Mark;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 import dev.holdfast.runtime.node.Node;
 import dev.holdfast.runtime.node.inspect.ObjectView;
 import dev.holdfast.runtime.node.inspect.StateQuery;
@@ -59,7 +59,7 @@ public final class Lookout {
                 CALLS, ASKINGS_MAX, this::listCalls, TroubledCalls::write, TroubledCalls::read));
     backup =
         new Canvass<>(
-            reach,
+            new Canvass.Reach(loop, network, reach.self(), this::membersThatKnowBackups),
             new Canvass.Question<>(
                 BACKUP,
                 ASKINGS_MAX,
@@ -121,11 +121,16 @@ public final class Lookout {
     return parked.take().thenApply(Parked::ofAll);
   }
 
-  /** Before the format of continuous backups, a peer may not know the question. */
-  CompletableFuture<BackupHealth> backup(int format) {
-    return format >= Mark.FIRST_FORMAT
-        ? backup.take().thenApply(BackupHealth::of)
-        : CompletableFuture.completedFuture(BackupHealth.NONE);
+  CompletableFuture<BackupHealth> backup() {
+    return backup.take().thenApply(BackupHealth::of);
+  }
+
+  private List<Member> membersThatKnowBackups() {
+    return reach.members().get().stream()
+        .filter(it ->
+            node.shards().backup().hasFormat()
+                || reach.network().speaks(it.node(), ContinuousBackup.LINK_VERSION))
+        .toList();
   }
 
   CompletableFuture<TroubledCalls> calls() {

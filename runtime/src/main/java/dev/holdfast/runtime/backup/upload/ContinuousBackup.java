@@ -112,7 +112,8 @@ public final class ContinuousBackup {
                     0, it.lagMillis(), 0, 0, "it begins after holdfast finish-upgrade"));
   }
 
-  boolean hasFormat() {
+  /** Returns whether the cluster has switched on the format that uploads need. */
+  public boolean hasFormat() {
     return format() >= Mark.FIRST_FORMAT;
   }
 
