@@ -4,6 +4,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.coordinator.Applicant;
+import dev.holdfast.host.thread.Together;
 import dev.holdfast.json.Json;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.server.admin.ClusterHealth;

@@ -2,6 +2,7 @@ package dev.holdfast.cli.operate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.holdfast.host.thread.Together;
 import dev.holdfast.json.Json;
 import dev.holdfast.runtime.node.shard.Cut;
 import dev.holdfast.runtime.state.Key;

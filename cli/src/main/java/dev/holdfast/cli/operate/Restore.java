@@ -1,5 +1,6 @@
 package dev.holdfast.cli.operate;
 
+import dev.holdfast.host.thread.Together;
 import dev.holdfast.server.admin.AdminService;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.BackupFolder;

@@ -1,5 +1,6 @@
 package dev.holdfast.cli.operate;
 
+import dev.holdfast.host.thread.Together;
 import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.Imports;

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,25 @@ class ChangesIT {
           .hasMessageContainingAll("another timeline", "--afresh");
       apply(changes(cursor, "--afresh"));
       assertThat(applied).isEqualTo(exportOf(cluster));
+    }
+  }
+
+  @Test
+  void aStreamStopsOnceAnotherClusterHasTakenThePlaceOfItsOwn() throws Exception {
+    Path cursor = folder.resolve("cursor");
+    var following = new FutureTask<>(() -> changes("--cursor=" + cursor, "--follow"));
+    try (var cluster = start("a")) {
+      stir(cluster);
+      Thread.ofVirtual().start(following);
+      await(() -> Files.exists(cursor));
+    }
+    try (var _ = start("b")) {
+      await(following::isDone);
+      assertThatThrownBy(following::get).hasMessageContaining("several clusters");
+      assertThatThrownBy(() -> changes("--cursor=" + cursor))
+          .hasMessageContaining("several clusters");
+    } finally {
+      following.cancel(true);
     }
   }
 

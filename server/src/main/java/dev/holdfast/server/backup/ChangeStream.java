@@ -34,6 +34,9 @@ public final class ChangeStream {
   /** While nothing changes, the cursor is saved only so often, to keep it within the retention. */
   private static final long QUIET_MILLIS = 5_000;
 
+  /** A running cluster's backup moves on at least twice in this time. */
+  private static final Duration STANDSTILL = Duration.ofSeconds(12);
+
   private final Location location;
   private final String type;
   private final ChangeSink sink;
@@ -60,13 +63,10 @@ public final class ChangeStream {
 
   /** Goes on from a cursor, if there is one. Unless it follows, it returns at the newest moment. */
   public void run(Optional<Cursor> saved) throws IOException, InterruptedException {
-
-    String cluster = saved.map(it -> it.cluster() + "@").orElse("");
     Optional<Cursor> cursor = saved;
     String why = "";
     while (true) {
-      try (var history = open(cluster)) {
-        cluster = history.archive().marker().cluster() + "@";
+      try (var history = open()) {
         decoders = ChangeDecoder.of(type, history.archive().marker().shards());
         follow(cursor.isPresent() ? resume(history, cursor.get()) : begin(history, why));
         return;
@@ -81,19 +81,16 @@ public final class ChangeStream {
     }
   }
 
-  private History open(String cluster) throws IOException, InterruptedException {
+  private History open() throws IOException, InterruptedException {
     return options.follows
-        ? History.openPatiently(location, cluster, options.notes)
-        : History.open(location, cluster);
+        ? History.openPatiently(location, options.notes)
+        : History.open(location);
   }
 
   private Tail resume(History history, Cursor cursor) throws IOException {
     Marker marker = history.archive().marker();
-    if (!marker.cluster().equals(cursor.cluster())) {
-      throw new IOException(
-          "the cursor is of cluster %s, and this backup of %s, which has another timeline. Give --afresh to begin again with its present state"
-              .formatted(cursor.cluster(), marker.cluster()));
-    } else if (marker.id() != cursor.backup()) {
+    requireSameCluster(marker, cursor);
+    if (marker.id() != cursor.backup()) {
       throw new BrokenTailException("the backup has been emptied");
     }
     reachedMillis = cursor.millis();
@@ -103,6 +100,14 @@ public final class ChangeStream {
       return moment.foldTo(cursor, (shard, changes) -> changes.forEach(decoders.get(shard)::skip));
     } catch (NoSuchMomentException | DamagedFileException gone) {
       throw new BrokenTailException("the cursor's moment is gone: " + gone.getMessage());
+    }
+  }
+
+  private static void requireSameCluster(Marker marker, Cursor cursor) throws IOException {
+    if (!marker.cluster().equals(cursor.cluster())) {
+      throw new IOException(
+          "the cursor is of cluster %s, and this backup of %s, which has another timeline. Give --afresh to begin again with its present state"
+              .formatted(cursor.cluster(), marker.cluster()));
     }
   }
 
@@ -162,6 +167,7 @@ public final class ChangeStream {
     options.notes.accept("Following from " + Moments.textOf(tail.cursor().millis()) + ".");
     stamps = new long[decoders.size()];
     Arrays.fill(stamps, tail.cursor().millis());
+    long lookedAtNanos = System.nanoTime();
     do {
       Cursor before = tail.cursor();
       tail.advance((shard, _, entries) -> entries.forEach(it -> give(shard, it)));
@@ -169,10 +175,23 @@ public final class ChangeStream {
           || tail.cursor().millis() - reachedMillis >= (options.follows ? QUIET_MILLIS : 1)) {
         commit(tail.cursor());
       }
+      if (tail.cursor().millis() != before.millis()) {
+        lookedAtNanos = System.nanoTime();
+      } else if (System.nanoTime() - lookedAtNanos > STANDSTILL.toNanos()) {
+        requireNoSuccessor(tail.cursor());
+        lookedAtNanos = System.nanoTime();
+      }
       if (tail.cursor().millis() == before.millis() || !tail.hasMore()) {
         Thread.sleep(PAUSE);
       }
     } while (options.follows || tail.hasMore());
+  }
+
+  /** A restored cluster writes to a new folder, and nothing more would ever come in this one. */
+  private void requireNoSuccessor(Cursor cursor) throws IOException, InterruptedException {
+    try (var history = open()) {
+      requireSameCluster(history.archive().marker(), cursor);
+    }
   }
 
   private void give(int shard, byte[] entry) {

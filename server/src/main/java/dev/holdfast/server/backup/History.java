@@ -1,6 +1,7 @@
 package dev.holdfast.server.backup;
 
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.thread.Together;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -80,11 +82,11 @@ public final class History implements AutoCloseable {
   }
 
   /** The same for a reader that waits: for a bucket that is away, and for the first upload. */
-  static History openPatiently(Location location, String backupId, Consumer<String> notes)
+  static History openPatiently(Location location, Consumer<String> notes)
       throws IOException, InterruptedException {
     for (boolean hasTold = false; ; hasTold = true) {
       try {
-        return open(location, backupId, location.open(), it -> new PatientBucket(it, notes));
+        return open(location, "", location.open(), it -> new PatientBucket(it, notes));
       } catch (NoBackupException none) {
         if (!hasTold) {
           notes.accept("Waiting, since " + none.getMessage() + ".");
@@ -229,24 +231,29 @@ public final class History implements AutoCloseable {
   private static List<Manifest.Shard> writeShards(
       Moment moment, ScratchStore store, BackupFolder folder)
       throws IOException, InterruptedException {
-    var shards = new ArrayList<Manifest.Shard>();
+    var shards = new ConcurrentSkipListMap<Integer, Manifest.Shard>();
+    Together.each(
+        moment.recipes().entrySet(),
+        Runtime.getRuntime().availableProcessors(),
+        it ->
+            shards.put(
+                it.getKey(),
+                folder.writeWith(
+                    it.getKey(),
+                    it.getValue().ordinal(),
+                    chunks -> copy(store, it.getKey(), chunks))));
+    return List.copyOf(shards.values());
+  }
+
+  private static void copy(ScratchStore store, int shard, BackupFolder.Sink chunks)
+      throws IOException, InterruptedException {
     try (PinnedStore pinned = store.pin()) {
-      for (var recipe : moment.recipes().entrySet()) {
-        int shard = recipe.getKey();
-        shards.add(
-            folder.writeWith(
-                shard,
-                recipe.getValue().ordinal(),
-                chunks -> {
-                  for (byte[] from = pinned.holds(shard) ? new byte[0] : null; from != null; ) {
-                    PinnedStore.Chunk chunk = pinned.readChunk(shard, from, Exports.CHUNK_BYTES);
-                    chunks.accept(chunk.changes());
-                    from = chunk.next();
-                  }
-                }));
+      for (byte[] from = pinned.holds(shard) ? new byte[0] : null; from != null; ) {
+        PinnedStore.Chunk chunk = pinned.readChunk(shard, from, Exports.CHUNK_BYTES);
+        chunks.accept(chunk.changes());
+        from = chunk.next();
       }
     }
-    return shards;
   }
 
   private Manifest manifestOf(Moment moment, List<Manifest.Shard> shards) throws IOException {

@@ -1,4 +1,4 @@
-package dev.holdfast.cli.operate;
+package dev.holdfast.host.thread;
 
 import java.io.IOException;
 import java.util.Collection;
@@ -8,15 +8,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Does one thing for many nodes or shards at the same time. */
-final class Together {
-  interface Step<T> {
+public final class Together {
+  /** The thing. */
+  public interface Step<T> {
     void run(T item) throws IOException, InterruptedException;
   }
 
   private Together() {}
 
   /** Returns when all have ended. The first to fail interrupts the others, and is thrown. */
-  static <T> void each(Collection<T> items, int atOnce, Step<T> step)
+  public static <T> void each(Collection<T> items, int atOnce, Step<T> step)
       throws IOException, InterruptedException {
     ExecutorService threads = Executors.newFixedThreadPool(atOnce, Thread.ofVirtual().factory());
     try {
