@@ -241,7 +241,8 @@ def main() -> int:
     with cleanup:
         folder = given.dir or Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-backups-")))
         folder.mkdir(parents=True, exist_ok=True)
-        return 0 if (site if given.kind == "site" else stream)(folder.resolve(), given) else 1
+        is_right = (site if given.kind == "site" else stream)(folder.resolve(), given)
+    return 0 if is_right else 1
 
 
 if __name__ == "__main__":
