@@ -195,7 +195,8 @@ final class NodeCommand implements Callable<Integer> {
 
   /**
    * Lets the cluster survive its site, and go back to any moment. It is off because only an
-   * operator knows a place for it. See journal/continuous-backup.md.
+   * operator knows a place for it. Turn it on for any cluster whose data matters. See
+   * journal/continuous-backup.md.
    */
   @Option(
       names = "--backup",
