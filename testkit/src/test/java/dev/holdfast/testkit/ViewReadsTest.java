@@ -133,13 +133,17 @@ class ViewReadsTest {
   }
 
   @Test
-  void larkfieldsViewFollowsSeatsOnEveryPage() {
+  void larkfieldsViewFollowsSeatsAndTheirHoldersOnEveryPage() {
     cluster.setHeader("User", "ann");
     cluster.put("/shows/s", Map.of("seats", 2050));
+    cluster.post("/shows/s/holds", Map.of("buyer", "early", "seats", List.of(0)));
     cluster.getInCrowd("/shows/s");
+    cluster.post("/shows/s/holds", Map.of("buyer", "fickle", "seats", List.of(1, 1023)));
+    assertThat(cluster.delete("/shows/s/holds/h2").status()).isEqualTo(200);
     cluster.post("/shows/s/holds", Map.of("buyer", "b", "seats", List.of(1023, 1024, 2049)));
 
-    for (String path : List.of("", "/seats/0", "/seats/1023", "/seats/1024", "/seats/2049")) {
+    for (String path :
+        List.of("", "/seats/0", "/seats/1", "/seats/1023", "/seats/1024", "/seats/2049")) {
       assertThat(cluster.getInCrowd("/shows/s" + path)).isEqualTo(cluster.get("/shows/s" + path));
     }
   }

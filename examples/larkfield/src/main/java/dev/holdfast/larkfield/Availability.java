@@ -15,19 +15,19 @@ import java.util.Optional;
  * @param pages every seat's state, as a {@link SeatMap} packs them. A read is given a copy of each
  *     array that it looks at, so they are small.
  */
-record Availability(int seats, int held, int sold, List<byte[]> pages) {
+record Availability(int seats, int held, int sold, List<byte[]> pages, NewHolders holders) {
   private static final int PAGE_BYTES = 256;
   private static final int SEATS_PER_PAGE = PAGE_BYTES * SeatMap.SEATS_PER_BYTE;
 
   static final Feed<Availability, SeatFeed.Change> FEED =
       Feed.json("availability", Availability.class, SeatFeed.Change.class, Availability::after);
 
-  static Availability of(int seats, int held, int sold, byte[] packed) {
+  static Availability of(int seats, int held, int sold, byte[] packed, NewHolders holders) {
     var pages = new ArrayList<byte[]>();
     for (int at = 0; at < packed.length; at += PAGE_BYTES) {
       pages.add(Arrays.copyOfRange(packed, at, Math.min(packed.length, at + PAGE_BYTES)));
     }
-    return new Availability(seats, held, sold, pages);
+    return new Availability(seats, held, sold, pages, holders);
   }
 
   private Availability after(SeatFeed.Change change) {
@@ -39,7 +39,7 @@ record Availability(int seats, int held, int sold, List<byte[]> pages) {
       nowHeld += page.held();
       nowSold += page.sold();
     }
-    return new Availability(seats, nowHeld, nowSold, pages);
+    return new Availability(seats, nowHeld, nowSold, pages, holders.after(change));
   }
 
   Optional<Reply> summary(long version, Request request) {
@@ -47,12 +47,19 @@ record Availability(int seats, int held, int sold, List<byte[]> pages) {
         Reply.ok(new Replies.Summary(seats, seats - held - sold, held, sold, version)));
   }
 
-  /** Only the show knows whose a taken seat is. */
-  Optional<Reply> freeSeat(long version, Request request) {
+  Optional<Reply> seat(long version, Request request) {
     return Requests.seat(request.path("seat"))
         .filter(seat -> seat >= 0 && seat < seats)
-        .filter(seat -> pageOf(seat).get(seat % SEATS_PER_PAGE) == SeatState.FREE)
-        .map(_ -> Reply.ok(Replies.Seat.of(SeatState.FREE, Optional.empty(), version)));
+        .flatMap(seat -> describe(seat, version))
+        .map(Reply::ok);
+  }
+
+  /** Only the show knows whose a seat is that was taken before this node began to look. */
+  private Optional<Replies.Seat> describe(int seat, long version) {
+    SeatState state = pageOf(seat).get(seat % SEATS_PER_PAGE);
+    return state == SeatState.FREE
+        ? Optional.of(Replies.Seat.of(state, Optional.empty(), version))
+        : holders.of(seat).map(hold -> Replies.Seat.of(state, Optional.of(hold), version));
   }
 
   private SeatMap pageOf(int seat) {

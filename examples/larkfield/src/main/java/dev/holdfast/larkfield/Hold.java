@@ -63,6 +63,10 @@ record Hold(
    * the buyer of a lost hold could release a new one, and its refund would cancel the new charge.
    */
   String id() {
+    return id(heldAt, timeline);
+  }
+
+  static String id(long heldAt, String timeline) {
     return timeline.isEmpty() ? "h" + heldAt : "h" + heldAt + "-" + timeline;
   }
 

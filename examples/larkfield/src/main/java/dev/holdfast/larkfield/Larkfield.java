@@ -31,7 +31,7 @@ public final class Larkfield implements Application {
         .get("/shows/{show}/holds/{hold}", Show::readHold)
         .delete("/shows/{show}/holds/{hold}", Show::release)
         .get("/shows/{show}/seats/{seat}", Show::readSeat)
-        .fromView(Availability.FEED, Availability::freeSeat)
+        .fromView(Availability.FEED, Availability::seat)
         .watch("/shows/{show}/watch", SeatFeed.FEED);
 
     app.type("account", Account::new).get("/accounts/{account}", Account::tickets);

@@ -115,8 +115,8 @@ final class Seats {
     return packed;
   }
 
-  Availability availability() {
-    return Availability.of(size, held, sold, packed());
+  Availability availability(NewHolders holders) {
+    return Availability.of(size, held, sold, packed(), holders);
   }
 
   private SeatMap blockOf(int page) {
