@@ -27,7 +27,6 @@ public final class Precedence {
   private static final Path THREADS = Path.of("/proc/self/task");
 
   private static final String COMPILERS = "C[12] Compiler.*";
-  private static final String COLLECTORS = "ZWorker.*";
 
   private static final long SHORT_SLICE_NANOS = 200_000;
 
@@ -91,24 +90,23 @@ public final class Precedence {
   }
 
   /**
-   * Confines the calling thread, those that it starts and the JVM's own work to the corner, if
-   * requests keep out of that. Warming up then takes no core from the nodes that serve on the same
-   * machine.
+   * Confines the calling thread, those that it starts and the compilers to the corner, if requests
+   * keep out of that. Warming up then takes no core from the nodes that serve on the same machine.
    */
   public static void warmUpApart() {
     if (isRoomy(allowedCores())) {
       corner(Kernel.THIS_THREAD);
-      keepJvmApart();
+      compileApart();
     }
   }
 
   /**
-   * Confines the compilers and the collector to the corner, if requests keep out of that. Both take
-   * several cores at once, and most when traffic has just changed.
+   * Confines the compilers to the corner, if requests keep out of that. They take several cores at
+   * once, and most when traffic has just changed.
    */
-  public static void keepJvmApart() {
+  public static void compileApart() {
     if (isRoomy(allowedCores())) {
-      forThreadsNamed(COMPILERS + "|" + COLLECTORS, Precedence::corner);
+      forThreadsNamed(COMPILERS, Precedence::corner);
     }
   }
 
