@@ -274,6 +274,7 @@ final class Pusher implements AutoCloseable {
   }
 
   private boolean hasStalled(Watcher watcher, long now) {
+    watcher.noteProgress();
     return room()
         .evicts(
             watcher.takenBytes(),

@@ -9,8 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelProgressiveFuture;
-import io.netty.channel.ChannelProgressiveFutureListener;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.unix.Socket;
@@ -123,6 +122,17 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     return nowNanos - lastWriteNanos;
   }
 
+  /**
+   * While it is blocked, sees how far the kernel has got. A promise could report that, but the
+   * first of its kind would undo the compiled code that writes to every other socket.
+   */
+  void noteProgress() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    if (unsent != null && !encrypted) {
+      onTaken(unsent.currentProgress());
+    }
+  }
+
   /** While it is blocked, returns for how long the kernel has taken nothing. */
   long nanosSinceProgress(long nowNanos) {
     return nowNanos - progressNanos;
@@ -167,15 +177,12 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     lastWriteNanos = nowNanos;
     progressNanos = nowNanos;
     takenBytes = 0;
-    if (frame.readableBytes() <= ENCRYPTED_BYTES_MAX) {
-      lastWrite = channel.writeAndFlush(frame);
-    } else if (encrypted) {
+    if (encrypted && frame.readableBytes() > ENCRYPTED_BYTES_MAX) {
       ChannelPromise written = channel.newPromise();
       lastWrite = written;
       writeInSlices(frame, written);
     } else {
-      lastWrite =
-          channel.writeAndFlush(frame, channel.newProgressivePromise().addListener(new Progress()));
+      lastWrite = channel.writeAndFlush(frame);
     }
   }
 
@@ -274,15 +281,5 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     } else {
       channel.close();
     }
-  }
-
-  private final class Progress implements ChannelProgressiveFutureListener {
-    @Override
-    public void operationProgressed(ChannelProgressiveFuture write, long bytes, long total) {
-      onTaken(bytes);
-    }
-
-    @Override
-    public void operationComplete(ChannelProgressiveFuture write) {}
   }
 }
