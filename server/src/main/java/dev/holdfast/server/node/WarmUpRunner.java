@@ -9,6 +9,7 @@ import dev.holdfast.server.process.HugePages;
 import dev.holdfast.server.process.NativeHeap;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.rehearsal.Crowd;
+import dev.holdfast.server.rehearsal.Drills;
 import dev.holdfast.server.rehearsal.Password;
 import dev.holdfast.server.rehearsal.StubService;
 import java.net.InetSocketAddress;
@@ -123,6 +124,7 @@ final class WarmUpRunner {
     log.info("Rehearsing for at least {} ms before taking clients", config.rehearsal().toMillis());
     // The heap moves meanwhile, and the compiled code and buffers afterwards.
     Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::request);
+    Drills.run(application);
     // The throw-away nodes take a third, and their clients' ends are in this process too.
     var sockets = new SocketBudget(SocketBudget.ofThisProcess().max() / 6);
     try (var understudy = new StubService(script, password, sockets)) {
