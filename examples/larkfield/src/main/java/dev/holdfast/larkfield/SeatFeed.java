@@ -24,6 +24,8 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
   private static final int LISTED = 0;
   private static final int PACKED = 1;
   private static final int TOUCHED = 2;
+  private static final int DIGIT_BITS = 11;
+  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
   /** Some seats have a new state. */
   record Change(int[] seats, int stateBits) {
@@ -33,9 +35,6 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
   }
 
   private final SeatMap map;
-
-  /** Puts a message's seats in order, since there are too many to sort. */
-  private final BitSet touched = new BitSet();
 
   SeatFeed(byte[] packed) {
     map = new SeatMap(packed);
@@ -59,17 +58,52 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
 
   @Override
   public byte[] encodeChanges(long from, long version, List<Change> changes) {
-    touched.clear();
-    for (Change change : changes) {
-      for (int seat : change.seats()) {
-        touched.set(seat);
+    int[] touches = bySeat(touchesOf(changes));
+    var message = new Message(TOUCHED).number(from).number(version);
+    for (int i = 0; i < touches.length; i++) {
+      int seat = touches[i] >> 2;
+      boolean isLatest = i + 1 == touches.length || touches[i + 1] >> 2 != seat;
+      if (isLatest) {
+        message.entry(seat, touches[i] & 0b11);
       }
     }
-    var message = new Message(TOUCHED).number(from).number(version);
-    for (int seat = touched.nextSetBit(0); seat >= 0; seat = touched.nextSetBit(seat + 1)) {
-      message.entry(seat, map.get(seat).bits());
-    }
     return message.followedBy();
+  }
+
+  /** Each is {@code (seat << 2) | state}. */
+  private static int[] touchesOf(List<Change> changes) {
+    int count = 0;
+    for (Change change : changes) {
+      count += change.seats().length;
+    }
+    var touches = new int[count];
+    count = 0;
+    for (Change change : changes) {
+      for (int seat : change.seats()) {
+        touches[count++] = seat << 2 | change.stateBits();
+      }
+    }
+    return touches;
+  }
+
+  /** A radix sort, which keeps each seat's touches in their order. */
+  private int[] bySeat(int[] touches) {
+    int highest = map.sizeInBytes() * SeatMap.SEATS_PER_BYTE - 1 << 2;
+    for (int shift = 2; highest >> shift > 0; shift += DIGIT_BITS) {
+      var starts = new int[DIGIT_MASK + 2];
+      for (int touch : touches) {
+        starts[(touch >> shift & DIGIT_MASK) + 1]++;
+      }
+      for (int digit = 1; digit < starts.length; digit++) {
+        starts[digit] += starts[digit - 1];
+      }
+      var sorted = new int[touches.length];
+      for (int touch : touches) {
+        sorted[starts[touch >> shift & DIGIT_MASK]++] = touch;
+      }
+      touches = sorted;
+    }
+    return touches;
   }
 
   private byte[] listTaken(long version) {
