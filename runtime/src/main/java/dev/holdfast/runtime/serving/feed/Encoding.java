@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.TimeLimit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,18 @@ record Encoding(Feed<?, ?> feed, Supplier<Feed<?, ?>> newest, TimeLimit timeLimi
   /** Runs the application's code for one object's feed. */
   <R> R call(ObjectAddress object, Supplier<R> code) throws ApplicationException {
     return timeLimit.call(object, "feed " + feed.name(), code);
+  }
+
+  /**
+   * Runs code that has been replaced, for a result that is only compared with the newest load's. It
+   * may fail or hang, and that is not held against the feed.
+   */
+  <R> Optional<R> callAsWitness(ObjectAddress object, Supplier<Optional<R>> code) {
+    try {
+      return timeLimit.call(object, "replaced feed " + feed.name(), code);
+    } catch (ApplicationException _) {
+      return Optional.empty();
+    }
   }
 
   boolean isText() {

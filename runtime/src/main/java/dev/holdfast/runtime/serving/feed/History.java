@@ -61,10 +61,15 @@ final class History {
     }
   }
 
-  void clear() {
-    steps.clear();
-    latest.clear();
-    bytes = 0;
+  boolean isEmpty() {
+    return steps.isEmpty();
+  }
+
+  /** Returns the same steps, for another load of the application to decode. */
+  History undecoded() {
+    var same = new History();
+    steps.forEach(it -> same.add(it.push, it.from, it.through, it.atNanos, Integer.MAX_VALUE));
+    return same;
   }
 
   /** Returns the lowest version from which a watcher can go on. There must be a step. */
@@ -77,9 +82,11 @@ final class History {
     return bytes;
   }
 
-  /** Returns roughly how much memory it takes. There must be a step. */
+  /** Returns roughly how much memory it takes. */
   long weightBytes() {
-    return 2L * bytes + DECODED_CHANGE_BYTES * (latest.getLast().through - latest.getFirst().from);
+    return isEmpty()
+        ? 0
+        : 2L * bytes + DECODED_CHANGE_BYTES * (latest.getLast().through - latest.getFirst().from);
   }
 
   /** Decoding runs the application's code. A watcher's version always lies between two steps. */

@@ -19,6 +19,11 @@ public record Lineage(long build, long buildEpoch, long lossEpoch, long life, Sc
     return new Lineage(in.number(), in.number(), in.number(), in.number(), Schema.read(in));
   }
 
+  /** Returns whether only their builds part the two, which therefore count the same versions. */
+  boolean isKinOf(Lineage other) {
+    return lossEpoch == other.lossEpoch && life == other.life && changes.equals(other.changes);
+  }
+
   Encoder write(Encoder out) {
     changes.write(out.number(build).number(buildEpoch).number(lossEpoch).number(life));
     return out;

@@ -1,18 +1,21 @@
 package dev.holdfast.runtime.serving.feed;
 
-import dev.holdfast.api.Feed;
 import dev.holdfast.runtime.guard.ApplicationException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,22 +26,15 @@ import org.slf4j.LoggerFactory;
  * <p>The loop only queues bytes here, and never takes the lock. The threads that serve watchers
  * apply and encode them, so the application's code costs the loop nothing.
  *
- * <p>Watchers are shown a change only on top of a copy with that change's own {@link Stamp}. If the
- * stamp has changed and the view has too, they are sent the whole view.
+ * <p>Watchers are shown a change only on top of a copy with that change's own {@link Stamp}, or
+ * once it has been seen to lead to the owner's view. Otherwise they are sent the whole view.
  */
 final class Mirror {
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
 
   private static final int QUEUED_BYTES_MAX = 2 << 20;
-  private static final int HISTORY_BYTES_MIN = 512 << 10;
   private static final int MESSAGE_BYTES_MIN = 64 << 10;
   private static final int LARGEST_MESSAGE_BYTES_MIN = 32 << 20;
-
-  /**
-   * Merged and encoded, changes shrink. The history must outlast the reading of a whole view, or a
-   * reader that is only a little quicker than the feed would get one whole view after another.
-   */
-  private static final int HISTORY_BYTES_PER_VIEW_BYTE = 4;
 
   /**
    * A whole view is encoded anew only this long, for each of its bytes, after the last: a quarter
@@ -89,12 +85,12 @@ final class Mirror {
   private volatile int shownBytes; // of the whole view's last message
   private volatile long decodedBytes; // of the view, when it was last weighed
   private volatile Watch.@Nullable Message whole;
+  private final AtomicReference<@Nullable Crossing> crossing = new AtomicReference<>();
 
   // Guarded by the lock.
-  private final History history = new History();
   private final Map<Long, Watch.Message> messagesByFrom = new HashMap<>();
-  private Feed.@Nullable Copy<Object> copy;
-  private @Nullable Stamp stamp; // of the copy
+  private final List<Push> unfolded = new ArrayList<>(); // since the copy's code was replaced
+  private @Nullable FoldedCopy copy;
   private long foldedBytes; // since the copy was last weighed
   private long weighedAtNanos;
   private long messageBytes;
@@ -172,7 +168,9 @@ final class Mirror {
         Math.max(
             (long) HELD_BYTES_PER_VIEW_BYTE * fetchedBytes,
             (long) HELD_BYTES_PER_SHOWN_BYTE * shownBytes);
+    Crossing passing = crossing.get();
     return EMPTY_BYTES
+        + (passing == null ? 0 : passing.weightBytes())
         + Math.max(byItsBytes, Math.max(decodedBytes, undecodedBytes.get()) + shownBytes)
         + queuedBytes.get()
         + historyWeightBytes;
@@ -199,6 +197,10 @@ final class Mirror {
    */
   Watch.@Nullable Message messageAfter(Watch.Place from, long atLeast, Pass pass) {
     catchUp();
+    Crossing passing = crossing.get();
+    if (passing != null && passing.isOver(pass.nowNanos())) {
+      crossing.compareAndSet(passing, null);
+    }
     boolean hasNews = version > from.version() || generation.get() != from.generation();
     return ended || version < atLeast || !hasNews ? null : encode(from, atLeast, pass);
   }
@@ -223,7 +225,12 @@ final class Mirror {
   }
 
   private boolean isInHistory(Watch.Place place) {
-    return place.generation() == generation.get() && place.version() >= oldest;
+    Crossing passing = crossing.get();
+    return place.generation() == generation.get()
+        && (place.version() >= oldest
+            || (passing != null
+                && place.version() >= passing.oldest()
+                && passing.version() >= oldest));
   }
 
   /** The lock is taken only when there is work, since another thread may be encoding at length. */
@@ -260,18 +267,21 @@ final class Mirror {
     }
   }
 
-  private Watch.Message changesAfter(long from) throws ApplicationException {
+  private Watch.@Nullable Message changesAfter(long from) throws ApplicationException {
     Watch.Message changes = messagesByFrom.get(from);
     if (changes == null) {
-      changes = encodeChanges(from);
-      keepMessage(from, changes);
+      changes = from >= oldest ? message(version, () -> copy().encodeChanges(from)) : cross(from);
+      if (changes != null) {
+        keepMessage(from, changes);
+      }
     }
     return changes;
   }
 
   /** Each of a thousand watchers may be at another version, and need most of the history. */
   private void keepMessage(long from, Watch.Message message) {
-    if (messagesByFrom.isEmpty() || messageBytes > Math.max(history.bytes(), MESSAGE_BYTES_MIN)) {
+    if (messagesByFrom.isEmpty()
+        || messageBytes > Math.max(copy().history().bytes(), MESSAGE_BYTES_MIN)) {
       messagesByFrom.clear();
       messageBytes = 0;
     }
@@ -279,16 +289,22 @@ final class Mirror {
     messageBytes += message.bytes().length;
   }
 
-  private Watch.Message encodeChanges(long from) throws ApplicationException {
-    return message(() -> copy().encodeChanges(from, version, history.changesAfter(from, encoding)));
+  /** A watcher that cannot cross is sent the whole view at its next turn. */
+  private Watch.@Nullable Message cross(long from) throws ApplicationException {
+    Crossing passing = crossing.get();
+    byte[] changes =
+        passing == null ? null : passing.changesAfter(topic.object(), from).orElse(null);
+    if (passing == null || changes == null) {
+      crossing.set(null);
+      return null;
+    }
+    return message(passing.version(), () -> changes);
   }
 
-  private Watch.Message message(Supplier<byte[]> encoder) throws ApplicationException {
+  private Watch.Message message(long to, Supplier<byte[]> encoder) throws ApplicationException {
     return encoding.call(
         topic.object(),
-        () ->
-            new Watch.Message(
-                new Watch.Place(generation.get(), version), requireRoom(encoder.get())));
+        () -> new Watch.Message(new Watch.Place(generation.get(), to), requireRoom(encoder.get())));
   }
 
   private byte[] requireRoom(byte[] message) {
@@ -305,7 +321,7 @@ final class Mirror {
     if (whole == null
         || (whole.version() < version
             && nowNanos - wholeAtNanos >= whole.bytes().length * WHOLE_NANOS_PER_BYTE)) {
-      whole = message(() -> copy().encodeWhole(version));
+      whole = message(version, copy()::encodeWhole);
       wholeAtNanos = nowNanos;
       shownBytes = whole.bytes().length;
     }
@@ -317,13 +333,12 @@ final class Mirror {
       messagesByFrom.clear();
       try {
         switch (update) {
-          case View view -> {
-            forgetReplacedCopy();
-            run(() -> take(view));
-          }
-          case Changes _ when encoding.isReplaced() -> {} // The subscription fetches a new view.
+          case View view when encoding.isReplaced() -> takeInNewestLoad(view);
+          case View view -> run(() -> take(view));
+          // The subscription offers no more of them, and fetches a new view.
+          case Changes changes when encoding.isReplaced() -> unfolded.add(changes.push);
           case Changes changes -> {
-            run(() -> apply(changes.push, changes.push.version(), changes.atNanos));
+            fold(changes);
             weighIfDue(changes);
           }
         }
@@ -335,11 +350,11 @@ final class Mirror {
     }
   }
 
-  private void forgetReplacedCopy() {
-    if (encoding.isReplaced()) {
-      encoding = encoding.inNewestLoad();
-      copy = null;
-      stamp = null;
+  private void fold(Changes changes) throws ApplicationException {
+    FoldedCopy present = copy;
+    if (present != null) {
+      run(() -> present.apply(changes.push, changes.atNanos));
+      show(present);
     }
   }
 
@@ -348,23 +363,67 @@ final class Mirror {
    * sent the whole of it only if the changes would not bring them to the same.
    */
   private void take(View view) {
-    Encoding.Decoded fresh = encoding.copyOf(view.bytes);
-    boolean continues = foldsInto(view, fresh.copy());
-    copy = fresh.copy();
-    stamp = view.stamp;
-    decodedBytes = fresh.viewBytes();
-    shownBytes = continues && whole != null ? whole.bytes().length : 0;
+    FoldedCopy old = copy;
+    FoldedCopy fresh = decode(view);
+    boolean continues =
+        old != null && isWholeOf(fresh, old.tryToReach(view.version, view.changes, view.atNanos));
+    if (old != null && continues) {
+      fresh.inherit(old.history());
+    } else {
+      crossing.set(null);
+    }
+    replaceCopy(fresh, view, continues);
+  }
+
+  /** The replaced classes only bear witness, so it does no harm if a stop has damaged them. */
+  private void takeInNewestLoad(View view) throws ApplicationException {
+    FoldedCopy old = copy;
+    List<Push> changes = Stream.concat(unfolded.stream(), view.changes.stream()).toList();
+    unfolded.clear();
+    crossing.set(null);
+    Optional<byte[]> reached =
+        old == null
+            ? Optional.empty()
+            : old.encoding.callAsWitness(
+                topic.object(), () -> old.tryToReach(view.version, changes, view.atNanos));
+    encoding = encoding.inNewestLoad();
+    run(() -> {
+      FoldedCopy fresh = decode(view);
+      boolean continues = isWholeOf(fresh, reached);
+      if (old != null && continues && !old.history().isEmpty()) {
+        crossing.set(new Crossing(old, decode(view), decodedBytes));
+      }
+      whole = null;
+      replaceCopy(fresh, view, continues);
+    });
+  }
+
+  private FoldedCopy decode(View view) {
+    Encoding.Decoded decoded = encoding.copyOf(view.bytes);
+    decodedBytes = decoded.viewBytes();
+    return new FoldedCopy(encoding, decoded.copy(), view.stamp, view.version, view.bytes.length);
+  }
+
+  private static boolean isWholeOf(FoldedCopy fresh, Optional<byte[]> reached) {
+    return reached.isPresent() && Arrays.equals(reached.get(), fresh.encodeWhole());
+  }
+
+  private void replaceCopy(FoldedCopy fresh, View view, boolean continues) {
+    copy = fresh;
+    if (!continues) {
+      generation.incrementAndGet();
+      whole = null;
+    }
+    shownBytes = whole != null ? whole.bytes().length : 0;
     foldedBytes = 0;
     weighedAtNanos = view.atNanos;
-    if (continues) {
-      return;
-    }
-    generation.incrementAndGet();
-    oldest = view.version;
-    version = view.version;
-    history.clear();
-    historyWeightBytes = 0;
-    whole = null;
+    show(fresh);
+  }
+
+  private void show(FoldedCopy present) {
+    oldest = present.oldest();
+    version = present.version();
+    historyWeightBytes = present.history().weightBytes();
   }
 
   /** A view grows by what is folded into it, which may be far more than the changes' bytes. */
@@ -376,38 +435,11 @@ final class Mirror {
             || folded.atNanos - weighedAtNanos
                 > Math.max(UNWEIGHED_NANOS_MIN, bytes * UNWEIGHED_NANOS_PER_BYTE);
     if (isDue && copy != null) {
-      shownBytes = message(() -> copy().encodeWhole(version)).bytes().length;
-      run(() -> decodedBytes = encoding.viewBytesOf(copy()).orElse(decodedBytes));
+      shownBytes = message(version, copy()::encodeWhole).bytes().length;
+      run(() -> decodedBytes = encoding.viewBytesOf(copy().copy).orElse(decodedBytes));
       foldedBytes = 0;
       weighedAtNanos = folded.atNanos;
     }
-  }
-
-  /** Spoils the old copy, since this node's code may not fold changes as the owner's would. */
-  private boolean foldsInto(View view, Feed.Copy<Object> fresh) {
-    try {
-      view.changes.forEach(
-          push -> apply(push, Math.min(push.version(), view.version), view.atNanos));
-      return copy != null
-          && version == view.version
-          && Arrays.equals(copy.encodeWhole(version), fresh.encodeWhole(version));
-    } catch (RuntimeException _) {
-      return false; // The application's code need not accept a change that does not fit the view.
-    }
-  }
-
-  private void apply(Push push, long through, long atNanos) {
-    // A push that does not fit the copy comes with a newer view, or has one queued behind it.
-    if (!push.stamp().equals(stamp) || push.from() > version || through <= version) {
-      return;
-    }
-    // The view may keep a change and alter it in a later fold, so the history decodes its own.
-    encoding.changes(push, version, through).forEach(copy()::apply);
-    int bytesMax = Math.max(HISTORY_BYTES_MIN, fetchedBytes * HISTORY_BYTES_PER_VIEW_BYTE);
-    history.add(push, version, through, atNanos, bytesMax);
-    version = through;
-    oldest = history.start();
-    historyWeightBytes = history.weightBytes();
   }
 
   private void run(Runnable code) throws ApplicationException {
@@ -426,7 +458,7 @@ final class Mirror {
     }
   }
 
-  private Feed.Copy<Object> copy() {
+  private FoldedCopy copy() {
     return Objects.requireNonNull(copy);
   }
 

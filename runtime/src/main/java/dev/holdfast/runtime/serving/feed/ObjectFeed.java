@@ -157,7 +157,7 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     // The changes let a relay compare its copy with the view, and spare its watchers if they match.
     boolean wantsChanges =
         probe.wanted() == Extra.CHANGES || (probe.wanted() == Extra.NOTHING && !isValid);
-    Push changes = wantsChanges ? changesAfter(probe.have()) : null;
+    Push changes = wantsChanges ? changesAfter(probe.have(), isValid) : null;
     boolean needsView = !isValid || (probe.wanted() != Extra.NOTHING && changes == null);
     long startNanos = clock.nanos();
     Optional<V> found = needsView ? makeView() : Optional.empty();
@@ -248,8 +248,11 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     }
   }
 
-  private @Nullable Push changesAfter(long have) {
-    return recent.after(topic, stamp(), Math.min(have, version()), version()).orElse(null);
+  private @Nullable Push changesAfter(long have, boolean needsAll) {
+    long from = Math.min(have, version());
+    return needsAll
+        ? recent.after(topic, stamp(), from, version()).orElse(null)
+        : recent.lastAfter(topic, stamp(), from, version()).orElse(null);
   }
 
   private boolean viewExists() {

@@ -4,6 +4,7 @@ import dev.holdfast.api.OrderedMap;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.SchemaNumber;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -114,18 +115,30 @@ public final class RecentChanges {
 
   /** Returns a push that takes a relay from {@code have} to {@code version}, if all is there. */
   Optional<Push> after(Topic topic, Stamp stamp, long have, long version) {
+    return lastAfter(topic, stamp, have, version).filter(it -> it.from() <= have);
+  }
+
+  /**
+   * Returns as many of the last of those as there are. An instance that is dropped within a batch
+   * leaves a hole, but the relay may have been pushed what is missing.
+   */
+  Optional<Push> lastAfter(Topic topic, Stamp stamp, long have, long version) {
     long packed = version - version % SLOTS;
-    long from = have >= packed ? have : have - have % SLOTS;
-    var changes = new Encoder();
-    for (long end = from + SLOTS; end <= packed; end += SLOTS) {
-      Optional<Run> chunk =
-          unstoredChunks.containsKey(end)
-              ? Optional.of(unstoredChunks.get(end))
-              : read(chunkOf(end), end);
-      if (chunk.isEmpty() || changes.raw(chunk.get().changes).size() > ANSWER_BYTES_MAX) {
-        return Optional.empty();
+    long from = Math.max(have, packed);
+    var chunks = new ArrayDeque<Run>();
+    for (int bytes = 0; from > have; from -= SLOTS) {
+      Run chunk =
+          unstoredChunks.containsKey(from)
+              ? unstoredChunks.get(from)
+              : read(chunkOf(from), from).orElse(null);
+      if (chunk == null || bytes + chunk.changes.length > ANSWER_BYTES_MAX) {
+        break;
       }
+      bytes += chunk.changes.length;
+      chunks.addFirst(chunk);
     }
+    var changes = new Encoder();
+    chunks.forEach(it -> changes.raw(it.changes));
     return readSlots(Math.max(from, packed), version, changes)
         ? Optional.of(new Push(topic, stamp, from, version, changes.toBytes()))
         : Optional.empty();

@@ -16,6 +16,11 @@ record Stamp(Lineage lineage, long revision) {
     return new Stamp(Lineage.read(in), in.number());
   }
 
+  /** Returns whether the two differ in nothing but their builds. */
+  boolean isKinOf(Stamp other) {
+    return revision == other.revision && lineage.isKinOf(other.lineage);
+  }
+
   Encoder write(Encoder out) {
     return lineage.write(out).number(revision);
   }

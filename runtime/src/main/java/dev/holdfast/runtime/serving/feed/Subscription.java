@@ -161,11 +161,16 @@ final class Subscription {
         answer, mirror, answer.stamp().equals(stamp) && reachesAnswer && !mirror.hasEnded());
   }
 
-  /** A push of another lineage is late, or else news of a change that a probe will bring. */
+  /**
+   * A push of another lineage is late, or else news of a change that a probe will bring. If only
+   * the build has changed it is kept, since it may spare the watchers a whole view.
+   */
   void onPush(Push push, boolean fromOwner, long nowNanos) {
     if (stamp != null && !stamp.lineage().equals(push.stamp().lineage())) {
       probeSoon(nowNanos);
-      return;
+      if (!stamp.lineage().isKinOf(push.stamp().lineage())) {
+        return;
+      }
     }
     direct = fromOwner;
     pushedAtNanos = nowNanos;
@@ -211,10 +216,10 @@ final class Subscription {
     }
   }
 
-  /** Forgets all that was known of other lineages. */
+  /** Forgets all that was known of lineages that count other versions. */
   private void enter(Lineage entered) {
     List<Push> kept =
-        early.stream().filter(push -> push.stamp().lineage().equals(entered)).toList();
+        early.stream().filter(push -> push.stamp().lineage().isKinOf(entered)).toList();
     early.clear();
     earlyBytes = 0;
     newest = 0;
@@ -222,7 +227,7 @@ final class Subscription {
     kept.forEach(this::keep);
   }
 
-  /** The mirror tries those that have its copy's stamp. */
+  /** The mirror tries those that fit its copy. */
   private List<Push> changesLeadingTo(Probe.Answer answer) {
     var changes = new ArrayList<>(early);
     if (answer.changes() != null) {

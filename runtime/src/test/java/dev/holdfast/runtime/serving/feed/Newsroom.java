@@ -45,6 +45,7 @@ final class Newsroom implements Clock, Network {
   final List<byte[]> inFlight = new ArrayList<>();
   final Feeds relay = node("relay", this);
   boolean exists = true;
+  long relaysBuild = FIRST_BUILD;
   int viewsRead;
   int viewsSent;
   int probesRun;
@@ -170,6 +171,15 @@ final class Newsroom implements Clock, Network {
     endTurn();
   }
 
+  /** The instance goes before the end of the batch, with the record of its change. */
+  void writeAndSwitchTo(String word, long newBuild) {
+    words += word;
+    feed.publish(word);
+    feed.endTurn(() -> true);
+    lastWriter.endTurn(() -> true);
+    changeSecret(newBuild);
+  }
+
   int runsStored() {
     return ((StoredRuns) stored.recent()).stored.size();
   }
@@ -260,7 +270,7 @@ final class Newsroom implements Clock, Network {
   Feeds node(String name, Network network, int viewBytesMax) {
     return new Feeds(
         new NodeId(name),
-        () -> FIRST_BUILD,
+        () -> relaysBuild,
         map,
         network,
         this,

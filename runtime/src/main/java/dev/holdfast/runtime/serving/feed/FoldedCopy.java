@@ -1,0 +1,96 @@
+package dev.holdfast.runtime.serving.feed;
+
+import dev.holdfast.api.Feed;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A view that one load of the application has decoded, with the changes that were folded into it.
+ * Its methods that encode or fold run that load's code.
+ */
+final class FoldedCopy {
+  private static final int HISTORY_BYTES_MIN = 512 << 10;
+
+  /**
+   * Merged and encoded, changes shrink. The history must outlast the reading of a whole view, or a
+   * reader that is only a little quicker than the feed would get one whole view after another.
+   */
+  private static final int HISTORY_BYTES_PER_VIEW_BYTE = 4;
+
+  final Encoding encoding;
+  final Feed.Copy<Object> copy;
+  private final Stamp stamp;
+  private final int historyBytesMax;
+  private History history = new History();
+  private long version;
+
+  FoldedCopy(Encoding encoding, Feed.Copy<Object> copy, Stamp stamp, long version, int viewBytes) {
+    this.encoding = encoding;
+    this.copy = copy;
+    this.stamp = stamp;
+    this.version = version;
+    historyBytesMax = Math.max(HISTORY_BYTES_MIN, viewBytes * HISTORY_BYTES_PER_VIEW_BYTE);
+  }
+
+  long version() {
+    return version;
+  }
+
+  History history() {
+    return history;
+  }
+
+  /** Takes on changes that are known to lead up to its view. */
+  void inherit(History leading) {
+    history = leading;
+  }
+
+  /** Returns the lowest version from which it can encode the changes. */
+  long oldest() {
+    return history.isEmpty() ? version : history.start();
+  }
+
+  /** A push that does not fit the copy comes with a newer view, or has one queued behind it. */
+  void apply(Push push, long atNanos) {
+    if (push.stamp().equals(stamp)) {
+      fold(push, push.version(), atNanos);
+    }
+  }
+
+  /**
+   * Tries the changes that are said to lead to a view, and returns the whole that they do lead to.
+   * It spoils the copy, since this node's code may not fold changes as the owner's would.
+   *
+   * <p>A binary message leads straight to its end, where the caller checks it. So there the changes
+   * may also be those of a build that has taken the place of the view's own.
+   */
+  Optional<byte[]> tryToReach(long wanted, List<Push> changes, long atNanos) {
+    try {
+      for (Push push : changes) {
+        if (encoding.isText() ? push.stamp().equals(stamp) : push.stamp().isKinOf(stamp)) {
+          fold(push, Math.min(push.version(), wanted), atNanos);
+        }
+      }
+      return version == wanted ? Optional.of(encodeWhole()) : Optional.empty();
+    } catch (RuntimeException _) {
+      return Optional.empty(); // The application's code need not accept a change that does not fit.
+    }
+  }
+
+  byte[] encodeWhole() {
+    return copy.encodeWhole(version);
+  }
+
+  byte[] encodeChanges(long from) {
+    return copy.encodeChanges(from, version, history.changesAfter(from, encoding));
+  }
+
+  private void fold(Push push, long through, long atNanos) {
+    if (push.from() <= version && through > version) {
+      // The view may keep a change and alter it in a later fold, so the history decodes its own.
+      encoding.changes(push, version, through).forEach(copy::apply);
+      history.add(push, version, through, atNanos, historyBytesMax);
+      version = through;
+    }
+  }
+}
