@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * apply those, so a deploy needs neither its command nor any one node to end.
  *
  * @param revision rises with each change
- * @param settled the last deploy that came to its end
+ * @param settled the last deploy that came to its end, or the return from one that was undone
  * @param trial the one that is under way
  * @param stop why the latest one did not come to its end
  */
@@ -143,8 +143,8 @@ public record Deployment(
     if (isSettled && nodes.stream().allMatch(it -> it.runs().isSameAs(jar))) {
       return stop == null ? this : new Deployment(revision + 1, settled, null, null);
     }
-    Jar before = !jar.isSameAs(replaces) ? replaces : settled == null ? null : settled.replaces;
-    return begin(jar, before, false, told, nodes);
+    Jar earlier = settled == null ? null : isSettled ? settled.replaces : settled.jar;
+    return begin(jar, jar.isSameAs(replaces) ? earlier : replaces, false, told, nodes);
   }
 
   /**
@@ -155,7 +155,7 @@ public record Deployment(
    */
   public Deployment rollBack(Run told, List<JarReport> nodes) {
     if (trial != null) {
-      return trial.isRollback ? this : stopped(trial, "an operator rolled it back", true);
+      return trial.isRollback ? this : undone(trial, "an operator rolled it back", true, nodes);
     }
     if ((stop != null && stop.isRollback) || (settled != null && settled.isRollback)) {
       return this;
@@ -181,12 +181,16 @@ public record Deployment(
     Optional<JarReport> failed =
         nodes.stream().filter(it -> it.deploy() == now.id && !it.problem().isEmpty()).findFirst();
     if (failed.isPresent()) {
-      return stopped(now, failed.get().self().node + " says: " + failed.get().problem(), false);
+      String why = failed.get().self().node + " says: " + failed.get().problem();
+      // A jar that is refused before it has run may be one that needs restarts.
+      return now.stage.compareTo(Stage.FIRST) < 0
+          ? stopped(now, why, false, settled)
+          : undone(now, why, false, nodes);
     }
     // The jar may be what ended it, and must not go on to end the others.
     for (Run first : now.first) {
       if (now.stage != Stage.ALL && nodes.stream().noneMatch(it -> it.self().equals(first))) {
-        return stopped(now, first.node + " was lost while it tried the jar", false);
+        return undone(now, first.node + " was lost while it tried the jar", false, nodes);
       }
     }
     if (nodes.isEmpty() || !nodes.stream().allMatch(it -> it.hasKeptUpWith(now))) {
@@ -231,9 +235,28 @@ public record Deployment(
     return new Deployment(revision + 1, settled, begun, null);
   }
 
-  private Deployment stopped(Trial ended, String why, boolean isRollback) {
-    return new Deployment(
-        revision + 1, settled, null, new Stop(ended.id, ended.jar, why, isRollback));
+  /**
+   * Settles on the jar that a trial was to replace, as if that had been deployed again. So a
+   * restart does not run the jar that failed, though it has been copied over the node's own. Nodes
+   * that are being restarted in turn on a third jar are left as they are.
+   */
+  private Deployment undone(Trial ended, String why, boolean isRollback, List<JarReport> nodes) {
+    Jar before = ended.replaces;
+    if (before == null
+        || (settled != null && settled.jar.isSameAs(ended.jar))
+        || !nodes.stream()
+            .allMatch(it -> it.runs().isSameAs(before) || it.runs().isSameAs(ended.jar))) {
+      return stopped(ended, why, isRollback, settled);
+    }
+    var again =
+        settled != null && settled.jar.isSameAs(before)
+            ? new Settled(revision + 1, before, settled.replaces, settled.isRollback)
+            : new Settled(revision + 1, before, null, false);
+    return stopped(ended, why, isRollback, again);
+  }
+
+  private Deployment stopped(Trial ended, String why, boolean isRollback, @Nullable Settled on) {
+    return new Deployment(revision + 1, on, null, new Stop(ended.id, ended.jar, why, isRollback));
   }
 
   private static <T> @Nullable T readIfAny(Decoder in, Function<Decoder, T> reader) {

@@ -50,6 +50,37 @@ class DeploymentTest {
   }
 
   @Test
+  void aJarThatFailsOnceItRunsSettlesTheOneBeforeAnew() {
+    step();
+    step();
+
+    now = now.advance(reports(trial().id(), 2, "its turns fail"));
+
+    assertThat(now.settled()).isEqualTo(new Deployment.Settled(now.revision(), OLD, null, false));
+    assertThat(requireNonNull(now.stop()).jar()).isEqualTo(NEW);
+  }
+
+  @Test
+  void thatLeavesTheJarOfARollbackAsItWas() {
+    now = Deployment.NONE.deploy(OLD, OTHER, TOLD, reports(0, 0, ""));
+    finish();
+    now = now.deploy(NEW, OLD, TOLD, reports(0, 0, ""));
+    step();
+    step();
+
+    now = now.advance(reports(trial().id(), 2, "its turns fail"));
+
+    assertThat(now.settled()).isEqualTo(new Deployment.Settled(now.revision(), OLD, OTHER, false));
+  }
+
+  @Test
+  void itSettlesNothingWhileNodesRunAThirdJar() {
+    now = Deployment.NONE.deploy(NEW, OTHER, TOLD, reports(0, 0, ""));
+
+    assertThat(now.rollBack(TOLD, reports(0, 0, "")).settled()).isNull();
+  }
+
+  @Test
   void itStopsIfAFirstNodeIsLostButNotForAnyOther() {
     runs.removeLast();
     step();
