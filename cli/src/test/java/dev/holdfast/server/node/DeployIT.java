@@ -117,9 +117,12 @@ class DeployIT {
   }
 
   @Test
-  void aJarWhoseTurnsFailGoesNoFurtherThanTheFirstNode() throws Exception {
+  void aJarWhoseTurnsFailGoesNoFurtherThanTheFirstNodeThoughItWasCopiedOverTheirOwn()
+      throws Exception {
     Path broken =
         jarOf("broken", "", "", "if (true) throw new Error();", NAMED.formatted("broken"));
+    Folders.deleteTree(folder.resolve("cluster/app"));
+    Files.move(folder.resolve("broken"), folder.resolve("cluster/app"));
 
     try (var buyers = new Buyers()) {
       assertThat(cluster.output(1, "deploy", broken.toString()))
@@ -130,6 +133,26 @@ class DeployIT {
 
     assertThat(namesAtEachNode()).containsOnly("\"first\"");
     assertThat(cluster.output("status")).contains("The deploy of broken.jar");
+
+    cluster.stopNodes();
+    cluster.awaitStarts(cluster.startNodes());
+    await(() -> namesAtEachNode().stream().allMatch("\"first\""::equals));
+  }
+
+  @Test
+  void aJarWhoseTurnsHangGoesNoFurtherEitherAndItsObjectsGoOn() throws Exception {
+    String hang = "while (total() > 0) java.util.concurrent.locks.LockSupport.park();";
+    Path hanging = jarOf("hanging", "", "", hang, "");
+
+    try (var _ = new Buyers()) {
+      assertThat(cluster.output(1, "deploy", hanging.toString()))
+          .contains("turns hung", "All 3 running nodes have app")
+          .doesNotContain("Switching all");
+    }
+
+    await(() ->
+        IntStream.range(0, 20)
+            .allMatch(it -> cluster.call("POST", "/tills/t" + it).statusCode() == 200));
   }
 
   @Test

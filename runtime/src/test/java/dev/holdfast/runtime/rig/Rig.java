@@ -198,7 +198,8 @@ public final class Rig implements Clock {
     application =
         newestLoad
             .withReloads(new HandLoads(), _ -> Optional.empty())
-            .withCheckedState(_ -> isStateChecked);
+            .withCheckedState(_ -> isStateChecked)
+            .following(() -> newestLoad);
     List<ReplicaId> voters =
         List.of(new ReplicaId(new NodeId("a"), 1), new ReplicaId(new NodeId("b"), 1));
     record = ShardMetadata.initial(0, voters);
@@ -357,6 +358,11 @@ public final class Rig implements Clock {
   /** Replaces the load of the application with another, as a node does before it stops code. */
   public void reload() {
     newestLoad = newestLoad.withCheckedState(_ -> isStateChecked);
+  }
+
+  /** Has the nodes run another build of the same code. */
+  public void deploy(String name) {
+    newestLoad = AppDefinition.of(app -> define(app, true).destination(SERVICE), Map.of(), name);
   }
 
   /** Restarts {@code b} with a jar that has a further destination, and gives it the shard. */

@@ -300,6 +300,10 @@ final class Assembly {
         remembered.members());
   }
 
+  Instruments instruments() {
+    return instruments;
+  }
+
   private RuntimePorts runtimePorts() {
     pulse.add(workers::inspect, () -> workers.isIdle() ? Long.MAX_VALUE : 0);
     pulse.add(HeapReserve.INSTANCE::maintain, () -> Long.MAX_VALUE);

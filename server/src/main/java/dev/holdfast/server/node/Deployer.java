@@ -32,9 +32,13 @@ import org.slf4j.LoggerFactory;
 final class Deployer implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Deployer.class);
 
-  /** How long a node runs a new jar before it vouches for it. */
-  private static final Duration WATCH = Duration.ofSeconds(3);
+  /**
+   * With so many turns a second, a node's own traffic warms a jar as fast as a rehearsal, which
+   * would take the cores from that traffic. See {@code journal/a-deploy-in-the-sale.md}.
+   */
+  private static final int BUSY_TURNS_PER_SECOND = 1_000;
 
+  private static final Duration TURNS_SAMPLE = Duration.ofMillis(250);
   private static final Duration REHEARSAL_MAX = Duration.ofSeconds(3);
   private static final Duration BUSY_PAUSE = Duration.ofMillis(50);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(5);
@@ -120,8 +124,9 @@ final class Deployer implements AutoCloseable {
   private void run() {
     try {
       while (true) {
-        boolean isBusy = step();
-        var _ = news.tryAcquire((isBusy ? BUSY_PAUSE : IDLE_PAUSE).toNanos(), TimeUnit.NANOSECONDS);
+        boolean hasMore = step();
+        var _ =
+            news.tryAcquire((hasMore ? BUSY_PAUSE : IDLE_PAUSE).toNanos(), TimeUnit.NANOSECONDS);
         news.drainPermits();
       }
     } catch (InterruptedException _) {
@@ -169,20 +174,25 @@ final class Deployer implements AutoCloseable {
     }
     if (attempt.stagesDone == Stage.WARM.ordinal() && due > attempt.stagesDone) {
       if (needsIt) {
-        rehearse(prepare(trial.jar()));
+        Candidate next = prepare(trial.jar());
+        if (!isBusy()) {
+          rehearse(next);
+        }
       }
       attempt.stagesDone++;
     } else if (due > Stage.FIRST.ordinal()) {
       if (attempt.watch == null) {
-        attempt.watch = new TurnWatch(attempt.before, turns.get());
+        attempt.watch = new TurnWatch(attempt.before, turns.get(), config.limits().deadlineNanos());
         switchTo(trial.jar());
         attempt.switchedAtNanos = System.nanoTime();
       }
-      String complaint = attempt.watch.complaint(turns.get()).orElse("");
+      Turns now = turns.get();
+      String complaint = attempt.watch.complaint(now).orElse("");
       if (!trial.isRollback() && !complaint.isEmpty()) {
         throw new IOException(complaint);
       }
-      if (trial.isRollback() || System.nanoTime() - attempt.switchedAtNanos > WATCH.toNanos()) {
+      if (trial.isRollback()
+          || attempt.watch.isOver(now, System.nanoTime() - attempt.switchedAtNanos)) {
         attempt.stagesDone = due;
       }
     }
@@ -235,6 +245,12 @@ final class Deployer implements AutoCloseable {
       serving.discard(candidate);
       candidate = null;
     }
+  }
+
+  private boolean isBusy() throws InterruptedException {
+    long before = turns.get().all();
+    Thread.sleep(TURNS_SAMPLE);
+    return (turns.get().all() - before) * 1_000 >= BUSY_TURNS_PER_SECOND * TURNS_SAMPLE.toMillis();
   }
 
   private void rehearse(Candidate next) throws InterruptedException {

@@ -34,6 +34,9 @@ public interface Supervised {
   /** Returns whether the {@link Bulkhead} has only lent that turn its place. */
   boolean hasLentPlace();
 
+  /** Returns whether that turn's jar has been replaced, so that the turn would be undone anyway. */
+  boolean runsReplacedBuild();
+
   /** Called at each tick while it has work. */
   void tick(long nowNanos);
 

@@ -74,7 +74,8 @@ public final class Supervisor {
     }
     object.tick(nowNanos);
     inspectTurn(nowNanos);
-    if (quarantineCheck.isStopped() && stuckFor(node.limits.burstNanos()).isPresent()) {
+    if (stuckFor(node.limits.burstNanos()).isPresent()
+        && (quarantineCheck.isStopped() || object.runsReplacedBuild())) {
       object.giveUpTurn();
     }
     // In this order, or a post from another thread could go unsupervised.

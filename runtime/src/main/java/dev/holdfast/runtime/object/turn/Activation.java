@@ -318,6 +318,11 @@ final class Activation implements MailboxSender, Supervised {
     return runner.hasLentPlace();
   }
 
+  @Override
+  public boolean runsReplacedBuild() {
+    return runner.runsReplacedBuild();
+  }
+
   Supervisor supervisor() {
     return supervisor;
   }

@@ -27,6 +27,10 @@ public final class Turn {
   private final Outputs outputs = new Outputs();
   private InternalEventSource eventSource = InternalEventSource.NONE;
   private AppDefinition application;
+
+  /** That of {@link #application}, for the loop. */
+  private volatile long build;
+
   private boolean calledApplication;
   private @Nullable Instance instance;
   private @Nullable Participant participant;
@@ -57,6 +61,7 @@ public final class Turn {
       InstanceSize size) {
     loads = application;
     this.application = application;
+    build = application.build();
     this.address = address;
     this.state = state;
     this.loader = loader;
@@ -251,6 +256,7 @@ public final class Turn {
     AppDefinition newest = loads.newest();
     if (newest != application) {
       application = newest;
+      build = newest.build();
       discardInstance();
     }
   }
@@ -258,6 +264,11 @@ public final class Turn {
   /** Returns whether the turn has run classes that have been replaced since it began. */
   boolean ranReplacedCode() {
     return calledApplication && loads.newest() != application;
+  }
+
+  /** For any thread: returns whether another jar has taken the place of the one that it runs. */
+  boolean runsReplacedBuild() {
+    return build != loads.build();
   }
 
   void leaveTrace() {

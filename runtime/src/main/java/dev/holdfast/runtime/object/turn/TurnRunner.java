@@ -149,6 +149,11 @@ final class TurnRunner implements TurnTask {
     return held != null && held.isLent();
   }
 
+  /** For the loop. */
+  boolean runsReplacedBuild() {
+    return turn.runsReplacedBuild();
+  }
+
   private Next runBatchUnlessFenced(boolean counted) {
     if (activation.isOver()) {
       return Next.STOP;

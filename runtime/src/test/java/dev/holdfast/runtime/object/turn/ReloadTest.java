@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that a turn computes with a replaced load of the application is used. */
 class ReloadTest {
@@ -79,6 +81,33 @@ class ReloadTest {
 
     assertThat(runs).isEqualTo(3);
     assertThat(advance()).as("a new instance, and one write").isEqualTo("[1,2]");
+  }
+
+  @ParameterizedTest(name = "deployed: {0}")
+  @ValueSource(booleans = {true, false})
+  void aTurnThatHangsIsGivenUpAndRunAgainOnlyIfAnotherJarHasTakenOver(boolean isDeployed) {
+    int[] runsWhileItHung = {0};
+    var request =
+        rig.post(
+            "x",
+            x -> {
+              long count = x.count.next();
+              if (++runs == 1) {
+                rig.passMillis(2000);
+                if (isDeployed) {
+                  rig.deploy("mended");
+                } else {
+                  rig.reload();
+                }
+                rig.passMillis(100);
+                runsWhileItHung[0] = runs;
+              }
+              return count;
+            });
+
+    assertThat(rig.a.send(request).body).isEqualTo("1");
+    assertThat(runsWhileItHung[0]).isEqualTo(isDeployed ? 2 : 1);
+    assertThat(advance()).as("one write").endsWith(",2]");
   }
 
   private void reloadInFirstRun() {
