@@ -8,12 +8,17 @@ import dev.holdfast.host.folder.Folders;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
@@ -42,10 +47,12 @@ class DeployIT {
           final Cell<Sum> sum;
           final Publisher<Long> watchers;
           final Timers soon;
+          Sockets lines;
           Till(Context self) {
             sum = self.cell("sum", Sum.class);
             watchers = self.publisher(TOTAL, () -> Optional.of(total()));
             soon = self.timers("soon", _ -> add());
+            lines = self.sockets("lines", (line, _) -> lines.send(line, add()), _ -> {});
           }
           long total() { return sum.get().map(Sum::total).orElse(0L); }
           long add() {
@@ -64,6 +71,7 @@ class DeployIT {
               })
               .get("/tills/{id}", (till, _) -> Reply.ok(till.total()))
               .watch("/tills/{id}/total", TOTAL)
+              .socket("/tills/{id}/line", (till, _) -> till.lines.accept())
               %s;
         }
       }
@@ -89,12 +97,13 @@ class DeployIT {
   }
 
   @Test
-  void aNewRouteWorksWhileWritesAndWatchersGoOnAndARollbackTakesItAway() throws Exception {
+  void aNewRouteWorksWhileWritesWatchersAndSocketsGoOnAndARollbackTakesItAway() throws Exception {
     List<String> seen = new CopyOnWriteArrayList<>();
     var watcher = cluster.watch("/tills/t0/total", seen);
     Path next = jarOf("next", "", "", "", NAMED.formatted("next") + NAMED.replace("name", "new"));
 
-    try (var buyers = new Buyers()) {
+    try (var buyers = new Buyers();
+        var _ = new Talker()) {
       assertThat(cluster.output("deploy", next.toString()))
           .contains("Trying it on", "All 3 running nodes have next.jar")
           .doesNotContain("rollback");
@@ -274,6 +283,32 @@ class DeployIT {
     public void close() throws InterruptedException {
       isOver.set(true);
       thread.join();
+    }
+  }
+
+  /** Keeps sending on one socket. Each message must get the next total, and nothing else come. */
+  private final class Talker implements AutoCloseable {
+    private final List<String> heard = new CopyOnWriteArrayList<>();
+    private final WebSocket line = cluster.watch("/tills/talk/line", heard);
+    private final AtomicInteger sent = new AtomicInteger();
+    private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
+
+    Talker() {
+      var _ = clock.scheduleWithFixedDelay(this::send, 0, 10, TimeUnit.MILLISECONDS);
+    }
+
+    private void send() {
+      line.sendText("more", true).join();
+      sent.incrementAndGet();
+    }
+
+    @Override
+    public void close() {
+      clock.close();
+      send();
+      await(() -> heard.size() >= sent.get());
+      assertThat(heard)
+          .isEqualTo(IntStream.rangeClosed(1, sent.get()).mapToObj(Integer::toString).toList());
     }
   }
 
