@@ -9,8 +9,8 @@ No confirmed write was lost, and no read was stale. These are single short runs,
 | case of `deploys.py` | what happened | since |
 |---|---|---|
 | `away_for_a_rollback` | A node was down while its `--app` was overwritten, deployed and rolled back. It came back on the jar that had been rolled back | 16edbb90 mends it, and the case passes |
-| `restart_after_a_stopped_deploy` | A jar was copied over `--app`, and its deploy stopped because every write failed. Each node that restarted then ran it | The manual now says so. The case still demands the deployed jar |
-| `rollback_of_a_jar_that_hangs` | Turns that block or spin in the bad jar outlive its rollback. Their objects were still stuck after 86 s | Open. A switch retires the old classes, but gives up no turn |
+| `restart_after_a_stopped_deploy` | A jar was copied over `--app`, and its deploy stopped because every write failed. Each node that restarted then ran it | [Mended](deploying-a-jar.md#a-deploy-that-goes-back), and the case passes |
+| `rollback_of_a_jar_that_hangs` | Turns that block or spin in the bad jar outlive its rollback. Their objects were still stuck after 86 s | [Mended](deploying-a-jar.md#turns-that-hang), and the case passes |
 
 ## Held
 

@@ -33,3 +33,20 @@ A starting node needs the jar before it can register, and links need a registrat
 | The deployed jar always wins | A restart on a new jar, which some changes need, would silently do nothing. |
 | An `--app` that the cluster has never seen wins | A rollback by restarts would do nothing, and a new node with an old image would run that. |
 | Whichever the node was given last | **Chosen.** It notes its `--app`'s digest at each start and each deploy, so copying a deployed jar over that file is no order. |
+
+## A deploy that goes back
+
+A jar that had been copied over `--app`, and whose deploy had then stopped, was "given last", and ran at the next restart.
+
+| option | verdict |
+|---|---|
+| Each node notes its `--app` at every stop | A jar that is refused because it needs restarts would then never run. A node that was away would miss the stop, which the next deploy erases. |
+| Going back settles the jar before, as if that were deployed again | **Chosen.** Nodes that were away or emptied follow by the rules above, and no stored byte changes. A refusal before the jar has run settles nothing, nor does a stop while some node runs a third jar. |
+
+## Turns that hang
+
+A turn that a switch overtakes is undone when it ends, so one that has run for a second loses nothing by being given up at once, as `suspend` does. That holds only for another build:
+after a reload of the same code, a long turn must keep its count of overtakings, or it would never get a load of its own.
+
+One hot object that hangs is the worst case, so the trial can excuse none, as it does two failures. But a cold constructor on a full machine can take a second. So a node neither vouches nor complains while
+a turn from its three seconds is stuck, and complains once that has outlasted a request's deadline. Three times as many as were stuck before the switch are excused, so that a jar which hangs can be replaced.

@@ -26,6 +26,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -116,6 +117,9 @@ class SecurityIT {
     "POST, /calls/show/a/retry",
     "POST, /calls/show/a/end",
     "PUT, /nodes/n2/drain",
+    "PUT, /jars/0/at/0",
+    "POST, /deployment",
+    "POST, /deployment/rollback",
     "POST, /accept-loss",
     "PUT, /backups/b",
     "POST, /backups/b/pin",
@@ -153,6 +157,27 @@ class SecurityIT {
 
     assertThat(run(release.resolve("holdfast"), "status", admin, "--tls", credentials))
         .contains("6 at full strength");
+  }
+
+  /** Only the first node is sent the jar, so the others must borrow it through their peer ports. */
+  @Test
+  void aJarIsDeployedAndRolledBackAndItsCallersAreStillChecked() throws Exception {
+    Path next = Jars.of(Guarded.class);
+    try (var contents = FileSystems.newFileSystem(next)) {
+      Files.writeString(contents.getPath("variant.txt"), "next");
+    }
+    String admin = "--admin=" + node(0).admin().address().getAuthority();
+    var add = Call.of("POST", "/shows/deployed/add", "");
+    int count = 0;
+
+    try (var ann = as("ann", 2)) {
+      for (Object order : List.of(next, "--rollback")) {
+        assertThat(run(release.resolve("holdfast"), "deploy", order, admin, "--tls", credentials))
+            .contains("All 3 running nodes have");
+        assertThat(expect(200, ann.ask(add)).integer("count")).isEqualTo(++count);
+        Site.expectProblem(401, "unauthorized", node(2).ask(add));
+      }
+    }
   }
 
   @Test
