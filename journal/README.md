@@ -184,6 +184,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [An ordinary second](an-ordinary-second.md): a request's time hop by hop, the linger, and what makes a bad second.
 - [What a crowd shares](what-a-crowd-shares.md): a linger that grows with it, and less spinning.
 - [The slow seconds](the-slow-seconds.md): the core that takes the disk's interrupts, trims of the native heap, and a rehearsal in the wrong format.
+- [What undoes a rehearsal](what-undoes-a-rehearsal.md): what traps really cost a successor, three that were cured, and a heap that is touched later.
 - [Tracing the sale's tail](tracing-the-tails.md): where slow requests wait, traps, pinned threads, and a rehearsal that ends by its work.
 - [Timing the release](timing-the-release.md): every last run, five new seeds, the peers, and why neither pinning nor a pipeline is in use. [The figures of 0.1.0](the-figures-of-0.1.0.md) sum it up. [Figures of earlier builds](figures-of-earlier-builds.md) were not taken again.
 - [Huge pages](huge-pages.md): what a cache miss costs, and why ZGC stays.
