@@ -30,9 +30,13 @@ public final class Drills {
   private static void collideDescriptors() {
     var sockets = new IntObjectHashMap<Boolean>();
     var random = ThreadLocalRandom.current();
-    for (int i = 0; i < SOCKETS; i++) {
-      sockets.put(random.nextInt(2 * SOCKETS), Boolean.TRUE);
-      sockets.remove(random.nextInt(2 * SOCKETS));
+    for (int i = 0; i < 2 * SOCKETS; i++) {
+      int descriptor = random.nextInt(SOCKETS);
+      if (sockets.containsKey(descriptor)) {
+        sockets.remove(descriptor);
+      } else {
+        sockets.put(descriptor, Boolean.TRUE);
+      }
     }
   }
 }
