@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One type's two tables, and a batch of changes to them, in which only a row's last one counts. */
 final class PostgresRows {
-  private static final int BATCH_ROWS = 5_000;
-  private static final int BATCH_CHARACTERS = 8 << 20;
+  /** A reader that is behind catches up because a large batch has more changes for each row. */
+  private static final int BATCH_BYTES = 64 << 20;
+
+  private static final int BYTES_PER_ROW = 200;
+  private static final int STATEMENT_ROWS = 5_000;
 
   /** In JSON: an escape, or half of a surrogate pair. */
   private static final Pattern UNSURE =
@@ -45,8 +48,7 @@ final class PostgresRows {
   private final Map<String, Map<List<String>, List<String>>> batch = new LinkedHashMap<>();
 
   private boolean isRefilling;
-  private int size;
-  private long characters;
+  private long bytes;
 
   private record Table(String name, List<String> keys) {
     String keyList() {
@@ -140,24 +142,23 @@ final class PostgresRows {
   }
 
   void add(Change change, long millis) {
-    size++;
     switch (change) {
       case Change.Put(StoredValue it) -> {
         String json =
             storable(it.value() == null ? "null" : new String(Json.write(it.value()), UTF_8));
-        characters += json.length();
         set(it.object(), it.name(), it.key(), List.of(json, Long.toString(millis)));
       }
       case Change.Removal it -> set(it.object(), it.name(), it.key(), List.of());
       case Change.Deletion(ObjectAddress object) -> {
         batch.remove(object.id());
         deleted.add(object.id());
+        bytes += BYTES_PER_ROW;
       }
     }
   }
 
   boolean isFull() {
-    return size >= BATCH_ROWS || characters >= BATCH_CHARACTERS;
+    return bytes >= BATCH_BYTES;
   }
 
   void send(Connection connection) throws SQLException {
@@ -186,28 +187,46 @@ final class PostgresRows {
   private void clear() {
     deleted.clear();
     batch.clear();
-    size = 0;
-    characters = 0;
+    bytes = 0;
   }
 
   /** PostgreSQL stores neither a NUL nor half a surrogate pair, and one would stop the stream. */
   static String storable(String json) {
-    return UNSURE
+    return isPlain(json) ? json : UNSURE
         .matcher(json)
         .replaceAll(it -> it.group(1) == null ? Matcher.quoteReplacement(it.group()) : "\\\\ufffd");
+  }
+
+  /** Spares most text the patterns, which are slow. */
+  private static boolean isPlain(String text) {
+    for (int at = 0; at < text.length(); at++) {
+      char it = text.charAt(at);
+      if (it == 0 || it == '\\' || Character.isSurrogate(it)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static String storableKey(String key) {
+    return isPlain(key) ? key : UNSTORABLE.matcher(key).replaceAll(it -> "\\\\u%04x".formatted((int) it.group().charAt(0)));
   }
 
   private void set(ObjectAddress object, String name, @Nullable Object key, List<String> value) {
     List<String> row =
         key == null
             ? List.of(object.id(), name)
-            : List.of(
-                object.id(),
-                name,
-                UNSTORABLE
-                    .matcher(key.toString())
-                    .replaceAll(it -> "\\\\u%04x".formatted((int) it.group().charAt(0))));
-    batch.computeIfAbsent(object.id(), _ -> new LinkedHashMap<>()).put(row, value);
+: List.of(object.id(), name, storableKey(key.toString()));
+    List<String> before = batch.computeIfAbsent(object.id(), _ -> new LinkedHashMap<>()).put(row, value);
+    bytes += bytesOf(value) + (before == null ? BYTES_PER_ROW + bytesOf(row) : -bytesOf(before));
+  }
+
+  private static long bytesOf(List<String> texts) {
+    long sum = 0;
+    for (String text : texts) {
+      sum += 2L * text.length();
+    }
+    return sum;
   }
 
   /** Gives a statement each column of the rows as one array. */
@@ -217,12 +236,14 @@ final class PostgresRows {
       return;
     }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int column = 0; column < rows.getFirst().size(); column++) {
-        int own = column;
-        statement.setObject(
-            column + 1, rows.stream().map(row -> row.get(own)).toArray(String[]::new));
+      for (int from = 0; from < rows.size(); from += STATEMENT_ROWS) {
+        List<List<String>> some = rows.subList(from, Math.min(rows.size(), from + STATEMENT_ROWS));
+        for (int column = 0; column < some.getFirst().size(); column++) {
+          int own = column;
+          statement.setObject(column + 1, some.stream().map(row -> row.get(own)).toArray(String[]::new));
+        }
+        statement.executeUpdate();
       }
-      statement.executeUpdate();
     }
   }
 }
