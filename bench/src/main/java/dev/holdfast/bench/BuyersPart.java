@@ -50,11 +50,15 @@ final class BuyersPart implements Part {
   }
 
   @Override
-  public long list() {
+  public void list() {
     Child.letHeapGrow();
     auditor.begin(team.takeFacts());
     auditor.accept(epochs.stop());
-    return auditor.hotVersion();
+  }
+
+  @Override
+  public long lastVersion(int show) {
+    return auditor.lastVersion(show);
   }
 
   @Override

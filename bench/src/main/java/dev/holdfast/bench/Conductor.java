@@ -12,6 +12,7 @@ import dev.holdfast.bench.report.Progress;
 import dev.holdfast.bench.team.Team;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The first worker's own part: it watches the servers, causes the events and shows progress. */
@@ -72,14 +73,13 @@ record Conductor(
   }
 
   @Override
-  public long list() {
+  public void list() {
     System.out.println("Checking every answer against the final state");
-    return 0;
   }
 
   /** Tells every auditor when no charge could be made. */
   @Override
-  public void catchUp(long hotVersion) throws IOException {
+  public void catchUp(Map<Integer, Long> lastVersions) throws IOException {
     var standstills = new Standstills(events.outcomes(), plan.warmupSeconds());
     var facts = new Facts();
     Stream.concat(standstills.ofProvider().stream(), standstills.ofMajority().stream())

@@ -1,5 +1,6 @@
 package dev.holdfast.bench;
 
+import dev.holdfast.bench.plan.Dates;
 import dev.holdfast.bench.plan.Plan;
 import dev.holdfast.bench.record.Findings;
 import dev.holdfast.bench.record.RunClock;
@@ -7,7 +8,9 @@ import dev.holdfast.bench.team.Team;
 import dev.holdfast.bench.wire.Loop;
 import dev.holdfast.bench.wire.Scheduler;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -31,12 +34,15 @@ interface Part {
 
   default void run() throws InterruptedException {}
 
-  /** Reads the final state, and returns the hot show's last version if this part knows it. */
-  default long list() {
+  /** Reads the final state. */
+  default void list() {}
+
+  /** A date's last version, or 0 if this part does not know it. */
+  default long lastVersion(int show) {
     return 0;
   }
 
-  default void catchUp(long hotVersion) throws IOException, InterruptedException {}
+  default void catchUp(Map<Integer, Long> lastVersions) throws IOException, InterruptedException {}
 
   /** Checks the newest facts, and returns whether it is worth waiting for more. */
   default boolean weighFacts() throws InterruptedException {
@@ -63,7 +69,11 @@ interface Part {
     reporter.join();
 
     sendFacts(team, plan);
-    catchUp(team.meet(list()));
+    list();
+    var lastVersions = new HashMap<Integer, Long>();
+    for (int show : new Dates(plan).lastShows().toArray())
+      lastVersions.put(show, team.meet(lastVersion(show)));
+    catchUp(lastVersions);
     do {
       sendFacts(team, plan);
     } while (team.meet(weighFacts() ? 1 : 0) > 0);

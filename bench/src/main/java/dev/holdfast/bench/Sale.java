@@ -3,6 +3,7 @@ package dev.holdfast.bench;
 import dev.holdfast.bench.load.ClientSettings;
 import dev.holdfast.bench.plan.Dates;
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Tour;
 import dev.holdfast.bench.provider.ProviderSettings;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,6 +55,21 @@ final class Sale extends Workload {
       paramLabel = "SEED",
       description = "Draw the whole mix from wide ranges. Flags that you give still count.")
   @Nullable Long vary;
+
+  @Option(
+      order = Workloads.FIRST,
+      names = "--tour",
+      paramLabel = "N",
+      description = "So many shows open at once, and share N/2 times the rate and the watchers.")
+  int tourShows;
+
+  @Option(
+      order = Workloads.FIRST,
+      names = "--tour-at",
+      paramLabel = "TIME",
+      defaultValue = "0s",
+      description = "How long the one show is on sale before they take its place.")
+  Duration tourAt;
 
   /**
    * Finds the rate that a cluster carries, to within 10%. It is off because each of its trials is a
@@ -148,7 +164,12 @@ final class Sale extends Workload {
             && providerFailures < 1
             && providerConnections > 0,
         "the provider must be able to answer");
-    var hot = new Plan.Hot(rate, seats, false, watchers, mix.toMix(this), List.of());
+    require(tourShows == 0 || tourShows >= 2, "a tour has at least two shows");
+    require(
+        tourAt.toMillisPart() == 0 && tourAt.compareTo(duration) < 0,
+        "--tour-at is whole seconds, and before the run's end");
+    var tour = new Tour(tourShows, (int) tourAt.toSeconds());
+    var hot = new Plan.Hot(rate, seats, false, watchers, mix.toMix(this), List.of(), tour);
     var plan =
         plan(
             warmup,
@@ -156,7 +177,9 @@ final class Sale extends Workload {
             hot,
             new Plan.Others(otherShows, otherRate, otherZipf, 0, otherWithAccount),
             Plan.Backend.FULL);
-    require(Dates.fit(plan, mix.toMix(this)), "a date must have seats for a second of the sale");
+    require(
+        Dates.fit(plan, mix.toMix(this)),
+        "a date must have seats for a second of the sale, and for the whole of a tour");
     return plan;
   }
 

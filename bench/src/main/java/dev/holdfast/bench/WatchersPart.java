@@ -3,6 +3,7 @@ package dev.holdfast.bench;
 import dev.holdfast.bench.watch.Watchers;
 import dev.holdfast.bench.wire.Loop;
 import java.util.List;
+import java.util.Map;
 
 /** Watches the hot show from before the first request until its last version. */
 record WatchersPart(Watchers watchers) implements Part {
@@ -22,7 +23,7 @@ record WatchersPart(Watchers watchers) implements Part {
   }
 
   @Override
-  public void catchUp(long hotVersion) throws InterruptedException {
-    watchers.finish(hotVersion);
+  public void catchUp(Map<Integer, Long> lastVersions) throws InterruptedException {
+    watchers.finish(lastVersions);
   }
 }

@@ -20,17 +20,20 @@ import tools.jackson.databind.json.JsonMapper;
 public final class EpochWatch {
   private static final Duration POLL = Duration.ofMillis(500);
 
+  /** A date is asked about from this long before it opens. */
+  private static final long AHEAD_MICROS = 3_000_000;
+
   private record Change(int show, long afterNanos, long byNanos) {}
 
   private final Setup setup;
-  private final int[] shows;
+  private final Dates dates;
   private final List<Thread> askers = new ArrayList<>();
   private final Map<Integer, Long> newestEpochs = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
 
   public EpochWatch(Setup setup) {
     this.setup = setup;
-    shows = new Dates(setup.plan()).shows().toArray();
+    dates = new Dates(setup.plan());
   }
 
   /** Does nothing in a worker that has no hot show to audit. */
@@ -63,7 +66,8 @@ public final class EpochWatch {
     long beganNanos = System.nanoTime();
     try {
       while (true) {
-        for (int show : shows) {
+        long soon = (setup.clock().isSet() ? setup.clock().micros() : 0) + AHEAD_MICROS;
+        for (int show : dates.shows().filter(it -> dates.hasOpened(it, soon)).toArray()) {
           long askedNanos = System.nanoTime();
           var text = Web.text(admin, "/objects/show/" + setup.names().of(show));
           if (text.isEmpty()) continue;

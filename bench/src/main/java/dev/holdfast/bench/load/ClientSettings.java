@@ -34,10 +34,11 @@ public record ClientSettings(
     boolean holds = traffic == Traffic.HOT || traffic == Traffic.OTHERS;
     int most = holds ? 8000 : traffic == Traffic.CROWD ? 4000 : 1000;
     double seconds = traffic != Traffic.HOT && plan.payments() ? 0.5 : browsers ? 0.16 : 0.05;
+    double rate = plan.rate(traffic) * (traffic == Traffic.HOT ? plan.hot().tour().factor() : 1);
     int perWorker =
         connections > 0 && holds
             ? connections
-            : Math.clamp((long) (plan.rate(traffic) / plan.workers() * seconds), 64, most);
+            : Math.clamp((long) (rate / plan.workers() * seconds), 64, most);
     return Math.ceilDiv(perWorker, plan.lanesPerWorker(traffic));
   }
 

@@ -7,7 +7,7 @@ import java.util.SplittableRandom;
 record Onlookers(Venue venue, SplittableRandom random) implements Crowd {
   @Override
   public Request next(long dueMicros) {
-    int show = venue.dates().showAt(dueMicros);
+    int show = venue.dates().showAt(dueMicros, dueMicros);
     int seats = venue.plan().hot().seats();
     return random.nextInt(10) == 0
         ? new Request.ReadSeat(show, random.nextInt(seats))

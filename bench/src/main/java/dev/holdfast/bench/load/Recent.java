@@ -37,8 +37,4 @@ final class Recent<T> {
     Collections.swap(items, random.nextInt(items.size()), items.size() - 1);
     return items.removeLast();
   }
-
-  void clear() {
-    items.clear();
-  }
 }

@@ -1,6 +1,7 @@
 package dev.holdfast.bench.load;
 
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Tour;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.Loop;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class Rehearsal {
             : Math.min(
                 hot.rate(), (int) (SALE_RATE_MAX / hot.mix().showRequests() * whole.workers()));
     var mix = hot.mix() == null ? null : hot.mix().withCrowdOfAtMost(CROWD_MAX * whole.workers());
-    var calm = new Plan.Hot(rate, hot.seats(), hot.contested(), 0, mix, List.of());
+    var calm = new Plan.Hot(rate, hot.seats(), hot.contested(), 0, mix, List.of(), Tour.NONE);
     var plan =
         new Plan(
             whole.workload(), 0, SECONDS, whole.workers(), calm, whole.others(), whole.backend());

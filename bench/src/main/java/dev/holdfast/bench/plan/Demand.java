@@ -12,6 +12,8 @@ public final class Demand {
 
   private final double rampMicros;
   private final long opensMicros;
+  private final long tourMicros;
+  private final double tourFactor;
   private final Mix.@Nullable Bursts bursts;
   private final List<Plan.Surge> surges;
 
@@ -21,6 +23,8 @@ public final class Demand {
     this.rampMicros = plan.warmupSeconds() * SECOND_MICROS / 2.0;
     boolean isSale = mix != null && traffic != Traffic.OTHERS;
     this.opensMicros = isSale ? plan.warmupSeconds() * SECOND_MICROS : 0;
+    this.tourMicros = plan.tourMicros();
+    this.tourFactor = crowd ? plan.hot().tour().factor() : 1;
     this.bursts = crowd && mix != null ? mix.bursts() : null;
     this.surges = crowd ? plan.hot().surges() : List.of();
   }
@@ -35,12 +39,13 @@ public final class Demand {
     for (var each : surges)
       if (each.span().contains(micros)) surge = Math.max(surge, each.factor());
     double burst = bursts == null ? 1 : bursts.factorIn(micros / SECOND_MICROS);
-    return surge * burst * (micros < rampMicros ? micros / rampMicros : 1);
+    double tour = micros < tourMicros ? 1 : tourFactor;
+    return tour * surge * burst * (micros < rampMicros ? micros / rampMicros : 1);
   }
 
   public double peak() {
     double surge = surges.stream().mapToDouble(Plan.Surge::factor).max().orElse(1);
-    return surge * (bursts == null ? 1 : bursts.factor());
+    return tourFactor * surge * (bursts == null ? 1 : bursts.factor());
   }
 
   /** How many seconds at the plan's rate the surges add to the run, at most. */

@@ -34,11 +34,17 @@ public record Plan(
    * @param mix what else the crowd does, in a sale
    */
   public record Hot(
-      int rate, int seats, boolean contested, int watchers, @Nullable Mix mix, List<Surge> surges) {
+      int rate,
+      int seats,
+      boolean contested,
+      int watchers,
+      @Nullable Mix mix,
+      List<Surge> surges,
+      Tour tour) {
     public static final Hot NONE = new Hot(0, 1, false, 0);
 
     public Hot(int rate, int seats, boolean contested, int watchers) {
-      this(rate, seats, contested, watchers, null, List.of());
+      this(rate, seats, contested, watchers, null, List.of(), Tour.NONE);
     }
 
     public Mix.Audience audience() {
@@ -46,7 +52,7 @@ public record Plan(
     }
 
     public Hot with(List<Surge> newSurges) {
-      return new Hot(rate, seats, contested, watchers, mix, newSurges);
+      return new Hot(rate, seats, contested, watchers, mix, newSurges, tour);
     }
   }
 
@@ -89,7 +95,13 @@ public record Plan(
     return warmupSeconds + measuredSeconds;
   }
 
-  /** Requests a second, outside any burst or surge. */
+  /** When the tour opens, which is never if there is none. */
+  public long tourMicros() {
+    var tour = hot.tour();
+    return tour.exists() ? (warmupSeconds + tour.atSecond()) * 1_000_000L : Long.MAX_VALUE;
+  }
+
+  /** Requests a second, outside any burst, surge or tour. */
   public double rate(Traffic traffic) {
     var mix = hot.mix();
     return switch (traffic) {

@@ -16,8 +16,8 @@ record Opening(Plan plan, Findings findings) {
   private static final int STEADY_SECONDS = 3;
 
   /** The first second from which the show kept up with its buyers, with no backlog left. */
-  OptionalInt fullRateFrom() {
-    return IntStream.rangeClosed(0, plan.measuredSeconds() - STEADY_SECONDS)
+  OptionalInt fullRateFrom(int opening, int end) {
+    return IntStream.rangeClosed(opening, end - STEADY_SECONDS)
         .filter(from -> IntStream.range(from, from + STEADY_SECONDS).allMatch(this::keepsUp))
         .findFirst();
   }

@@ -98,7 +98,8 @@ public final class Report {
     for (var count : run.path("counts").properties()) {
       if (count.getValue().asLong() != 0) line(count.getKey(), Text.whole(count.getValue()));
     }
-    if (run.has("opening")) describeOpening(run.path("opening"));
+    if (run.has("opening")) describeOpening("sale", run.path("opening"));
+    if (run.has("tour")) describeOpening("tour", run.path("tour"));
     run.path("events").forEach(this::describeEvent);
     for (var example : run.path("wrongExamples"))
       text.append("WRONG: ").append(example.asString()).append('\n');
@@ -129,10 +130,10 @@ public final class Report {
             Text.whole(retries.path("afterNoAnswer")));
   }
 
-  private void describeOpening(JsonNode opening) {
+  private void describeOpening(String of, JsonNode opening) {
     var after = opening.path("fullRateAfterSeconds");
     text.append('\n');
-    line("the sale's full rate", after.isMissingNode() ? "never" : "after " + after + " s");
+    line("the " + of + "'s full rate", after.isMissingNode() ? "never" : "after " + after + " s");
     describePeriods(opening);
   }
 

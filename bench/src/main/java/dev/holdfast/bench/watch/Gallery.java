@@ -20,6 +20,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The watchers of one thread. */
@@ -155,25 +156,27 @@ final class Gallery {
     }
   }
 
-  long countBehind(int show, long version) {
+  long countBehind(Map<Integer, Long> versions) {
     return loop.ask(() ->
         watchers.stream()
-            .filter(watcher -> watcher.show() != show || watcher.version() < version)
+            .filter(watcher ->
+                watcher.version() < versions.getOrDefault(watcher.show(), Long.MAX_VALUE))
             .count());
   }
 
   /**
-   * Writes down the totals, and every watcher that is not at the show's last version, if that is
+   * Writes down the totals, and every watcher that is not at its show's last version, if that is
    * known.
    */
-  void finish(int show, long lastVersion) {
+  void finish(Map<Integer, Long> lastVersions) {
     loop.thread()
         .execute(() -> {
           arrivals.flush();
           for (var watcher : watchers) {
-            if (lastVersion == 0 || (watcher.show() == show && watcher.version() == lastVersion))
-              continue;
-            watcher.wrong("it ended at version " + watcher.version() + ", not " + lastVersion);
+            Long last = lastVersions.get(watcher.show());
+            if (last == null) watcher.wrong("it ended on a date that is no longer on sale");
+            else if (last != 0 && watcher.version() != last)
+              watcher.wrong("it ended at version " + watcher.version() + ", not " + last);
           }
           var findings = loop.recorder().findings();
           findings.count("watchers", watchers.size());

@@ -23,10 +23,11 @@ final class Turnover {
   private final Recorder recorder;
   private final List<Watcher> watchers;
   private final double churnPerSecond;
+  private final long tourMicros;
   private final SplittableRandom random;
   private double nextChurnMicros;
   private int show = Plan.HOT_SHOW;
-  private long openedMicros;
+  private long openedMicros = -1;
   private int followed;
 
   Turnover(Setup setup, Dates dates, Recorder recorder, List<Watcher> watchers, long seed) {
@@ -36,20 +37,22 @@ final class Turnover {
     this.watchers = watchers;
     var hot = setup.plan().hot();
     this.churnPerSecond = hot.audience().churnPerSecond() * watchers.size() / hot.watchers();
+    this.tourMicros = setup.plan().tourMicros();
     this.random = new SplittableRandom(seed);
     this.nextChurnMicros = churnGapMicros();
     this.followed = watchers.size();
   }
 
   void advanceTo(long micros) {
-    if (dates.showAt(micros) != show) {
+    if (dates.showAt(micros) != show || (micros >= tourMicros && openedMicros < tourMicros)) {
       show = dates.showAt(micros);
       openedMicros = micros;
       followed = 0;
     }
     long due = Math.min(watchers.size(), watchers.size() * (micros - openedMicros) / FOLLOW_MICROS);
     for (; followed < due; followed++) {
-      if (watchers.get(followed).show() != show) replace(watchers.get(followed), micros);
+      var watcher = watchers.get(followed);
+      if (watcher.show() != dates.showAt(micros, watcher.number())) replace(watcher, micros);
     }
     long churnUntil = Math.min(micros, setup.plan().totalSeconds() * RunClock.SECOND_MICROS);
     for (; nextChurnMicros < churnUntil; nextChurnMicros += churnGapMicros()) {
@@ -60,7 +63,7 @@ final class Turnover {
   private void replace(Watcher watcher, long micros) {
     recorder.findings().count("watchers that joined during the run", 1);
     watcher.replace(
-        show,
+        dates.showAt(micros, watcher.number()),
         setup.nodes().get(random.nextInt(setup.nodes().size())),
         () -> {
           if (watcher.isSlow()) return;

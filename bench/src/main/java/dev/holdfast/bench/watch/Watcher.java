@@ -34,6 +34,10 @@ final class Watcher {
     this.slow = slow;
   }
 
+  int number() {
+    return number;
+  }
+
   int show() {
     return show;
   }

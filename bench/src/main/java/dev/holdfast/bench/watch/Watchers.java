@@ -7,6 +7,7 @@ import dev.holdfast.bench.wire.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** One process's share of the watchers. */
@@ -45,7 +46,7 @@ public final class Watchers implements AutoCloseable {
       boolean slow = random.nextDouble() < plan.hot().audience().slow();
       boolean sampled =
           number % SAMPLE_EVERY == 0
-              || number < setup.nodes().size()
+              || isItsNodesSample(number, setup)
               || (slow && slowReaders++ % SAMPLE_SLOW_EVERY == 0);
       galleries.get(number % threads).add(number, sampled, slow);
     }
@@ -58,7 +59,7 @@ public final class Watchers implements AutoCloseable {
   /** Returns once every watcher has its first map. */
   public void connect() throws InterruptedException {
     galleries.forEach(Gallery::open);
-    long missing = await(Plan.HOT_SHOW, 0);
+    long missing = await(Map.of(Plan.HOT_SHOW, 0L));
     if (missing > 0) {
       throw new IllegalStateException(
           missing
@@ -75,11 +76,11 @@ public final class Watchers implements AutoCloseable {
     for (int i = 0; i < galleries.size(); i++) galleries.get(i).run(dates, first + i);
   }
 
-  /** Gives the watchers time to reach the last date's last version; those that do not are wrong. */
-  public void finish(long lastVersion) throws InterruptedException {
+  /** Gives the watchers time to reach their dates' last versions; those that do not are wrong. */
+  public void finish(Map<Integer, Long> lastVersions) throws InterruptedException {
     for (var gallery : galleries) gallery.throttle(false);
-    await(dates.lastShow(), lastVersion);
-    for (var gallery : galleries) gallery.finish(dates.lastShow(), lastVersion);
+    await(lastVersions);
+    for (var gallery : galleries) gallery.finish(lastVersions);
   }
 
   @Override
@@ -87,11 +88,18 @@ public final class Watchers implements AutoCloseable {
     loops().forEach(Loop::close);
   }
 
-  private long await(int show, long version) throws InterruptedException {
+  /** Each node has one, and they are spread over all threads, since decoding is dear. */
+  private static boolean isItsNodesSample(int number, Setup setup) {
+    int nodes = setup.nodes().size();
+    long perNode = setup.plan().hot().watchers() / nodes;
+    return number / nodes == number % nodes * perNode / nodes;
+  }
+
+  private long await(Map<Integer, Long> versions) throws InterruptedException {
     long behind = Long.MAX_VALUE;
     long deadline = 0;
     while (true) {
-      long now = galleries.stream().mapToLong(gallery -> gallery.countBehind(show, version)).sum();
+      long now = galleries.stream().mapToLong(gallery -> gallery.countBehind(versions)).sum();
       if (now < behind) deadline = System.nanoTime() + PATIENCE.toNanos();
       behind = now;
       if (behind == 0 || System.nanoTime() - deadline > 0) return behind;

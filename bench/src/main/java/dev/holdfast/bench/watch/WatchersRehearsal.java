@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.holdfast.bench.load.Setup;
 import dev.holdfast.bench.plan.Plan;
+import dev.holdfast.bench.plan.Tour;
 import dev.holdfast.bench.record.RunClock;
 import dev.holdfast.bench.wire.Drain;
 import dev.holdfast.bench.wire.Fatal;
@@ -38,7 +39,7 @@ public final class WatchersRehearsal {
   public static void run(Setup real) throws InterruptedException {
     var whole = real.plan();
     var mix = whole.hot().mix();
-    var hot = new Plan.Hot(1, SEATS, false, WATCHERS, mix, List.of());
+    var hot = new Plan.Hot(1, SEATS, false, WATCHERS, mix, List.of(), Tour.NONE);
     var plan = new Plan(whole.workload(), 0, SECONDS, 1, hot, Plan.Others.NONE, whole.backend());
     var feed = new WatchersRehearsal();
     try (var relay = new Loop("stand-in", plan)) {

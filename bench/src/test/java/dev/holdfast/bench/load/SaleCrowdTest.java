@@ -54,6 +54,23 @@ class SaleCrowdTest {
     assertThat(seatsByShow.get(0).length()).isLessThanOrEqualTo(400_000);
   }
 
+  @Test
+  void aTourSharesFiveTimesTheRateAmongTenFreshShowsAndNoneHasMoreThanTheSale() {
+    var plan = Plans.sale("--duration 5s --losers 0 --parties 0 --tour 10 --tour-at 1s");
+    sell(plan);
+
+    assertThat(count("lost")).isZero();
+    assertThat(count("granted")).isCloseTo(20_000 + 4 * 100_000, within(3000.0));
+    assertThat(seatsByShow).hasSize(11);
+    assertThat(seatsByShow.get(0).cardinality()).isCloseTo(20_000, within(600));
+    assertThat(seatsByShow.get(-1).cardinality() / 4).isCloseTo(20_000, within(400));
+    assertThat(seatsByShow.get(-2).cardinality() / 4).isCloseTo(20_000, within(400));
+    assertThat(seatsByShow.get(-5).cardinality() / 4).isCloseTo(8400, within(200));
+    assertThat(seatsByShow.get(-10).cardinality() / 4).isCloseTo(4200, within(150));
+    assertThat(new Dates(plan).lastShows()).hasSize(10).doesNotContain(0);
+    assertThat(new Dates(Plans.sale("--warmup 9s --tour 3")).shows()).containsExactly(0, -1, -2);
+  }
+
   private void sell(Plan plan) {
     var venue = Venue.of(plan);
     for (var traffic : List.of(Traffic.HOT, Traffic.ACCOUNTS)) {

@@ -42,6 +42,16 @@ public interface RuntimeMetrics {
     DUE_TIMERS
   }
 
+  /** A part of a request's wait, as the node sees it that forwards it. */
+  enum Leg {
+    /** Until its last attempt left: in line for a credit, or for an owner to be found. */
+    UNSENT,
+    /** From then until its outcome came, straight from the owner. */
+    DIRECT,
+    /** The same, if the outcome came through a gatherer. */
+    GATHERED
+  }
+
   /** One more of something has happened. */
   default void count(Count what) {}
 
@@ -59,6 +69,9 @@ public interface RuntimeMetrics {
 
   /** A turn's outputs were released, this long after the turn ended. */
   default void gateWait(long nanos) {}
+
+  /** A request that another node answered took this long for one leg. */
+  default void forwardWait(Leg leg, long nanos) {}
 
   /** A turn began, this long after its event entered the mailbox. */
   default void queueWait(long nanos) {}

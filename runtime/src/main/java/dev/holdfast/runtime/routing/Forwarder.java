@@ -9,6 +9,7 @@ import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimeMetrics.Leg;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.routing.Channel.Reading;
 import java.util.ArrayDeque;
@@ -230,7 +231,7 @@ public final class Forwarder {
 
   void send(NodeId to, ForwardMessage message, boolean canWait) {
     if (to.equals(self.node())) {
-      handle(self, message);
+      handle(self, message, null);
       return;
     }
     if (message instanceof ForwardMessage.Run) {
@@ -271,6 +272,11 @@ public final class Forwarder {
   void account(long byteChange, int countChange) {
     pendingBytes += byteChange;
     pendingCount += countChange;
+  }
+
+  void time(PendingInvocation answered, Leg leg) {
+    ports.metrics().forwardWait(Leg.UNSENT, answered.attemptedAtNanos - answered.startedAtNanos);
+    ports.metrics().forwardWait(leg, nanos() - answered.attemptedAtNanos);
   }
 
   void count(Count what) {
@@ -319,7 +325,7 @@ public final class Forwarder {
     }
     for (ForwardMessage message : frame.messages()) {
       if (reading != Reading.FOR_EARLIER_RUN || !(message instanceof ForwardMessage.Done)) {
-        handle(from, message);
+        handle(from, message, frame.via().equals(from.node()) ? Leg.DIRECT : Leg.GATHERED);
       }
     }
   }
@@ -344,10 +350,10 @@ public final class Forwarder {
     withRoute(record.shard(), route -> route.onClaim(record.epoch()));
   }
 
-  private void handle(Peer from, ForwardMessage message) {
+  private void handle(Peer from, ForwardMessage message, @Nullable Leg leg) {
     switch (message) {
       case ForwardMessage.Run run -> responder.onRun(from, run);
-      case ForwardMessage.Done done -> withRoute(done.shard(), route -> route.onOutcome(done));
+      case ForwardMessage.Done done -> withRoute(done.shard(), route -> route.onOutcome(done, leg));
       case ForwardMessage.Cancel cancel -> responder.onCancel(from, cancel);
       case ForwardMessage.Inquiry inquiry -> responder.onInquiry(from.node(), inquiry);
       case ForwardMessage.Status status -> {

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
+import dev.holdfast.runtime.port.RuntimeMetrics.Leg;
 import dev.holdfast.runtime.routing.Outcome.Miss;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -111,7 +112,8 @@ final class Route implements Lines.Way {
     }
   }
 
-  void onOutcome(ForwardMessage.Done done) {
+  /** Takes an outcome, and the way that it came, which is null if it is this node's own. */
+  void onOutcome(ForwardMessage.Done done, @Nullable Leg leg) {
     Outcome outcome = done.outcome();
     PendingInvocation unfinished = sent.get(done.attempt());
     if (unfinished == null) {
@@ -125,6 +127,9 @@ final class Route implements Lines.Way {
       sent.remove(done.attempt());
       heard = true;
       unfinished.outstanding = false;
+      if (leg != null && !unfinished.urgent) {
+        forwarder.time(unfinished, leg);
+      }
       end(unfinished, outcome, done.credits());
     }
   }

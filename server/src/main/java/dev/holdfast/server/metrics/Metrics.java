@@ -43,6 +43,14 @@ public final class Metrics implements RuntimeMetrics {
   private final WaitHistogram queueWait =
       new WaitHistogram(
           PREFIX + "queue_wait_seconds", "From an event's arrival to the start of its turn.");
+  private final List<WaitHistogram> forwardWaits =
+      Stream.of(Leg.values())
+          .map(leg -> leg.name().toLowerCase(Locale.ROOT))
+          .map(leg ->
+              new WaitHistogram(
+                  PREFIX + "forward_" + leg + "_seconds",
+                  "The " + leg + " leg of the requests that other nodes answered."))
+          .toList();
 
   public Metrics() {
     this(Metrics::watchProcess);
@@ -66,6 +74,7 @@ public final class Metrics implements RuntimeMetrics {
     process.accept(registry);
     registry.register(gateWait);
     registry.register(queueWait);
+    forwardWaits.forEach(registry::register);
     CounterWithCallback.builder()
         .name(PREFIX + "refusals_total")
         .help("The overloaded requests, by the reason that their answers gave.")
@@ -145,6 +154,11 @@ public final class Metrics implements RuntimeMetrics {
   @Override
   public void gateWait(long nanos) {
     gateWait.record(nanos);
+  }
+
+  @Override
+  public void forwardWait(Leg leg, long nanos) {
+    forwardWaits.get(leg.ordinal()).record(nanos);
   }
 
   @Override
