@@ -195,6 +195,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Upgrading Holdfast](upgrading-holdfast.md), [the release](the-release.md), [seeing the data](seeing-the-data.md) and [ordinary hosting](ordinary-hosting.md).
 - [An operator's trial](an-operators-trial.md): a project, an incident, an export and an upgrade, by a model that had only the archive.
+- [Where the time goes](where-the-time-goes.md): the main job at full size, phase by phase and beside the hardware's limits, and how its sale collapsed.
 - [The fleet, with room](the-fleet-with-room.md): clearing a hot show's next owner, and judging a host by its waits, on 33 machines.
 - [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.

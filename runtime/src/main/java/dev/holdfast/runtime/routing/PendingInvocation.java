@@ -19,6 +19,9 @@ final class PendingInvocation {
   final int weightBytes;
   final boolean urgent;
 
+  /** Whether a client waits for it. A message may dawdle on purpose. */
+  final boolean isTimed;
+
   Invocation invocation;
 
   /** The number of its last attempt, or 0. */
@@ -41,6 +44,7 @@ final class PendingInvocation {
     object = invocation.object();
     weightBytes = invocation.weightBytes();
     urgent = invocation.isUrgent();
+    isTimed = !urgent && invocation instanceof Invocation.Request;
     this.startedAtNanos = startedAtNanos;
   }
 

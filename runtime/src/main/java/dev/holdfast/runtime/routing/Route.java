@@ -127,7 +127,7 @@ final class Route implements Lines.Way {
       sent.remove(done.attempt());
       heard = true;
       unfinished.outstanding = false;
-      if (leg != null && !unfinished.urgent) {
+      if (leg != null && unfinished.isTimed) {
         forwarder.time(unfinished, leg);
       }
       end(unfinished, outcome, done.credits());

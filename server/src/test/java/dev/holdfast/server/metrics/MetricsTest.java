@@ -43,6 +43,18 @@ class MetricsTest {
   }
 
   @Test
+  void eachLegOfAForwardedRequestHasItsOwnHistogram() {
+    metrics.forwardWait(RuntimeMetrics.Leg.UNSENT, 1_000_000);
+    metrics.forwardWait(RuntimeMetrics.Leg.GATHERED, 7_000_000);
+
+    assertThat(lines())
+        .contains(
+            "holdfast_forward_unsent_seconds_sum 0.001",
+            "holdfast_forward_direct_seconds_count 0",
+            "holdfast_forward_gathered_seconds_sum 0.007");
+  }
+
+  @Test
   void openFilesAreCounted(@TempDir Path folder) throws IOException {
     var files = new ArrayList<OutputStream>();
     double before = openFiles();
