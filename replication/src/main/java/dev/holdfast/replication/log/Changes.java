@@ -43,8 +43,17 @@ public final class Changes {
 
   /** Returns how many bytes it takes to put a key, or to delete it if {@code value} is null. */
   public static long sizeOf(byte[] key, byte @Nullable [] value) {
-    long keyBytes = 1L + Encoder.sizeOf(key.length) + key.length;
-    return value == null ? keyBytes : keyBytes + Encoder.sizeOf(value.length) + value.length;
+    return value == null ? sizeOfDelete(key.length) : sizeOfPut(key.length, value.length);
+  }
+
+  /** Returns how many bytes it takes to put a key and a value of these lengths. */
+  public static int sizeOfPut(int keyLength, int valueLength) {
+    return sizeOfDelete(keyLength) + Encoder.sizeOfBytes(valueLength);
+  }
+
+  /** Returns how many bytes it takes to delete a key of this length. */
+  public static int sizeOfDelete(int keyLength) {
+    return 1 + Encoder.sizeOfBytes(keyLength);
   }
 
   /** Returns the whole key that {@code key} stands for in a section with this label. */

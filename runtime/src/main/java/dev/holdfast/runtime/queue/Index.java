@@ -203,10 +203,6 @@ public final class Index {
     return prefix.then(key);
   }
 
-  Key keyOf(long number, Key rest) {
-    return prefix.number(number, rest);
-  }
-
   /** Returns a key that no untaken row is below. */
   Key cursor() {
     return cursor;
@@ -232,12 +228,12 @@ public final class Index {
   }
 
   /** As {@link #add}, for a new item that is about to be taken. See {@link UnlistedRows}. */
-  void addUnlisted(ObjectState state, ItemNumber number, byte[] value) {
+  void addUnlisted(ObjectState state, ItemNumber number, Outbox.Row row, int valueLength) {
     if (unlisted == null) {
       unlisted = new UnlistedRows(state, prefix, number.ownership());
     }
     grow(number.toKey());
-    unlisted.add(number, value);
+    unlisted.add(number, row, valueLength);
   }
 
   void removeUnlisted(ItemNumber number) {

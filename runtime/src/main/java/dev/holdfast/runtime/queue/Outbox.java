@@ -35,6 +35,14 @@ public final class Outbox<T extends Outbox.Item> {
   /** An unlisted row may be written twice in its turn, which must still fit into an entry. */
   private static final int UNLISTED_BYTES_MAX = 4 << 10;
 
+  /** What is stored of an item. It never changes, and any thread may encode it. */
+  public interface Row {
+    byte[] encode();
+
+    /** Returns the length of what {@link #encode} does. */
+    int encodedBytes();
+  }
+
   /** An item in memory. */
   public abstract static class Item {
     private final ItemNumber number;
@@ -99,13 +107,13 @@ public final class Outbox<T extends Outbox.Item> {
   private final List<T> added = new ArrayList<>();
 
   /** The row of the first of those, if it is unlisted and has yet to be handed over. */
-  private byte @Nullable [] unlistedValue;
+  private @Nullable Row unlistedRow;
 
   @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew in each turn.
   private final Runnable forgetAllAdded =
       () -> {
         added.clear();
-        unlistedValue = null;
+        unlistedRow = null;
       };
 
   /** Opens the outbox of a lane. {@code sink} gets what is handed over, once the gate allows. */
@@ -134,28 +142,29 @@ public final class Outbox<T extends Outbox.Item> {
   /**
    * Adds a ready item, whose number is {@linkplain ObjectQueues#nextNumber new}, behind all others.
    */
-  public void add(T item, byte[] value) {
+  public void add(T item, Row row) {
     if (added.isEmpty() && ready.hasUntaken()) {
-      ready.add(item.number().toKey(), value);
+      ready.add(item.number().toKey(), row.encode());
     } else {
-      addAhead(item, value);
+      addAhead(item, row);
     }
   }
 
   /** As {@link #add}, for an item that need not wait for older ones. */
-  public void addAhead(T item, byte[] value) {
+  public void addAhead(T item, Row row) {
     if (added.isEmpty()) {
       queueSet.onUndo(forgetAllAdded);
     }
     added.add(item);
+    int rowBytes = row.encodedBytes();
     if (added.size() > 1
         || ready.hasUntaken()
         || item.isBacklog()
-        || value.length > UNLISTED_BYTES_MAX) {
-      ready.add(item.number().toKey(), value);
+        || rowBytes > UNLISTED_BYTES_MAX) {
+      ready.add(item.number().toKey(), row.encode());
     } else {
-      unlistedValue = value;
-      ready.addUnlisted(queues.turn().state(), item.number(), value);
+      unlistedRow = row;
+      ready.addUnlisted(queues.turn().state(), item.number(), row, rowBytes);
     }
   }
 
@@ -296,9 +305,9 @@ public final class Outbox<T extends Outbox.Item> {
   /** Sends an item through the gate, whether the send budget has room or not. */
   public void handOver(T item) {
     Invariant.check(!item.isHandedOver(), "an item was handed over twice");
-    if (unlistedValue != null && added.getFirst().number().equals(item.number())) {
+    if (unlistedRow != null && added.getFirst().number().equals(item.number())) {
       ((Item) item).isUnlisted = true;
-      unlistedValue = null;
+      unlistedRow = null;
     }
     queueSet.onUndo(() -> release(item));
     hold(item);
@@ -361,9 +370,9 @@ public final class Outbox<T extends Outbox.Item> {
   }
 
   private void listAdded() {
-    if (unlistedValue != null) {
-      ready.replace(added.getFirst().number().toKey(), unlistedValue);
-      unlistedValue = null;
+    if (unlistedRow != null) {
+      ready.replace(added.getFirst().number().toKey(), unlistedRow.encode());
+      unlistedRow = null;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.runtime.state.LoggedRows;
+import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
 import java.util.Arrays;
@@ -35,6 +37,20 @@ final class UnlistedRows {
     long stamp;
   }
 
+  private record Added(Key prefix, long ownership, long count, Outbox.Row row) implements LoggedRows {
+    @Override
+    public void addTo(Changes section) {
+      section.put(prefix.numbers(ownership, count).bytes(), row.encode());
+    }
+  }
+
+  private record Deleted(Key prefix, long ownership, long count) implements LoggedRows {
+    @Override
+    public void addTo(Changes section) {
+      section.delete(prefix.numbers(ownership, count).bytes());
+    }
+  }
+
   UnlistedRows(ObjectState state, Key prefix, long ownership) {
     this.state = state;
     this.prefix = prefix;
@@ -42,9 +58,11 @@ final class UnlistedRows {
   }
 
   /** Logs the row of a new item. */
-  void add(ItemNumber number, byte[] value) {
+  void add(ItemNumber number, Outbox.Row row, int valueLength) {
     latest = number.count();
-    state.log(keyOf(latest), value);
+    state.log(
+        new Added(prefix, ownership, latest, row),
+        Changes.sizeOfPut(keyLength(latest), valueLength));
   }
 
   /** Deletes a row that was {@linkplain #add added} here. */
@@ -55,7 +73,8 @@ final class UnlistedRows {
         ended.counts = Arrays.copyOf(ended.counts, Math.max(2, 2 * ended.size));
       }
       ended.counts[ended.size++] = number.count();
-      state.log(keyOf(number.count()), null);
+      state.log(
+ new Deleted(prefix, ownership, number.count()), Changes.sizeOfDelete(keyLength(number.count())));
     } else {
       state.write(keyOf(number.count()), null);
     }
@@ -91,6 +110,10 @@ final class UnlistedRows {
       ended = free;
     }
     return ended.size < ENDED_MAX;
+  }
+
+  private int keyLength(long count) {
+    return prefix.length() + Key.sizeOf(ownership) + Key.sizeOf(count);
   }
 
   private Key keyOf(long count) {

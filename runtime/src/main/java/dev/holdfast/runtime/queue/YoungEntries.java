@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.queue;
 
+import org.jspecify.annotations.Nullable;
+import dev.holdfast.replication.log.Changes;
 import static dev.holdfast.runtime.state.RowRing.NONE;
 
 import dev.holdfast.replication.wire.Decoder;
@@ -115,8 +117,7 @@ public final class YoungEntries implements YoungRows {
     count++;
     span++;
     queueSet.changed();
-    state.log(entries.keyOf(timer.name()), value);
-    state.log(waiting.keyOf(timer.dueMillis(), timer.name()), Schedule.NOTHING);
+    log(timer.name(), timer.dueMillis(), value);
   }
 
   /** Cancels a young timer. Returns false if the name has none, though the schedule may. */
@@ -267,8 +268,29 @@ public final class YoungEntries implements YoungRows {
   private void delete(long record, Key name) {
     long dueMillis = Schedule.Entry.dueMillisIn(new Decoder(valueOf(record)));
     end(record);
-    state.log(entries.keyOf(name), null);
-    state.log(waiting.keyOf(dueMillis, name), null);
+    log(name, dueMillis, null);
+  }
+
+  /** Logs a timer's two rows, or their deletions if it has no value. */
+  private void log(Key name, long dueMillis, byte @Nullable [] value) {
+    // The encoding thread must share no memory with what each turn writes.
+    Key byName = entries.prefix();
+    Key byTime = waiting.prefix();
+    int entryLength = byName.length() + name.length();
+    int placeLength = byTime.length() + Key.sizeOf(dueMillis) + name.length();
+    if (value == null) {
+      state.log(
+          section ->
+              section.delete(byName.then(name).bytes()).delete(byTime.number(dueMillis, name).bytes()),
+          Changes.sizeOfDelete(entryLength) + Changes.sizeOfDelete(placeLength));
+    } else {
+      state.log(
+          section ->
+              section
+                  .put(byName.then(name).bytes(), value)
+                  .put(byTime.number(dueMillis, name).bytes(), Schedule.NOTHING),
+          Changes.sizeOfPut(entryLength, value.length) + Changes.sizeOfPut(placeLength, 0));
+    }
   }
 
   private void end(long record) {

@@ -120,7 +120,8 @@ public final class Key implements Comparable<Key> {
         | shifted(shifted(value, Long.BYTES - digits), offset - 1);
   }
 
-  private static int sizeOf(long number) {
+  /** Returns how many bytes {@link #number} appends. */
+  public static int sizeOf(long number) {
     return 1 + (Long.SIZE + 7 - Long.numberOfLeadingZeros(number < 0 ? ~number : number)) / 8;
   }
 

@@ -26,12 +26,11 @@ final class Section {
   private static final Key[] NO_KEYS = {};
   private static final byte[] @Nullable [] NO_VALUES = {};
   private static final int[] NO_SLOTS = {};
-  private static final byte[] NO_LABEL = {};
 
   private final byte[] label;
 
-  /** What comes before all the rows, already encoded. Each list begins and ends under the label. */
-  private final List<Changes> front = new ArrayList<>(0);
+  /** What comes before all the rows. */
+  private List<LoggedRows> front = List.of();
 
   private Key[] keys = NO_KEYS;
   private byte[] @Nullable [] values = NO_VALUES;
@@ -55,6 +54,11 @@ final class Section {
   private int sparseSections;
 
   private int count;
+
+  // How many the last section had, which the next will have too.
+  private int usualRows;
+  private int usualFront;
+
 
   private long sealed;
   private int bytes;
@@ -111,49 +115,53 @@ final class Section {
   }
 
   /** Adds writes that any {@link #put} since the last range deletion is to come after. */
-  void log(Changes writes) {
-    front.add(writes);
-    bytes += writes.sizeBytes();
+  void log(List<LoggedRows> writes, int writesBytes) {
+    for (int i = 0; i < writes.size(); i++) {
+      addToFront(writes.get(i));
+    }
+    bytes += writesBytes;
   }
 
-  /** No later write may take the place of one that precedes this, so those are encoded now. */
+  /** No later write may take the place of one that precedes this, so those join the front. */
   void clear(Key prefix) {
     byte[] end = prefix.end().bytes();
-    Changes earlier = encodeRows(new Changes(), label, true);
-    front.add(earlier.deleteRange(prefix.bytes(), end));
+    addToFront(new SealedSection(label, List.of(), keys, values, count, bytes).rows());
+    addToFront(changes -> changes.deleteRange(prefix.bytes(), end));
     forgetRows();
     bytes += (int) sizeOf(prefix, end);
   }
 
-  /** Returns the writes as encoded {@link Changes}, or null if there are none, and begins anew. */
-  byte @Nullable [] seal() {
+  /** Returns the writes, or null if there are none, and begins anew. */
+  @Nullable SealedSection seal() {
     if (bytes == 0) {
       return null;
     }
-    var changes = new Changes(sizeBytes());
-    if (!front.isEmpty()) {
-      changes.section(label);
-      front.forEach(changes::add);
-    }
-    byte[] encoded = encodeRows(changes, front.isEmpty() ? null : label, false).toBytes();
-    front.clear();
+    var ended = new SealedSection(label, front, keys, values, count, sizeBytes());
+    usualRows = Math.min(count + count / 2, ROWS_KEPT_MAX);
+    usualFront = Math.min(front.size() + front.size() / 2, ROWS_KEPT_MAX);
+    front = List.of();
     forgetRows();
     bytes = 0;
     sealed++;
-    return encoded;
+    return ended;
+  }
+
+  private void addToFront(LoggedRows writes) {
+    if (front.isEmpty()) {
+      front = new ArrayList<>(usualFront);
+    }
+    front.add(writes);
   }
 
   private void forgetRows() {
     mostRows = Math.max(mostRows, count);
-    if (keys.length > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
-      keys = NO_KEYS;
-      values = NO_VALUES;
+    keys = NO_KEYS;
+    values = NO_VALUES;
+    if (count > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
       slots = NO_SLOTS;
       base = 1;
       slotCount = 0;
     } else {
-      Arrays.fill(keys, 0, count, null);
-      Arrays.fill(values, 0, count, null);
       base += count;
       sparseSections = 8 * count < slotCount ? sparseSections + 1 : 0;
       if (sparseSections == SPARSE_UNTIL_SHRUNK) {
@@ -171,7 +179,7 @@ final class Section {
 
   private void reserve() {
     if (count == keys.length) {
-      keys = Arrays.copyOf(keys, Math.max(ROWS_MIN, 2 * count));
+      keys = Arrays.copyOf(keys, Math.max(Math.max(ROWS_MIN, usualRows), 2 * count));
       values = Arrays.copyOf(values, keys.length);
     }
     if (2 * count >= slotCount) {
@@ -196,24 +204,5 @@ final class Section {
     slot = (slot - 1) & mask;
     slots[slot] = 0;
     return slot;
-  }
-
-  private Changes encodeRows(Changes changes, byte @Nullable [] labelSoFar, boolean endsLabelled) {
-    byte[] present = labelSoFar;
-    for (int i = 0; i < count; i++) {
-      Key key = keys[i];
-      byte[] value = values[i];
-      byte[] needed = Layout.isLabelled(key) ? label : NO_LABEL;
-      if (needed != present) {
-        present = needed;
-        changes.section(needed);
-      }
-      if (value == null) {
-        changes.delete(key.bytes());
-      } else {
-        changes.put(key.bytes(), value);
-      }
-    }
-    return endsLabelled && present != label ? changes.section(label) : changes;
   }
 }

@@ -19,14 +19,16 @@ final class Writes {
   /** The rest of their entry is for what feeds note of any write. */
   private static final int COPIES_BYTES_MAX = Ownership.ENTRY_BYTES_MAX - (64 << 10);
 
-  private static final int LOGGED_BYTES_USUAL = 256;
+  private static final int LOGGED_KEPT_MAX = 32;
 
   private final Tables tables;
   private final Section section;
   private final TurnRows rows = new TurnRows();
 
   /** The writes that only the log gets. */
-  private @Nullable Changes logged;
+  private ArrayList<LoggedRows> logged = new ArrayList<>(0);
+
+  private int loggedBytes;
 
   /** The prefixes under which all committed rows are deleted. The {@link #rows} came later. */
   private List<Key> cleared = List.of();
@@ -62,7 +64,7 @@ final class Writes {
   }
 
   boolean isEmpty() {
-    return rows.isEmpty() && logged == null && cleared.isEmpty();
+    return rows.isEmpty() && loggedBytes == 0 && cleared.isEmpty();
   }
 
   long sizeBytes() {
@@ -139,7 +141,7 @@ final class Writes {
   }
 
   boolean hasLogged() {
-    return logged != null;
+    return loggedBytes > 0;
   }
 
   /** As {@link Tables#isBlank}, of the turn too. */
@@ -147,12 +149,11 @@ final class Writes {
     return !has(key) && tables.isBlank(key, mayBeStored);
   }
 
-  void log(Key key, byte @Nullable [] value) {
+  void log(LoggedRows writes, int bytesMax) {
     beginChange();
-    Changes changes = logged == null ? new Changes(LOGGED_BYTES_USUAL) : logged;
-    int before = changes.sizeBytes();
-    logged = value == null ? changes.delete(key.bytes()) : changes.put(key.bytes(), value);
-    bytes += changes.sizeBytes() - before;
+    logged.add(writes);
+    loggedBytes += bytesMax;
+    bytes += bytesMax;
     endChange();
   }
 
@@ -213,9 +214,7 @@ final class Writes {
 
   /** Puts the writes into the tables and the open section. */
   void commit() {
-    if (logged != null) {
-      section.log(logged);
-    }
+    section.log(logged, loggedBytes);
     for (Key prefix : cleared) {
       tables.clear(prefix, section.stamp());
       section.clear(prefix);
@@ -226,7 +225,12 @@ final class Writes {
   /** Forgets the writes. */
   void reset() {
     rows.clear();
-    logged = null;
+    if (logged.size() > LOGGED_KEPT_MAX) {
+      logged = new ArrayList<>(0);
+    } else {
+      logged.clear();
+    }
+    loggedBytes = 0;
     cleared = List.of();
     unfinished = 0;
     bytes = 0;

@@ -107,7 +107,8 @@ class ReadAheadTest {
     script.run();
     var _ = state.prepareCommit();
     state.commit();
-    byte[] section = reachesStore ? state.seal() : null;
+    SealedSection sealed = reachesStore ? state.seal() : null;
+ byte[] section = sealed == null ? null : sealed.encode();
     if (section != null) {
       Changes.read(section, store);
       applied++;

@@ -570,7 +570,8 @@ class TablesTest {
 
   private void seal() {
     int most = state.openBytes();
-    byte[] section = state.seal();
+    SealedSection sealed = state.seal();
+ byte[] section = sealed == null ? null : sealed.encode();
     if (section != null) {
       assertThat(section.length).isLessThanOrEqualTo(most);
       unapplied.add(section);

@@ -151,8 +151,8 @@ final class Activation implements MailboxSender, Supervised {
       if (batch.section != null) {
         loggedSections++;
         // From here on it counts against the room in the log.
-        admission.addResultBytes(-batch.section.length);
-        batch.resultBytes -= batch.section.length;
+        admission.addResultBytes(-batch.section.bytesMax());
+        batch.resultBytes -= batch.section.bytesMax();
       }
       takeNoteOf(batch, nowNanos);
       gates.add(this, batch, nowNanos);

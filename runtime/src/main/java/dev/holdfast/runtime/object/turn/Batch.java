@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.object.turn;
 
+import dev.holdfast.runtime.state.SealedSection;
 import dev.holdfast.runtime.port.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,7 @@ final class Batch {
   final long openedAtNanos;
 
   /** What the turns wrote, until it is in the log. */
-  byte @Nullable [] section;
+  @Nullable SealedSection section;
 
   /** G3: whether a turn has an output and wrote nothing. */
   boolean needsRound;

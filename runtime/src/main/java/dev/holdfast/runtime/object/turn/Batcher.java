@@ -23,6 +23,8 @@ final class Batcher {
   /** A mailbox entry, and its places in lists. */
   private static final int TURN_BYTES = 64;
 
+  private static final int BUSY_ROWS_PER_TURN = 16;
+
   private final Turn turn;
   private final Admission admission;
   private final ArrayDeque<Batch> sealed = new ArrayDeque<>(1);
@@ -136,10 +138,22 @@ final class Batcher {
     batch.pinned = turn.eventSource().isPinned();
   }
 
+  /**
+   * Many turns in a row show that the worker is what holds the object back, so the loop encodes
+   * their section. It leaves any other to the workers, of which there are more.
+   */
+  private boolean isForLoopToEncode(Batch batch) {
+    return BUSY_ROWS_PER_TURN * batch.entries.size() >= turn.state().busyRows()
+        && batch.resultBytes < 2 * BYTES_MAX;
+  }
+
   /** It charges at once, or workers could fill the heap while the loop was busy. */
   private void seal() {
     if (open != null) {
       open.section = turn.state().seal();
+      if (open.section != null && !isForLoopToEncode(open)) {
+        var _ = open.section.encode();
+      }
       admission.addResultBytes(open.resultBytes);
       admission.expectBusyBytes(open.instanceBytes, open.objectBytes);
       sealed.add(open);

@@ -210,7 +210,7 @@ final class CallLane implements QueueConsumer {
     turn.state()
         .runEngine(() -> {
           // After an outage, a new hold would expire long before the backlog had been sent.
-          outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored.encode());
+          outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored);
           lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
           doubts.onMade();
         });
@@ -430,7 +430,7 @@ final class CallLane implements QueueConsumer {
 
   /** The call keeps its idempotency key, and its number, by which it is in doubt. */
   private void adopt(ItemNumber number, StoredCall stored) {
-    outbox.add(new PendingCall(caller, number, stored, null, true), stored.encode());
+    outbox.add(new PendingCall(caller, number, stored, null, true), stored);
     doubts.onInherited();
   }
 

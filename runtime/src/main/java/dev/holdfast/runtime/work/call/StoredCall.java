@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.work.call;
 
+import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.object.turn.Label;
@@ -24,7 +25,7 @@ public record StoredCall(
     long madeAtMillis,
     String path,
     Content content,
-    @Nullable Trace trace) {
+    @Nullable Trace trace) implements Outbox.Row {
 
   /** Stands in the place of the path, and says that {@link CallOptions} come first. */
   private static final String HAS_OPTIONS = "";
@@ -56,8 +57,23 @@ public record StoredCall(
     return new StoredCall(life, series, count, madeAtMillis, path, content, Trace.readIfAny(in));
   }
 
+  @Override
+  public int encodedBytes() {
+    return content.options != null || trace != null
+        ? encode().length
+        : plainBytes();
+  }
+
+  /** A path is ASCII. */
+  private int plainBytes() {
+    return Encoder.sizeOf(life) + Encoder.sizeOf(series) + Encoder.sizeOf(count) + Encoder.sizeOf(madeAtMillis)
+        + Encoder.sizeOfBytes(path.length()) + Encoder.sizeOfBytes(content.body.length) + Encoder.sizeOfBytes(content.request.length)
+        + Encoder.sizeOf(content.answerSchema);
+  }
+
+  @Override
   public byte[] encode() {
-    var out = new Encoder(64 + sizeBytes());
+    var out = new Encoder(content.options == null ? plainBytes() : 64 + sizeBytes());
     out.number(life).number(series).number(count).number(madeAtMillis);
     if (content.options != null) {
       content.options.write(out.text(HAS_OPTIONS));

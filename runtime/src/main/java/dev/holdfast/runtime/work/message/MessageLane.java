@@ -86,7 +86,7 @@ final class MessageLane implements QueueConsumer {
           var message =
               new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace());
           lane.outbox.add(
-              new Outgoing(message, ItemNumber.NONE, false, false), Outgoing.encode(message));
+              new Outgoing(message, ItemNumber.NONE, false, false), new Outgoing.Row(message));
           lane.brake.onSent(message, lane.lane.items());
           return number;
         });

@@ -45,6 +45,26 @@ public final class Outgoing extends Outbox.Item {
     return Trace.write(message.trace(), out).toBytes();
   }
 
+  /** A message's row, before it is encoded. */
+  record Row(Envelope message) implements Outbox.Row {
+    @Override
+    public byte[] encode() {
+      return Outgoing.encode(message);
+    }
+
+    /** Names are ASCII. */
+    @Override
+    public int encodedBytes() {
+      return message.trace() != null
+          ? encode().length
+          : Encoder.sizeOfBytes(message.receiver().type().length())
+              + Encoder.sizeOfBytes(message.receiver().id().length())
+              + 1
+              + Encoder.sizeOfBytes(message.handler().length())
+              + Encoder.sizeOfBytes(message.payload().length);
+    }
+  }
+
   Envelope envelope() {
     return envelope;
   }
