@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rows in the order in which they came, with a flat index that finds each key's latest. They leave
  * a chunk at a time, oldest first, and the index is not told: it chains a bucket's records from the
- * newest back, and a search stops at the first that has left. So a row that is never read costs one
- * copy and one word of the index.
+ * newest back, and a search stops at the first that has left. Records join the index only
+ * at the next search, together, so a row that is never read costs one copy.
  *
  * <p>A record is known by its <em>position</em>, which only ever rises. It has a <em>mark</em>,
  * which is its user's. As in a {@link RowSet}, a stack that overflows leaves no change half made.
@@ -51,7 +51,9 @@ public final class RowRing {
   private int size;
 
   private long[] buckets = new long[BUCKETS_MIN];
-  private boolean isIndexed = true;
+
+  /** The first record that the index lacks, as it does all later ones. It may have left. */
+  private long unindexed = NONE;
 
   private static final class Chunk {
     final byte[] bytes;
@@ -86,19 +88,11 @@ public final class RowRing {
     if (length > open.bytes.length - open.end) {
       addChunk(length);
     }
-    if (!isIndexed || size >= buckets.length) {
-      reindex();
-    }
     Chunk chunk = open;
     byte[] bytes = chunk.bytes;
     int at = chunk.end;
     long position = (endChunk - 1) << OFFSET_BITS | at;
-    long hashed = hash.of(key);
-    int bucket = bucketOf(hashed);
-    long former = buckets[bucket];
-    long linked = link(position, hashed, former);
-    LONGS.set(bytes, at, former >>> HINT_BITS);
-    LONGS.set(bytes, at + HASH_AT, hashed);
+    LONGS.set(bytes, at + HASH_AT, hash.of(key));
     LONGS.set(bytes, at + MARK_AT, mark);
     INTS.set(bytes, at + KEY_LENGTH_AT, key.length());
     INTS.set(bytes, at + VALUE_LENGTH_AT, value == null ? NO_VALUE : value.length);
@@ -106,7 +100,7 @@ public final class RowRing {
     if (value != null) {
       System.arraycopy(value, 0, bytes, at + KEY_AT + key.length(), value.length);
     }
-    buckets[bucket] = linked;
+    unindexed = unindexed == NONE ? position : unindexed;
     chunk.end = at + length;
     chunk.records++;
     size++;
@@ -115,8 +109,8 @@ public final class RowRing {
 
   /** Returns the key's latest record, or {@link #NONE}. */
   public long find(Key key) {
-    if (!isIndexed) {
-      reindex();
+    if (unindexed != NONE) {
+      indexNewest();
     }
     long hashed = hash.of(key);
     long bucket = buckets[bucketOf(hashed)];
@@ -200,7 +194,7 @@ public final class RowRing {
     chunkBytes -= chunk.bytes.length;
     size -= chunk.records;
     if (buckets.length > BUCKETS_MIN && size < buckets.length / 16) {
-      reindex();
+      replaceIndex();
     }
   }
 
@@ -228,16 +222,27 @@ public final class RowRing {
     return record << HINT_BITS | hints | hintOf(hashed);
   }
 
-  private void reindex() {
-    isIndexed = false;
-    buckets = new long[Math.max(BUCKETS_MIN, Integer.highestOneBit(size) * 2)];
-    for (long record = first(); record != NONE; record = next(record)) {
+  private void indexNewest() {
+    if (size > buckets.length) {
+      replaceIndex();
+    } else if (!has(unindexed)) {
+      unindexed = first();
+    }
+    while (unindexed != NONE) {
+      long record = unindexed;
+      long following = next(record);
       long hashed = hashOf(record);
       int bucket = bucketOf(hashed);
       LONGS.set(bytesOf(record), offsetOf(record), buckets[bucket] >>> HINT_BITS);
       buckets[bucket] = link(record, hashed, buckets[bucket]);
+      unindexed = following;
     }
-    isIndexed = true;
+  }
+
+  private void replaceIndex() {
+    long first = first();
+    buckets = new long[Math.max(BUCKETS_MIN, Integer.highestOneBit(size) * 2)];
+    unindexed = first;
   }
 
   /** A record that is too long for a chunk fills one of its own. */
