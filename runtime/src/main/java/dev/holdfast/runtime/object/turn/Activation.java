@@ -55,6 +55,7 @@ final class Activation implements MailboxSender, Supervised {
   private long arrivals;
   private boolean loaded;
   private boolean pinned;
+  private boolean isBehind;
 
   /** The worker has left the mailbox attended, and must be sent back once a turn has room. */
   private boolean awaitsRoom;
@@ -132,6 +133,9 @@ final class Activation implements MailboxSender, Supervised {
   void add(Event event, long nowNanos) {
     var entry = new MailboxEntry(event, Source.LOOP, nowNanos);
     admission.addArrivalBytes(entry.weightBytes);
+    if (isBehind && entry.arrival != null) {
+      entry.arrival.prepare();
+    }
     if (entry.queues) {
       admission.credits().onQueued(nowNanos);
     }
@@ -361,6 +365,7 @@ final class Activation implements MailboxSender, Supervised {
     turns += batch.entries.size();
     arrivals += batch.queuedArrivals;
     pinned = batch.pinned;
+    isBehind = batch.isBehind;
     resize(batch.objectBytes);
     instanceBytes = batch.instanceBytes;
     admission.credits().onServed(batch.queuedArrivals, nowNanos);

@@ -28,6 +28,12 @@ final class Batch {
   /** G3: whether a turn has an output and wrote nothing. */
   boolean needsRound;
 
+  /** The longest that any of its turns has waited in the mailbox. */
+  long waitedNanos;
+
+  /** Whether the worker is what holds the object back, so that the loop does what it can for it. */
+  boolean isBehind;
+
   int writingTurns;
   int failedTurns;
   int queuedArrivals;
@@ -53,6 +59,7 @@ final class Batch {
   void add(MailboxEntry entry, Outputs emitted, boolean wrote, boolean failed) {
     if (entry.source != MailboxEntry.Source.BOOKKEEPING) {
       entries.add(entry);
+      waitedNanos = Math.max(waitedNanos, entry.beganAtNanos - entry.postedAtNanos);
       writingTurns += wrote ? 1 : 0;
     }
     needsRound |= !wrote && emitted.mayRevealReads();

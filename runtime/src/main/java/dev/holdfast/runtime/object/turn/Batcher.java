@@ -139,19 +139,20 @@ final class Batcher {
   }
 
   /**
-   * Many turns in a row show that the worker is what holds the object back, so the loop encodes
-   * their section. It leaves any other to the workers, of which there are more.
+   * An object that only had to wait for a worker has few turns. It gets no help, since a node has
+   * many workers and one loop.
    */
-  private boolean isForLoopToEncode(Batch batch) {
-    return BUSY_ROWS_PER_TURN * batch.entries.size() >= turn.state().busyRows()
-        && batch.resultBytes < 2 * BYTES_MAX;
+  private boolean isBehind(Batch batch) {
+    return batch.waitedNanos >= NANOS_MAX
+        && BUSY_ROWS_PER_TURN * batch.entries.size() >= turn.state().busyRows();
   }
 
   /** It charges at once, or workers could fill the heap while the loop was busy. */
   private void seal() {
     if (open != null) {
       open.section = turn.state().seal();
-      if (open.section != null && !isForLoopToEncode(open)) {
+      open.isBehind = isBehind(open);
+      if (open.section != null && (!open.isBehind || open.section.bytesMax() > BYTES_MAX)) {
         var _ = open.section.encode();
       }
       admission.addResultBytes(open.resultBytes);

@@ -10,6 +10,12 @@ public interface ExternalEvent extends Event {
   /** Called on the loop in place of a turn. */
   void refused(Refusal reason);
 
+  /**
+   * Called on the loop as it arrives at an object whose worker is behind. It may do a few
+   * microseconds of its turn's work: such as needs none of the object's state or code.
+   */
+  default void prepare() {}
+
   /** Returns whether its sender has ceased to wait. The worker asks, just before the turn. */
   default boolean isCancelled() {
     return false;

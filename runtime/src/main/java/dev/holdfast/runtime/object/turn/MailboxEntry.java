@@ -32,6 +32,8 @@ final class MailboxEntry implements Supervised.Work {
   /** Whether it is an arrival that takes its place in the object's queue. */
   final boolean queues;
 
+  private final boolean isRead;
+
   // The worker sets these, and the loop reads them once it has the mailbox entry's batch.
   long beganAtNanos;
   long endedAtNanos;
@@ -46,16 +48,17 @@ final class MailboxEntry implements Supervised.Work {
     beganAtNanos = postedAtNanos;
     arrival = event instanceof ExternalEvent external ? external : null;
     weightBytes = arrival == null ? 0 : arrival.weightBytes();
+    isRead = arrival != null && arrival.isRead();
     queues = arrival != null && !arrival.isUrgent();
   }
 
   boolean mayWrite() {
-    return arrival == null || !arrival.isRead();
+    return !isRead;
   }
 
   /** Returns false if it waits instead, as internal events do, and reads do for a full log. */
   boolean isRefusedFor(Refusal reason) {
-    return arrival != null && (reason != Refusal.LOG_FULL || !arrival.isRead());
+    return arrival != null && (reason != Refusal.LOG_FULL || !isRead);
   }
 
   @Override

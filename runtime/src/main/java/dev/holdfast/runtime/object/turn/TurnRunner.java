@@ -210,7 +210,7 @@ final class TurnRunner implements TurnTask {
       mailbox.putBack(entry);
       return Next.YIELD;
     }
-    Refusal refusal = refusalOf(entry.arrival, noRoom);
+    Refusal refusal = refusalOf(entry, noRoom);
     if (refusal != null && entry.isRefusedFor(refusal)) {
       return refuse(entry, refusal);
     }
@@ -265,12 +265,13 @@ final class TurnRunner implements TurnTask {
   }
 
   /** The turns ahead of an arrival may have used up the room that there was when it came. */
-  private @Nullable Refusal refusalOf(@Nullable ExternalEvent arrival, @Nullable Refusal noRoom) {
+  private @Nullable Refusal refusalOf(MailboxEntry entry, @Nullable Refusal noRoom) {
+    ExternalEvent arrival = entry.arrival;
     if (arrival == null) {
       return admission.hasRoomForOwnWork() ? noRoom : Refusal.LOG_FULL;
     } else if (arrival.isCancelled()) {
       return Refusal.CANCELLED;
-    } else if (!admission.logHasRoom(!arrival.isRead())) {
+    } else if (!admission.logHasRoom(entry.mayWrite())) {
       return Refusal.LOG_FULL;
     }
     return loaded || admission.mayLoad() ? noRoom : Refusal.NODE_FULL;

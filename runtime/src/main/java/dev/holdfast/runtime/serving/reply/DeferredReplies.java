@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.serving.reply;
 
+import dev.holdfast.runtime.serving.request.KeyedRequest;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.wire.Decoder;
@@ -87,8 +88,7 @@ public final class DeferredReplies {
 
   /** Within a turn: returns a reply's row, which this first settles if its deadline has passed. */
   @Nullable Row find(Turn turn, String id) {
-    String key = keyOf(id);
-    Response kept = keys.find(turn, requestFor(turn, key), key);
+    Response kept = keys.find(turn, requestFor(turn, id));
     Row row = kept == null ? null : Row.decode(kept.body());
     boolean isOverdue = row != null && !row.isSettled && row.dueMillis <= turn.wallMillis();
     return row != null && isOverdue ? settle(turn, id, row.response) : row;
@@ -105,8 +105,7 @@ public final class DeferredReplies {
   }
 
   private void save(Turn turn, String id, Row row) {
-    String key = keyOf(id);
-    keys.remember(turn, requestFor(turn, key), key, new Response(200, row.encode()));
+    keys.remember(turn, requestFor(turn, id), new Response(200, row.encode()));
   }
 
   private static Response encode(Reply reply) {
@@ -121,7 +120,8 @@ public final class DeferredReplies {
     return "\n" + id;
   }
 
-  private static ObjectRequest requestFor(Turn turn, String key) {
-    return new ObjectRequest(turn.address(), Await.METHOD, "", NO_BODY, key, true);
+  private static KeyedRequest requestFor(Turn turn, String id) {
+    String key = keyOf(id);
+    return new KeyedRequest(new ObjectRequest(turn.address(), Await.METHOD, "", NO_BODY, key, true), key);
   }
 }

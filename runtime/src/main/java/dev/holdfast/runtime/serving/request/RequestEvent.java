@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.serving.request;
 
+import org.jspecify.annotations.Nullable;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.app.BadRequest;
 import dev.holdfast.runtime.app.Problems;
@@ -24,22 +25,63 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/**
- * A client's request, at its object's owner.
- *
- * @param shortOfDisk while so, it may read, or get the answer that its key stands for, but not
- *     write. Each run asks anew, as a request may save any number of copies before it succeeds.
- */
-public record RequestEvent(
-    ObjectRequest request,
-    Router router,
-    RequestKeys keys,
-    RuntimeMetrics metrics,
-    BooleanSupplier shortOfDisk,
-    Sender done)
-    implements InvocationEvent {
-
+/** A client's request, at its object's owner. */
+public final class RequestEvent implements InvocationEvent {
   private static final int REPLY_BYTES_MAX = Network.FRAME_BYTES_MAX / 2;
+
+  /** The loop digests no larger request. */
+  private static final int PREPARED_BYTES_MAX = 4 << 10;
+
+  private final ObjectRequest request;
+  private final Router router;
+  private final RequestKeys keys;
+  private final RuntimeMetrics metrics;
+  private final BooleanSupplier shortOfDisk;
+  private final Sender done;
+  private final boolean isRead;
+  private final boolean isProbe;
+  private final @Nullable KeyedRequest keyed;
+  private Router.@Nullable Match match;
+
+  /**
+   * Makes the event of a request that has just arrived.
+   *
+   * @param shortOfDisk while so, it may read, or get the answer that its key stands for, but not
+   *     write. Each run asks anew, as a request may save any number of copies before it succeeds.
+   */
+  public RequestEvent(
+      ObjectRequest request,
+      Router router,
+      RequestKeys keys,
+      RuntimeMetrics metrics,
+      BooleanSupplier shortOfDisk,
+      Sender done) {
+    this.request = request;
+    this.router = router;
+    this.keys = keys;
+    this.metrics = metrics;
+    this.shortOfDisk = shortOfDisk;
+    this.done = done;
+    isRead = request.readOnly();
+    isProbe = request.isProbe();
+    String key = request.idempotencyKey();
+    keyed = key == null ? null : new KeyedRequest(request, key);
+  }
+
+  @Override
+  public Sender done() {
+    return done;
+  }
+
+  @Override
+  public void prepare() {
+    if (!isProbe && request.weightBytes() <= PREPARED_BYTES_MAX) {
+      match = router.match(request);
+      if (keyed != null) {
+        keys.prepare(keyed);
+      }
+    }
+  }
 
   @Override
   public boolean isCancelled() {
@@ -52,7 +94,7 @@ public record RequestEvent(
     if (replay(turn)) {
       return;
     }
-    if (!request.readOnly() && (shortOfDisk.getAsBoolean() || turn.instance().isBacklogged())) {
+    if (!isRead && (shortOfDisk.getAsBoolean() || turn.instance().isBacklogged())) {
       refuse(turn);
     } else {
       answer(turn, handle(turn));
@@ -86,7 +128,7 @@ public record RequestEvent(
   /** A read carries no mark when it is repeated. */
   @Override
   public boolean mayHaveRun() {
-    return request.mayHaveDuplicates() || request.readOnly();
+    return request.mayHaveDuplicates() || isRead;
   }
 
   @Override
@@ -96,12 +138,12 @@ public record RequestEvent(
 
   @Override
   public boolean isUrgent() {
-    return request.isProbe();
+    return isProbe;
   }
 
   @Override
   public boolean isRead() {
-    return request.readOnly();
+    return isRead;
   }
 
   @Override
@@ -111,15 +153,14 @@ public record RequestEvent(
 
   /** Answers a request whose key is known, or may have been. Returns whether it is such a one. */
   private boolean replay(Turn turn) {
-    String key = request.idempotencyKey();
-    if (key == null) {
+    if (keyed == null) {
       return false;
     }
-    Response kept = keys.find(turn, request, key);
+    Response kept = keys.find(turn, keyed);
     if (kept != null) {
       turn.emit(() -> metrics.count(RuntimeMetrics.Count.REPLAYED_REQUESTS));
     }
-    Response response = kept != null ? kept : keys.admit(key);
+    Response response = kept != null ? kept : keys.admit(keyed.key());
     if (response != null) {
       turn.emit(new Answer(response, done));
     }
@@ -128,14 +169,14 @@ public record RequestEvent(
 
   private Response handle(Turn turn) {
     Object object = turn.instance().object();
-    if (request.readOnly()) {
+    if (isRead) {
       turn.state().banWrites("the handler of a GET");
     }
-    if (request.isProbe()) {
+    if (isProbe) {
       return answerProbe(turn);
     }
     try {
-      return turn.application().router().invoke(object, request);
+      return turn.application().router().invoke(object, request, match);
     } catch (BadRequest e) {
       turn.undo();
       return Problems.badRequest(e.detail());
@@ -162,7 +203,7 @@ public record RequestEvent(
     if (response.body().length > REPLY_BYTES_MAX) {
       throw new IllegalStateException("a reply may have at most " + REPLY_BYTES_MAX + " bytes");
     }
-    String key = request.idempotencyKey();
+    KeyedRequest key = keyed;
     // While another attempt may be on its way, even a refusal or a failure is kept. Otherwise that
     // attempt could succeed after the client has been told that the request did not.
     // An answer that asks for another attempt settles nothing, and so is not kept.
@@ -177,12 +218,12 @@ public record RequestEvent(
   }
 
   /** Returns false if the answer must be kept, and cannot be. */
-  private boolean keep(Turn turn, String key, Response response) {
+  private boolean keep(Turn turn, KeyedRequest key, Response response) {
     if (turn.state().hasWrites()) {
-      keys.remember(turn, request, key, response);
+      keys.remember(turn, key, response);
       return true;
     }
-    return !request.mayHaveDuplicates() || keys.tryToRememberRefusal(turn, request, key, response);
+    return !request.mayHaveDuplicates() || keys.tryToRememberRefusal(turn, key, response);
   }
 
   private void refuse(Turn turn) {

@@ -116,8 +116,17 @@ public final class RequestKeys {
         : savedAtNanos + host.limits().keyLifeNanos() / savesPerGeneration - nowNanos;
   }
 
+  /** For any thread: works out what a request's turn would otherwise have to. */
+  void prepare(KeyedRequest request) {
+    // A key that is too long for a row must fail its turn, and not the loop.
+    if (request.key().length() <= ObjectRequest.KEY_LENGTH_MAX) {
+      var _ = request.rowUnder(generation.livePrefixes.getFirst());
+      var _ = request.use();
+    }
+  }
+
   /** Within a turn: returns the answer that the request's key stands for, if it has one. */
-  public @Nullable Response find(Turn turn, ObjectRequest request, String key) {
+  public @Nullable Response find(Turn turn, KeyedRequest request) {
     ObjectState state = turn.state();
     Generation present = generation;
     if (!turn.wasEverConstructed()
@@ -125,14 +134,15 @@ public final class RequestKeys {
         && statelessThrough.get() <= present.number - GENERATIONS_KEPT) {
       present.livePrefixes.forEach(state::knownEmpty);
     }
-    for (Key prefix : present.livePrefixes) {
-      Key firstRow = prefix.text(key);
+    for (int age = 0; age < present.livePrefixes.size(); age++) {
+      Key prefix = present.livePrefixes.get(age);
+      Key firstRow = age == 0 ? request.rowUnder(prefix) : prefix.text(request.key());
       byte[] first = state.get(firstRow);
       Response found =
           first == null
               ? null
               : state.callEngine(
-                  () -> findAmongUses(state, prefix, firstRow, first, KeyUse.of(request)));
+                  () -> findAmongUses(state, prefix, firstRow, first, request.use()));
       if (found != null) {
         return found;
       }
@@ -146,20 +156,20 @@ public final class RequestKeys {
   }
 
   /** Within a turn: keeps its answer, in the same entry as its changes. */
-  public void remember(Turn turn, ObjectRequest request, String key, Response response) {
+  public void remember(Turn turn, KeyedRequest request, Response response) {
     ObjectState state = turn.state();
     Generation present = generation;
     if (!turn.life().isStoredIn(state)) {
       statelessThrough.accumulateAndGet(present.number, Math::max);
     }
     Key prefix = present.livePrefixes.getFirst();
-    KeyUse use = KeyUse.of(request);
+    KeyUse use = request.use();
     var out = new Encoder(64 + response.body().length);
     use.write(out);
     KeptReplies.write(response, out, state, prefix);
-    Key row = prefix.text(key);
+    Key row = request.rowUnder(prefix);
     // An anonymous request runs only if nobody has used its key, so it need not look again.
-    if (request.caller() != null && state.get(row) != null) {
+    if (request.request().caller() != null && state.get(row) != null) {
       state.write(use.rowByContent(row), MARK);
       row = use.rowByCaller(row);
     }
@@ -170,15 +180,15 @@ public final class RequestKeys {
   }
 
   /** The same for a turn that has changed nothing, unless there is no room for its answer. */
-  boolean tryToRememberRefusal(Turn turn, ObjectRequest request, String key, Response response) {
-    String holder = request.caller();
+  boolean tryToRememberRefusal(Turn turn, KeyedRequest request, Response response) {
+    String holder = request.request().caller();
     if (holder == null) {
       // A stranger can name any number of objects that do not exist.
       holder = turn.life().isStoredIn(turn.state()) ? turn.address().id() : "";
     }
     boolean hasRoom = refusals.hasRoomFor(holder);
     if (hasRoom) {
-      remember(turn, request, key, response);
+      remember(turn, request, response);
       refusals.charge(holder, turn.state().writtenBytes());
     }
     return hasRoom;
