@@ -1,7 +1,5 @@
 package dev.holdfast.json;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,7 +53,7 @@ public interface JsonShape {
             return;
           }
         }
-        out.tag('"').raw(text.getBytes(US_ASCII)).tag('"');
+        out.tag('"').ascii(text).tag('"');
       }
 
       @Override

@@ -91,9 +91,13 @@ public final class Encoder {
     return raw(value, 0, value.length);
   }
 
-  /** What another has been given so far, alone. */
-  public Encoder raw(Encoder other) {
-    return raw(other.buffer, 0, other.size);
+  /** The characters alone, which must be ASCII. */
+  @SuppressWarnings("deprecation") // It drops their high bytes, and so needs no array of its own.
+  public Encoder ascii(String text) {
+    reserve(text.length());
+    text.getBytes(0, text.length(), buffer, size);
+    size += text.length();
+    return this;
   }
 
   /** Some of an array's bytes, alone. */

@@ -73,11 +73,23 @@ public final class Key implements Comparable<Key> {
 
   /** Appends text that keeps its order, and ends the key. */
   public Key text(String text) {
+    if (text.length() <= TEXT_BYTES_MAX && isAscii(text)) {
+      return new Key(new Encoder(length + text.length()).raw(bytes).ascii(text).toBytes());
+    }
     byte[] encoded = Wtf8.encode(text);
     if (encoded.length > TEXT_BYTES_MAX) {
       throw new IllegalArgumentException("a key may have at most " + TEXT_BYTES_MAX + " bytes");
     }
     return raw(encoded);
+  }
+
+  private static boolean isAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) >= 0x80) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Appends a number that keeps its order: a byte for its sign and size, and then its digits. */

@@ -29,7 +29,7 @@ public final class RenameGuard {
   /**
    * By their prefixes: the names whose next write may change the catalog. Null until it is read.
    */
-  private @Nullable Map<Key, StateName> unrecorded;
+  private @Nullable List<Map.Entry<Key, StateName>> unrecorded;
 
   /** Makes the guard of an instance whose constructor has returned. */
   public RenameGuard(StateNames names, FormerNames former, ObjectState state, Life life) {
@@ -104,12 +104,12 @@ public final class RenameGuard {
     if (unrecorded == null) {
       unrecorded = unrecordedIn(Catalog.read(state, life));
     }
-    var written = new ArrayList<StateName>();
-    unrecorded.forEach((prefix, name) -> {
-      if (state.hasWritesUnder(prefix)) {
-        written.add(name);
+    var written = new ArrayList<StateName>(0);
+    for (int i = 0; i < unrecorded.size(); i++) {
+      if (state.hasWritesUnder(unrecorded.get(i).getKey())) {
+        written.add(unrecorded.get(i).getValue());
       }
-    });
+    }
     if (written.isEmpty()) {
       return;
     }
@@ -118,7 +118,7 @@ public final class RenameGuard {
     if (catalog.names().isEmpty() && !life.isFilledIn(state)) {
       return;
     }
-    unrecorded.values().removeAll(written);
+    unrecorded.removeIf(it -> written.contains(it.getValue()));
     boolean changed = catalog.written.addAll(written);
     written.forEach(catalog.inherited::remove);
     for (StateName name : written) {
@@ -148,7 +148,7 @@ public final class RenameGuard {
     return !after.equals(before);
   }
 
-  private Map<Key, StateName> unrecordedIn(Catalog catalog) {
+  private List<Map.Entry<Key, StateName>> unrecordedIn(Catalog catalog) {
     // Usually no other jar has had other names, so writing a name again records nothing.
     boolean isSettled =
         moves.isEmpty() && catalog.lags.isEmpty() && declared.containsAll(catalog.names());
@@ -158,7 +158,7 @@ public final class RenameGuard {
         names.put(name.prefix(), name);
       }
     }
-    return names;
+    return new ArrayList<>(names.entrySet());
   }
 
   private List<Lag> lagsBehind(List<StateName> written, Set<StateName> known) {

@@ -300,8 +300,8 @@ final class Tables {
 
   private long filterBytes() {
     long bytes = 0;
-    for (TableFilter filter : filters) {
-      bytes += filter.weightBytes();
+    for (int i = 0; i < filters.size(); i++) {
+      bytes += filters.get(i).weightBytes();
     }
     return bytes;
   }

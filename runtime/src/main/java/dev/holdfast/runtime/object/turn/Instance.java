@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.object.turn;
 
+import java.util.Objects;
 import dev.holdfast.codec.SchemaConflictException;
 import dev.holdfast.runtime.serving.feed.LastWriter;
 import dev.holdfast.runtime.serving.feed.ObjectFeed;
@@ -20,6 +21,10 @@ public final class Instance {
   private @Nullable LastWriter lastWriter;
   private Runnable lastStep = () -> {};
   private @Nullable Object object;
+
+  // Most turns want the handler that the last one did.
+  private @Nullable Name lastName;
+  private @Nullable Object lastHandler;
 
   private record Name(Class<?> kind, String name) {}
 
@@ -107,7 +112,11 @@ public final class Instance {
    * for a jar that does. But none will come for a retired name, so that fails, and is parked.
    */
   public <D> D handler(Class<D> kind, String name) {
-    Object declaration = declared.get(new Name(kind, name));
+    if (lastName != null && lastName.kind == kind && lastName.name.equals(name)) {
+      return kind.cast(Objects.requireNonNull(lastHandler));
+    }
+    var sought = new Name(kind, name);
+    Object declaration = declared.get(sought);
     if (declaration == null) {
       String reason = "the object declares no handler called " + name;
       // What the runtime appends to an author's name begins with a space or a #.
@@ -115,6 +124,8 @@ public final class Instance {
           ? new IllegalStateException(reason)
           : new SchemaConflictException(reason);
     }
+    lastHandler = declaration;
+    lastName = sought;
     return kind.cast(declaration);
   }
 
