@@ -23,7 +23,9 @@ public final class Encoder {
     return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
   }
 
-  /** Returns how many bytes {@link #bytes} takes for so many, or {@link #text} for as much ASCII. */
+  /**
+   * Returns how many bytes {@link #bytes} takes for so many, or {@link #text} for as much ASCII.
+   */
   public static int sizeOfBytes(int length) {
     return sizeOf(length) + length;
   }

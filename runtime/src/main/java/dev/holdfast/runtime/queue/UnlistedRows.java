@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.queue;
 
-import dev.holdfast.runtime.state.LoggedRows;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.LoggedRows;
 import dev.holdfast.runtime.state.ObjectState;
 import java.util.Arrays;
 
@@ -37,7 +37,8 @@ final class UnlistedRows {
     long stamp;
   }
 
-  private record Added(Key prefix, long ownership, long count, Outbox.Row row) implements LoggedRows {
+  private record Added(Key prefix, long ownership, long count, Outbox.Row row)
+      implements LoggedRows {
     @Override
     public void addTo(Changes section) {
       section.put(prefix.numbers(ownership, count).bytes(), row.encode());
@@ -74,7 +75,8 @@ final class UnlistedRows {
       }
       ended.counts[ended.size++] = number.count();
       state.log(
- new Deleted(prefix, ownership, number.count()), Changes.sizeOfDelete(keyLength(number.count())));
+          new Deleted(prefix, ownership, number.count()),
+          Changes.sizeOfDelete(keyLength(number.count())));
     } else {
       state.write(keyOf(number.count()), null);
     }

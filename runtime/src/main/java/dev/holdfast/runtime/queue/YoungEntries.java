@@ -1,9 +1,8 @@
 package dev.holdfast.runtime.queue;
 
-import org.jspecify.annotations.Nullable;
-import dev.holdfast.replication.log.Changes;
 import static dev.holdfast.runtime.state.RowRing.NONE;
 
+import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
@@ -11,6 +10,7 @@ import dev.holdfast.runtime.state.RowRing;
 import dev.holdfast.runtime.state.YoungRows;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest timers of an object that cancels most of them soon. The log gets their rows as it does
@@ -281,7 +281,9 @@ public final class YoungEntries implements YoungRows {
     if (value == null) {
       state.log(
           section ->
-              section.delete(byName.then(name).bytes()).delete(byTime.number(dueMillis, name).bytes()),
+              section
+                  .delete(byName.then(name).bytes())
+                  .delete(byTime.number(dueMillis, name).bytes()),
           Changes.sizeOfDelete(entryLength) + Changes.sizeOfDelete(placeLength));
     } else {
       state.log(

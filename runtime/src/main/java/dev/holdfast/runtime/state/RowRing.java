@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rows in the order in which they came, with a flat index that finds each key's latest. They leave
  * a chunk at a time, oldest first, and the index is not told: it chains a bucket's records from the
- * newest back, and a search stops at the first that has left. Records join the index only
- * at the next search, together, so a row that is never read costs one copy.
+ * newest back, and a search stops at the first that has left. Records join the index only at the
+ * next search, together, so a row that is never read costs one copy.
  *
  * <p>A record is known by its <em>position</em>, which only ever rises. It has a <em>mark</em>,
  * which is its user's. As in a {@link RowSet}, a stack that overflows leaves no change half made.

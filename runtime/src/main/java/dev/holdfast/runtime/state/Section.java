@@ -59,7 +59,6 @@ final class Section {
   private int usualRows;
   private int usualFront;
 
-
   private long sealed;
   private int bytes;
   private int mostRows;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Reply;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,23 @@ class RouterTest {
     assertThat(call("GET", "/shows/s/page", "")).isEqualTo("200 5");
     assertThat(call("GET", "/shows/s/page?x&n=%37", "")).isEqualTo("200 7");
     assertThat(call("GET", "/shows/s/a+b%20c", "")).isEqualTo("200 \"a+b c\"");
+  }
+
+  @Test
+  void anEarlierMatchCountsOnlyAmongTheSameRoutes() {
+    ObjectRequest request =
+        ((Routed.ToObject) router.route("GET", "/shows/s/page", new byte[0], null)).request();
+    Router.Match match = router.withoutCode().match(request);
+    Router deployed =
+        routerOf(app ->
+            app.type("show", _ -> "instance")
+                .get("/shows/{show}/a", (_, _) -> Reply.ok(6))
+                .get("/shows/{show}/b", (_, _) -> Reply.ok(7))
+                .get("/shows/{show}/page", (_, _) -> Reply.ok(8)));
+
+    assertThat(match).isNotNull();
+    assertThat(router.invoke("instance", request, match).body()).asString(UTF_8).isEqualTo("5");
+    assertThat(deployed.invoke("instance", request, match).body()).asString(UTF_8).isEqualTo("8");
   }
 
   @Test

@@ -108,7 +108,7 @@ class ReadAheadTest {
     var _ = state.prepareCommit();
     state.commit();
     SealedSection sealed = reachesStore ? state.seal() : null;
- byte[] section = sealed == null ? null : sealed.encode();
+    byte[] section = sealed == null ? null : sealed.encode();
     if (section != null) {
       Changes.read(section, store);
       applied++;

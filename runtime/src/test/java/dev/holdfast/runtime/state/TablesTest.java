@@ -9,9 +9,11 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.MemoryStore;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -139,6 +141,24 @@ class TablesTest {
     turn(() -> keys.subList(0, 500).forEach(key -> state.write(key, new byte[1_000])));
 
     turn(() -> assertReadsStayWithinTheCache(keys));
+  }
+
+  @Test
+  void laterWritesDoNotChangeASectionThatHasYetToBeEncoded() {
+    var section = new Section(Layout.labelOf(X));
+    var sealed = new ArrayList<SealedSection>();
+    for (byte value = 1; value <= 2; value++) {
+      byte[] logged = {(byte) -value};
+      section.log(List.of(changes -> changes.put(QUEUE.number(0).bytes(), logged)), 64);
+      section.put(QUEUE.number(1), new byte[] {value});
+      sealed.add(Objects.requireNonNull(section.seal()));
+    }
+
+    var expected = new Changes().section(Layout.labelOf(X));
+    expected
+        .put(QUEUE.number(0).bytes(), new byte[] {-1})
+        .put(QUEUE.number(1).bytes(), new byte[] {1});
+    assertThat(sealed.getFirst().encode()).isEqualTo(expected.toBytes());
   }
 
   @Test
@@ -571,7 +591,7 @@ class TablesTest {
   private void seal() {
     int most = state.openBytes();
     SealedSection sealed = state.seal();
- byte[] section = sealed == null ? null : sealed.encode();
+    byte[] section = sealed == null ? null : sealed.encode();
     if (section != null) {
       assertThat(section.length).isLessThanOrEqualTo(most);
       unapplied.add(section);

@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.object.turn;
 
-import dev.holdfast.runtime.state.SealedSection;
 import dev.holdfast.runtime.port.Refusal;
+import dev.holdfast.runtime.state.SealedSection;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.object.turn;
 
-import java.util.Objects;
 import dev.holdfast.codec.SchemaConflictException;
 import dev.holdfast.runtime.serving.feed.LastWriter;
 import dev.holdfast.runtime.serving.feed.ObjectFeed;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.serving.reply;
 
-import dev.holdfast.runtime.serving.request.KeyedRequest;
 import dev.holdfast.api.PendingReply;
 import dev.holdfast.api.Reply;
 import dev.holdfast.replication.wire.Decoder;
@@ -12,6 +11,7 @@ import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.ResponseCodec;
 import dev.holdfast.runtime.routing.Sender;
+import dev.holdfast.runtime.serving.request.KeyedRequest;
 import dev.holdfast.runtime.serving.request.RequestKeys;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -122,6 +122,7 @@ public final class DeferredReplies {
 
   private static KeyedRequest requestFor(Turn turn, String id) {
     String key = keyOf(id);
-    return new KeyedRequest(new ObjectRequest(turn.address(), Await.METHOD, "", NO_BODY, key, true), key);
+    return new KeyedRequest(
+        new ObjectRequest(turn.address(), Await.METHOD, "", NO_BODY, key, true), key);
   }
 }

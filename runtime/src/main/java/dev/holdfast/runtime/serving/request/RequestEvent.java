@@ -1,6 +1,5 @@
 package dev.holdfast.runtime.serving.request;
 
-import org.jspecify.annotations.Nullable;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.app.BadRequest;
 import dev.holdfast.runtime.app.Problems;
@@ -24,6 +23,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's request, at its object's owner. */
 public final class RequestEvent implements InvocationEvent {

@@ -1,11 +1,11 @@
 package dev.holdfast.runtime.work.call;
 
-import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ public record StoredCall(
     long madeAtMillis,
     String path,
     Content content,
-    @Nullable Trace trace) implements Outbox.Row {
+    @Nullable Trace trace)
+    implements Outbox.Row {
 
   /** Stands in the place of the path, and says that {@link CallOptions} come first. */
   private static final String HAS_OPTIONS = "";
@@ -59,15 +60,18 @@ public record StoredCall(
 
   @Override
   public int encodedBytes() {
-    return content.options != null || trace != null
-        ? encode().length
-        : plainBytes();
+    return content.options != null || trace != null ? encode().length : plainBytes();
   }
 
   /** A path is ASCII. */
   private int plainBytes() {
-    return Encoder.sizeOf(life) + Encoder.sizeOf(series) + Encoder.sizeOf(count) + Encoder.sizeOf(madeAtMillis)
-        + Encoder.sizeOfBytes(path.length()) + Encoder.sizeOfBytes(content.body.length) + Encoder.sizeOfBytes(content.request.length)
+    return Encoder.sizeOf(life)
+        + Encoder.sizeOf(series)
+        + Encoder.sizeOf(count)
+        + Encoder.sizeOf(madeAtMillis)
+        + Encoder.sizeOfBytes(path.length())
+        + Encoder.sizeOfBytes(content.body.length)
+        + Encoder.sizeOfBytes(content.request.length)
         + Encoder.sizeOf(content.answerSchema);
   }
 

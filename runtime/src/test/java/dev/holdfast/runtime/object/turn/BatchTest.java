@@ -3,6 +3,7 @@ package dev.holdfast.runtime.object.turn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.Ownership;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Rig.Answer;
 import dev.holdfast.runtime.rig.Thing;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +133,33 @@ class BatchTest {
         .containsExactlyInAnyOrder("1", "2", "3");
     assertThat(storedCount("x")).isEqualTo("3");
     assertThat(rig.a.shards.stats().waitingBytes()).isZero();
+  }
+
+  @Test
+  void anObjectThatIsBehindSavesEveryTurnAndRunsNoRepeat() {
+    var requests = new ArrayList<ObjectRequest>();
+    for (long n = 0; n < 300; n++) {
+      long item = n;
+      Function<Thing, Object> turn =
+          thing -> {
+            rig.standStill(Duration.ofNanos(Batcher.NANOS_MAX / 32));
+            thing.items.put(item, "i".repeat(100));
+            return thing.count.next();
+          };
+      requests.add(rig.post("x", turn).withKey("k" + n, true));
+    }
+    List<Answer> first = requests.stream().limit(192).map(rig.a::submit).toList();
+    rig.settle();
+    List<Answer> later = requests.stream().map(rig.a::submit).toList();
+    rig.settle();
+
+    assertThat(first.getLast().body).isEqualTo("192");
+    assertThat(later.stream().map(it -> Integer.valueOf(it.body)))
+        .containsExactlyElementsOf(IntStream.rangeClosed(1, 300).boxed().toList());
+    rig.takeOver(rig.b);
+    assertThat(rig.b.send(rig.get("x", it -> it.items.first(1000).size())).body).isEqualTo("300");
+    assertThat(rig.b.send(requests.getLast()).body).isEqualTo("300");
+    assertThat(storedCount("x")).isEqualTo("300");
   }
 
   private Answer count(String id) {
