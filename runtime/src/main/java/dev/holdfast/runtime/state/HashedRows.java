@@ -20,6 +20,7 @@ final class HashedRows implements RowSet {
   private final RowLog log;
   private final RowIndex index;
   private final KeyHash hash;
+  private final HighWater highest = new HighWater();
   private final int[] tags = new int[PREFETCHED_MAX];
 
   /** About the size of the records in the index that have a value. */
@@ -44,7 +45,7 @@ final class HashedRows implements RowSet {
 
   @Override
   public byte @Nullable [] get(Key key) {
-    int record = index.find(key, (int) hash.of(key));
+    int record = highest.isBelow(key) ? NONE : index.find(key, (int) hash.of(key));
     if (record == NONE) {
       return UNKNOWN;
     }
@@ -54,6 +55,7 @@ final class HashedRows implements RowSet {
 
   @Override
   public void put(Key key, byte @Nullable [] value, long stamp, long applied) {
+    highest.raiseTo(key);
     int bytes = log.sizeOf(key, value);
     long hashed = hash.of(key);
     int former = index.find(key, (int) hashed);

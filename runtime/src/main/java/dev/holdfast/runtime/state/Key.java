@@ -72,9 +72,12 @@ public final class Key implements Comparable<Key> {
   }
 
   /** Appends text that keeps its order, and ends the key. */
+  @SuppressWarnings("deprecation") // It drops the high bytes of characters, which ASCII lacks.
   public Key text(String text) {
     if (text.length() <= TEXT_BYTES_MAX && isAscii(text)) {
-      return new Key(new Encoder(length + text.length()).raw(bytes).ascii(text).toBytes());
+      byte[] longer = Arrays.copyOf(bytes, length + text.length());
+      text.getBytes(0, text.length(), longer, length);
+      return new Key(longer);
     }
     byte[] encoded = Wtf8.encode(text);
     if (encoded.length > TEXT_BYTES_MAX) {

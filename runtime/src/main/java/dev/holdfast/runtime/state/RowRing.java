@@ -23,7 +23,7 @@ public final class RowRing {
   private static final int CHUNK_BYTES_MAX = 1 << OFFSET_BITS;
   private static final int CHUNK_BYTES_MIN = 256;
   private static final int BUCKETS_MIN = 8;
-  private static final int EMPTY_BYTES = 160;
+  private static final int EMPTY_BYTES = 208;
 
   /** A bucket is a position above this many bits, of which each record in its chain has set one. */
   private static final int HINT_BITS = 16;
@@ -40,9 +40,13 @@ public final class RowRing {
   private static final Chunk NO_CHUNK = new Chunk(0);
 
   private final KeyHash hash;
+  private final HighWater highest = new HighWater();
 
   /** By their numbers, which wrap around here. */
   private Chunk[] chunks = {NO_CHUNK, NO_CHUNK};
+
+  /** Their bytes, in the same places, so that a search waits for no chunk to be fetched. */
+  private byte[][] contents = {NO_CHUNK.bytes, NO_CHUNK.bytes};
 
   private long firstChunk = 1;
   private long endChunk = 1;
@@ -79,7 +83,7 @@ public final class RowRing {
 
   /** Returns how much memory this holds. */
   public long weightBytes() {
-    return EMPTY_BYTES + chunkBytes + (long) Long.BYTES * (buckets.length + chunks.length);
+    return EMPTY_BYTES + chunkBytes + (long) Long.BYTES * (buckets.length + 2 * chunks.length);
   }
 
   /** Adds a record, which hides any earlier one of its key, and returns its position. */
@@ -88,6 +92,7 @@ public final class RowRing {
     if (length > open.bytes.length - open.end) {
       addChunk(length);
     }
+    highest.raiseTo(key);
     Chunk chunk = open;
     byte[] bytes = chunk.bytes;
     int at = chunk.end;
@@ -109,7 +114,9 @@ public final class RowRing {
 
   /** Returns the key's latest record, or {@link #NONE}. */
   public long find(Key key) {
-    if (unindexed != NONE) {
+    if (highest.isBelow(key)) {
+      return NONE;
+    } else if (unindexed != NONE) {
       indexNewest();
     }
     long hashed = hash.of(key);
@@ -189,6 +196,7 @@ public final class RowRing {
   public void dropFirstChunk() {
     Chunk chunk = chunkAt(firstChunk);
     chunks[(int) firstChunk & (chunks.length - 1)] = NO_CHUNK;
+    contents[(int) firstChunk & (chunks.length - 1)] = NO_CHUNK.bytes;
     firstChunk++;
     open = firstChunk == endChunk ? NO_CHUNK : open;
     chunkBytes -= chunk.bytes.length;
@@ -253,10 +261,14 @@ public final class RowRing {
       for (long number = firstChunk; number < endChunk; number++) {
         larger[(int) number & (larger.length - 1)] = chunkAt(number);
       }
+      var largerContents = new byte[larger.length][];
+      Arrays.setAll(largerContents, place -> larger[place].bytes);
       chunks = larger;
+      contents = largerContents;
     }
     int usual = Math.clamp(chunkBytes / 4, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX);
     var chunk = new Chunk(Math.max(usual, recordBytes));
+    contents[(int) endChunk & (chunks.length - 1)] = chunk.bytes;
     chunks[(int) endChunk++ & (chunks.length - 1)] = chunk;
     open = chunk;
     chunkBytes += chunk.bytes.length;
@@ -293,7 +305,7 @@ public final class RowRing {
   }
 
   private byte[] bytesOf(long record) {
-    return chunkAt(record >>> OFFSET_BITS).bytes;
+    return contents[(int) (record >>> OFFSET_BITS) & (contents.length - 1)];
   }
 
   private Chunk chunkAt(long number) {

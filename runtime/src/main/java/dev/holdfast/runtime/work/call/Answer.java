@@ -166,6 +166,7 @@ final class Answer implements Event, Output {
     PendingCall attempt = subject instanceof OwnAttempt own ? own.call : null;
     if (attempt != null && !hasHadTurn) {
       hasHadTurn = true;
+      attempt.caller().consumer().touched = attempt.touch() + body.length;
       attempt.caller().window().onHandled();
     }
     CallLane lane =

@@ -56,6 +56,9 @@ final class CallLane implements QueueConsumer {
   private final ParkedTwins twins;
   private boolean retriesGoNext;
 
+  /** Keeps the compiler from dropping loads that are made early only to fill the cache. */
+  int touched;
+
   /** Whether its last call was one that no request and no time-out waits for. */
   private boolean isForCleaningUp;
 

@@ -14,6 +14,10 @@ final class PendingCall extends Outbox.Item {
   private final StoredCall stored;
   private final Schedule.@Nullable Entry entry;
 
+  // The parts of the stored call that its answer needs, so that they can be fetched all at once.
+  private final StoredCall.Content content;
+  private final byte[] request;
+
   /** For the calls' thread: an operator may have it taken out of its turn. */
   private boolean isTaken;
 
@@ -37,6 +41,8 @@ final class PendingCall extends Outbox.Item {
     this.caller = caller;
     this.stored = stored;
     this.entry = entry;
+    content = stored.content();
+    request = content.request();
   }
 
   Caller caller() {
@@ -45,6 +51,14 @@ final class PendingCall extends Outbox.Item {
 
   StoredCall stored() {
     return stored;
+  }
+
+  /**
+   * Loads what an answer's turn reads of it, which has long left the caches. Unlike the turn's own
+   * loads, these do not wait for each other. The result means nothing.
+   */
+  int touch() {
+    return (int) stored.life() + content.answerSchema() + request.length + (int) number().count();
   }
 
   /** Returns its entry in the schedule, which it has from its first failure on. */
