@@ -13,9 +13,9 @@ public final class SealedSection {
   private static final byte[] NO_LABEL = {};
 
   private final byte[] label;
-  private final List<LoggedRows> front;
-  private final Key[] keys;
-  private final byte[] @Nullable [] values;
+  private List<LoggedRows> front;
+  private Key[] keys;
+  private byte[] @Nullable [] values;
   private final int count;
   private final int bytesMax;
   private byte @Nullable [] encoded;
@@ -45,6 +45,10 @@ public final class SealedSection {
   public byte[] encode() {
     if (encoded == null) {
       encoded = encodeAnew();
+      // Its batch is charged for the writes only once.
+      front = List.of();
+      keys = Section.NO_KEYS;
+      values = Section.NO_VALUES;
     }
     return encoded;
   }

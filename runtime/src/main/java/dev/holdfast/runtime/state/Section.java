@@ -23,8 +23,8 @@ final class Section {
   private static final int ROWS_MIN = 8;
   private static final int SCRATCH_BYTES_PER_ROW = 64;
   private static final int PROBES_MAX = 8;
-  private static final Key[] NO_KEYS = {};
-  private static final byte[] @Nullable [] NO_VALUES = {};
+  static final Key[] NO_KEYS = {};
+  static final byte[] @Nullable [] NO_VALUES = {};
   private static final int[] NO_SLOTS = {};
 
   private final byte[] label;

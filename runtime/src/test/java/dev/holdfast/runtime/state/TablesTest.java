@@ -162,17 +162,19 @@ class TablesTest {
   }
 
   @Test
-  void aSealedSectionKeepsNoKey() {
+  void anEncodedSectionKeepsNoKey() {
     var section = new Section(Layout.labelOf(X));
     Key key = QUEUE.number(1);
     var written = new WeakReference<>(key);
     section.put(key, new byte[1]);
     key = QUEUE.number(2);
-    var _ = section.seal();
+    SealedSection sealed = Objects.requireNonNull(section.seal());
+    byte[] encoded = sealed.encode();
 
     System.gc();
 
     assertThat(written.get()).isNull();
+    assertThat(sealed.encode()).isSameAs(encoded);
     section.put(key, null);
   }
 
