@@ -68,11 +68,6 @@ class PlantsTest {
   }
 
   @Test
-  void randomSeedsReachTheSectionsThatTheLoopEncodes() throws Exception {
-    assertThat(with("unencoded-section", "hunt", true)).startsWith("seed ");
-  }
-
-  @Test
   void buyersNoticeAKeyThatLeftMemoryBeforeTheStoreHadIt() throws Exception {
     assertThat(with("passed-too-soon", "huntIdempotency", false)).startsWith("seed ");
   }

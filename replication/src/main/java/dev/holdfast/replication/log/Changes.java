@@ -124,6 +124,12 @@ public final class Changes {
     return this;
   }
 
+  /** Adds the changes of another list, which are under the present label until they have one. */
+  public Changes add(Changes more) {
+    out.raw(more.out);
+    return this;
+  }
+
   public int sizeBytes() {
     return out.size();
   }

@@ -102,6 +102,11 @@ public final class Encoder {
     return this;
   }
 
+  /** What another has been given so far, alone. */
+  public Encoder raw(Encoder other) {
+    return raw(other.buffer, 0, other.size);
+  }
+
   /** Some of an array's bytes, alone. */
   public Encoder raw(byte[] source, int start, int length) {
     reserve(length);

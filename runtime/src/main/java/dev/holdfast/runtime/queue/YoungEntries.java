@@ -273,7 +273,6 @@ public final class YoungEntries implements YoungRows {
 
   /** Logs a timer's two rows, or their deletions if it has no value. */
   private void log(Key name, long dueMillis, byte @Nullable [] value) {
-    // The encoding thread must share no memory with what each turn writes.
     Key byName = entries.prefix();
     Key byTime = waiting.prefix();
     int entryLength = byName.length() + name.length();

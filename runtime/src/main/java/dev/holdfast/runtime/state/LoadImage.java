@@ -52,11 +52,10 @@ final class LoadImage {
     bytes = recorder.toImage();
   }
 
-  void append(SealedSection sealed) {
-    if (bytes == null || bytes.length + sealed.bytesMax() > BYTES_MAX) {
+  void append(byte[] section) {
+    if (bytes == null || bytes.length + section.length > BYTES_MAX) {
       bytes = null;
     } else {
-      byte[] section = sealed.encode();
       bytes = new Encoder(bytes.length + section.length).raw(bytes).raw(section).toBytes();
     }
   }

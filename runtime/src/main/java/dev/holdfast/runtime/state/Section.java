@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayList;
@@ -23,14 +24,15 @@ final class Section {
   private static final int ROWS_MIN = 8;
   private static final int SCRATCH_BYTES_PER_ROW = 64;
   private static final int PROBES_MAX = 8;
-  static final Key[] NO_KEYS = {};
-  static final byte[] @Nullable [] NO_VALUES = {};
+  private static final Key[] NO_KEYS = {};
+  private static final byte[] @Nullable [] NO_VALUES = {};
   private static final int[] NO_SLOTS = {};
+  private static final byte[] NO_LABEL = {};
 
   private final byte[] label;
 
   /** What comes before all the rows. */
-  private List<LoggedRows> front = List.of();
+  private final List<LoggedRows> front = new ArrayList<>(0);
 
   private Key[] keys = NO_KEYS;
   private byte[] @Nullable [] values = NO_VALUES;
@@ -54,10 +56,6 @@ final class Section {
   private int sparseSections;
 
   private int count;
-
-  // How many the last section had, which the next will have too.
-  private int usualRows;
-  private int usualFront;
 
   private long sealed;
   private int bytes;
@@ -116,51 +114,52 @@ final class Section {
   /** Adds writes that any {@link #put} since the last range deletion is to come after. */
   void log(List<LoggedRows> writes, int writesBytes) {
     for (int i = 0; i < writes.size(); i++) {
-      addToFront(writes.get(i));
+      front.add(writes.get(i));
     }
     bytes += writesBytes;
   }
 
-  /** No later write may take the place of one that precedes this, so those join the front. */
+  /** No later write may take the place of one that precedes this, so those are encoded now. */
   void clear(Key prefix) {
     byte[] end = prefix.end().bytes();
-    addToFront(new SealedSection(label, List.of(), keys, values, count, bytes).rows());
-    addToFront(changes -> changes.deleteRange(prefix.bytes(), end));
+    Changes earlier = encodeRows(new Changes(), label, true).deleteRange(prefix.bytes(), end);
+    front.add(changes -> changes.add(earlier));
     forgetRows();
     bytes += (int) sizeOf(prefix, end);
   }
 
-  /** Returns the writes, or null if there are none, and begins anew. */
-  @Nullable SealedSection seal() {
+  /** Returns the writes as encoded {@link Changes}, or null if there are none, and begins anew. */
+  byte @Nullable [] seal() {
     if (bytes == 0) {
       return null;
     }
-    var ended = new SealedSection(label, front, keys, values, count, sizeBytes());
-    usualRows = Math.min(count + count / 2, ROWS_KEPT_MAX);
-    usualFront = Math.min(front.size() + front.size() / 2, ROWS_KEPT_MAX);
-    front = List.of();
+    var changes = new Changes(sizeBytes());
+    if (!front.isEmpty()) {
+      changes.section(label);
+      for (int i = 0; i < front.size(); i++) {
+ front.get(i).addTo(changes);
+}
+    }
+    byte[] encoded = encodeRows(changes, front.isEmpty() ? null : label, false).toBytes();
+    Invariant.check(encoded.length <= sizeBytes(), "a section is larger than its turns said");
+    front.clear();
     forgetRows();
     bytes = 0;
     sealed++;
-    return ended;
-  }
-
-  private void addToFront(LoggedRows writes) {
-    if (front.isEmpty()) {
-      front = new ArrayList<>(usualFront);
-    }
-    front.add(writes);
+    return encoded;
   }
 
   private void forgetRows() {
     mostRows = Math.max(mostRows, count);
-    keys = NO_KEYS;
-    values = NO_VALUES;
-    if (count > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
+    if (keys.length > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
+      keys = NO_KEYS;
+      values = NO_VALUES;
       slots = NO_SLOTS;
       base = 1;
       slotCount = 0;
     } else {
+      Arrays.fill(keys, 0, count, null);
+      Arrays.fill(values, 0, count, null);
       base += count;
       sparseSections = 8 * count < slotCount ? sparseSections + 1 : 0;
       if (sparseSections == SPARSE_UNTIL_SHRUNK) {
@@ -178,7 +177,7 @@ final class Section {
 
   private void reserve() {
     if (count == keys.length) {
-      keys = Arrays.copyOf(keys, Math.max(Math.max(ROWS_MIN, usualRows), 2 * count));
+      keys = Arrays.copyOf(keys, Math.max(ROWS_MIN, 2 * count));
       values = Arrays.copyOf(values, keys.length);
     }
     if (2 * count >= slotCount) {
@@ -203,5 +202,24 @@ final class Section {
     slot = (slot - 1) & mask;
     slots[slot] = 0;
     return slot;
+  }
+
+  private Changes encodeRows(Changes changes, byte @Nullable [] labelSoFar, boolean endsLabelled) {
+    byte[] present = labelSoFar;
+    for (int i = 0; i < count; i++) {
+      Key key = keys[i];
+      byte[] value = values[i];
+      byte[] needed = Layout.isLabelled(key) ? label : NO_LABEL;
+      if (needed != present) {
+        present = needed;
+        changes.section(needed);
+      }
+      if (value == null) {
+        changes.delete(key.bytes());
+      } else {
+        changes.put(key.bytes(), value);
+      }
+    }
+    return endsLabelled && present != label ? changes.section(label) : changes;
   }
 }

@@ -107,8 +107,7 @@ class ReadAheadTest {
     script.run();
     var _ = state.prepareCommit();
     state.commit();
-    SealedSection sealed = reachesStore ? state.seal() : null;
-    byte[] section = sealed == null ? null : sealed.encode();
+    byte[] section = reachesStore ? state.seal() : null;
     if (section != null) {
       Changes.read(section, store);
       applied++;

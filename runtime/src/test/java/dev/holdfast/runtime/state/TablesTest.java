@@ -9,11 +9,9 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.rig.MemoryStore;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -144,37 +142,17 @@ class TablesTest {
   }
 
   @Test
-  void laterWritesDoNotChangeASectionThatHasYetToBeEncoded() {
-    var section = new Section(Layout.labelOf(X));
-    var sealed = new ArrayList<SealedSection>();
-    for (byte value = 1; value <= 2; value++) {
-      byte[] logged = {(byte) -value};
-      section.log(List.of(changes -> changes.put(QUEUE.number(0).bytes(), logged)), 64);
-      section.put(QUEUE.number(1), new byte[] {value});
-      sealed.add(Objects.requireNonNull(section.seal()));
-    }
-
-    var expected = new Changes().section(Layout.labelOf(X));
-    expected
-        .put(QUEUE.number(0).bytes(), new byte[] {-1})
-        .put(QUEUE.number(1).bytes(), new byte[] {1});
-    assertThat(sealed.getFirst().encode()).isEqualTo(expected.toBytes());
-  }
-
-  @Test
-  void anEncodedSectionKeepsNoKey() {
+  void aSealedSectionKeepsNoKey() {
     var section = new Section(Layout.labelOf(X));
     Key key = QUEUE.number(1);
     var written = new WeakReference<>(key);
     section.put(key, new byte[1]);
     key = QUEUE.number(2);
-    SealedSection sealed = Objects.requireNonNull(section.seal());
-    byte[] encoded = sealed.encode();
+    var _ = section.seal();
 
     System.gc();
 
     assertThat(written.get()).isNull();
-    assertThat(sealed.encode()).isSameAs(encoded);
     section.put(key, null);
   }
 
@@ -592,8 +570,7 @@ class TablesTest {
 
   private void seal() {
     int most = state.openBytes();
-    SealedSection sealed = state.seal();
-    byte[] section = sealed == null ? null : sealed.encode();
+    byte[] section = state.seal();
     if (section != null) {
       assertThat(section.length).isLessThanOrEqualTo(most);
       unapplied.add(section);

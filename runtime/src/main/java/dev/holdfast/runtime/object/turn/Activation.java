@@ -155,8 +155,8 @@ final class Activation implements MailboxSender, Supervised {
       if (batch.section != null) {
         loggedSections++;
         // From here on it counts against the room in the log.
-        admission.addResultBytes(-batch.section.bytesMax());
-        batch.resultBytes -= batch.section.bytesMax();
+        admission.addResultBytes(-batch.section.length);
+        batch.resultBytes -= batch.section.length;
       }
       takeNoteOf(batch, nowNanos);
       gates.add(this, batch, nowNanos);

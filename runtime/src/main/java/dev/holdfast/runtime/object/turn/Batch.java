@@ -1,7 +1,6 @@
 package dev.holdfast.runtime.object.turn;
 
 import dev.holdfast.runtime.port.Refusal;
-import dev.holdfast.runtime.state.SealedSection;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class Batch {
   final long openedAtNanos;
 
   /** What the turns wrote, until it is in the log. */
-  @Nullable SealedSection section;
+  byte @Nullable [] section;
 
   /** G3: whether a turn has an output and wrote nothing. */
   boolean needsRound;

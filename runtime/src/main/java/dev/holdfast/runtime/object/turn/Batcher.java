@@ -152,9 +152,6 @@ final class Batcher {
     if (open != null) {
       open.section = turn.state().seal();
       open.isBehind = isBehind(open);
-      if (open.section != null && (!open.isBehind || open.section.bytesMax() > BYTES_MAX)) {
-        var _ = open.section.encode();
-      }
       admission.addResultBytes(open.resultBytes);
       admission.expectBusyBytes(open.instanceBytes, open.objectBytes);
       sealed.add(open);

@@ -51,7 +51,7 @@ final class OutputGates {
 
   /** Takes an activation's next batch. Call {@link #flush} after the last of a burst. */
   void add(Activation activation, Batch batch, long nowNanos) {
-    byte[] section = batch.section == null ? null : batch.section.encode();
+    byte[] section = batch.section;
     batch.awaited = batch.needsRound || batch.outputs.isAwaited();
     if (!ownerConfirmation.isAlone() && batch.outputs.awaitsFormerOwners()) {
       withdrawals.add(activation.address());
