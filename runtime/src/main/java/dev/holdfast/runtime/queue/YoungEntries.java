@@ -176,6 +176,13 @@ public final class YoungEntries implements YoungRows {
   }
 
   @Override
+  public void prefetch(Key[] names, int count) {
+    if (count > 0) {
+      ring.prefetch(names, count);
+    }
+  }
+
+  @Override
   public boolean hasTimers() {
     return count > 0;
   }

@@ -30,10 +30,16 @@ public final class KeyFilter {
           new Shape(3 << 20, 5, true),
           new Shape(6 << 20, 11, false));
 
+  private static final int CACHED_SEGMENTS = 2;
+
   private Segment[] segments = {};
   private final List<long[]> nextPages = new ArrayList<>(0);
   private long room;
   private long weightBytes;
+
+  /** Keeps the compiler from dropping loads that are made early only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   /** A key sets six bits in a roomy word, and four in any other. */
   private record Shape(int words, int keysPerWord, boolean isRoomy) {
@@ -59,8 +65,12 @@ public final class KeyFilter {
     }
 
     boolean mayHave(long hash) {
+      return (~word(hash) & bitsOf(hash)) == 0;
+    }
+
+    long word(long hash) {
       int word = wordOf(hash);
-      return (~pages[word >>> PAGE_BITS][word & (PAGE_WORDS - 1)] & bitsOf(hash)) == 0;
+      return pages[word >>> PAGE_BITS][word & (PAGE_WORDS - 1)];
     }
 
     private int wordOf(long hash) {
@@ -92,6 +102,18 @@ public final class KeyFilter {
       }
     }
     return false;
+  }
+
+  /** Loads the words of these hashes in the segments that are too large to stay in a cache. */
+  void prefetch(long[] hashes) {
+    long sum = 0;
+    for (int i = CACHED_SEGMENTS; i < segments.length; i++) {
+      Segment segment = segments[i];
+      for (long hash : hashes) {
+        sum += segment.word(hash);
+      }
+    }
+    touched = sum;
   }
 
   /** Returns whether it is out of room, and so says "perhaps" ever more often. */

@@ -16,6 +16,14 @@ public record KeyHash(long seed) {
     return apply(hash ^ seed ^ key.length());
   }
 
+  long[] ofAll(Key[] keys, int count) {
+    var hashes = new long[count];
+    for (int i = 0; i < count; i++) {
+      hashes[i] = of(keys[i]);
+    }
+    return hashes;
+  }
+
   /** Both halves of the product, so that every bit of the input reaches every bit of the result. */
   private static long apply(long value) {
     return value * ODD ^ Math.unsignedMultiplyHigh(value, ODD);

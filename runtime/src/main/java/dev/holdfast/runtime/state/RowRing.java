@@ -34,6 +34,10 @@ public final class RowRing {
   private static final int VALUE_LENGTH_AT = KEY_LENGTH_AT + Integer.BYTES;
   private static final int KEY_AT = VALUE_LENGTH_AT + Integer.BYTES;
   private static final int NO_VALUE = -1;
+  private static final int LINE_BYTES = 64;
+
+  /** Few records lie deeper in their chains. */
+  private static final int PREFETCHED_STEPS = 2;
 
   private static final VarHandle LONGS = viewOf(long[].class);
   private static final VarHandle INTS = viewOf(int[].class);
@@ -58,6 +62,10 @@ public final class RowRing {
 
   /** The first record that the index lacks, as it does all later ones. It may have left. */
   private long unindexed = NONE;
+
+  /** Keeps the compiler from dropping loads that are made early only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   private static final class Chunk {
     final byte[] bytes;
@@ -131,9 +139,46 @@ public final class RowRing {
           return record;
         }
       }
-      record = (long) LONGS.get(bytes, at);
+      record = formerOf(record);
     }
     return NONE;
+  }
+
+  /** Loads what {@link #find} would for keys that it has: their buckets, and then their records. */
+  public void prefetch(Key[] keys, int count) {
+    if (unindexed != NONE) {
+      indexNewest();
+    }
+    long[] hashes = hash.ofAll(keys, count);
+    prefetchBuckets(hashes);
+    var records = new long[count];
+    for (int i = 0; i < count; i++) {
+      records[i] = buckets[bucketOf(hashes[i])] >>> HINT_BITS;
+    }
+    for (int step = 0; step < PREFETCHED_STEPS; step++) {
+      long sum = 0;
+      for (long record : records) {
+        if (has(record)) {
+          byte[] bytes = bytesOf(record);
+          int at = offsetOf(record);
+          sum += bytes[at] + bytes[Math.min(at + LINE_BYTES, bytes.length - 1)];
+        }
+      }
+      touched = sum;
+      for (int i = 0; i < count; i++) {
+        long record = records[i];
+        records[i] = has(record) && hashOf(record) != hashes[i] ? formerOf(record) : NONE;
+      }
+    }
+  }
+
+  /** Loads what {@link #find} would for keys that it lacks. */
+  void prefetchBuckets(long[] hashes) {
+    long sum = 0;
+    for (long hashed : hashes) {
+      sum += buckets[bucketOf(hashed)];
+    }
+    touched = sum;
   }
 
   /** Returns the oldest record, or {@link #NONE}. */
@@ -290,6 +335,11 @@ public final class RowRing {
 
   private static long hintOf(long hashed) {
     return 1L << (hashed >>> 60);
+  }
+
+  /** Returns the record before it in its bucket's chain, which may have left. */
+  private long formerOf(long record) {
+    return (long) LONGS.get(bytesOf(record), offsetOf(record));
   }
 
   private long hashOf(long record) {

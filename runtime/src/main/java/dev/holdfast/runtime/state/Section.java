@@ -137,8 +137,8 @@ final class Section {
     if (!front.isEmpty()) {
       changes.section(label);
       for (int i = 0; i < front.size(); i++) {
- front.get(i).addTo(changes);
-}
+        front.get(i).addTo(changes);
+      }
     }
     byte[] encoded = encodeRows(changes, front.isEmpty() ? null : label, false).toBytes();
     Invariant.check(encoded.length <= sizeBytes(), "a section is larger than its turns said");

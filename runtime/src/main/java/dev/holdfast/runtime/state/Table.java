@@ -123,6 +123,19 @@ final class Table {
     return value == RowSet.UNKNOWN ? rows.get(key) : value;
   }
 
+  /** Loads what {@link #get} and the filter would for some of its keys. */
+  void prefetch(Key[] keys, int count) {
+    if (passing == null) {
+      rows.prefetch(keys, count, new int[count]);
+      return;
+    }
+    long[] hashes = hash.ofAll(keys, count);
+    passing.prefetchBuckets(hashes);
+    if (filter != null) {
+      filter.prefetch(hashes);
+    }
+  }
+
   /**
    * Notes a read that needs the store while writes pass, and returns whether there have been too
    * many for that. A request key is left to the store however often it is read.

@@ -57,6 +57,14 @@ final class TableFilter {
     return !evicted.mayHave(hashed) && !inherited.mayHave(hashed);
   }
 
+  /** Loads what {@link #rulesOut} would for keys with these hashes. */
+  void prefetch(long[] hashes) {
+    if (!givenUp && isComplete()) {
+      evicted.prefetch(hashes);
+      inherited.prefetch(hashes);
+    }
+  }
+
   /** Counts a miss in the store. */
   void onMiss() {
     missesUntilPage = Math.max(0, missesUntilPage - 1);

@@ -168,6 +168,25 @@ final class Tables {
     return read(table, key);
   }
 
+  /** See {@link ObjectState#prefetch}. Keys outside the first one's table are left out. */
+  void prefetch(Key[] keys, int count) {
+    Table table = count == 0 ? null : tables.find(keys[0]);
+    if (table != null) {
+      int kept = 0;
+      for (int i = 0; i < count; i++) {
+        if (keys[i].startsWith(table.prefix)) {
+          keys[kept++] = keys[i];
+        }
+      }
+      table.prefetch(keys, kept);
+    }
+  }
+
+  boolean keepsWritesOf(Key key) {
+    Table table = tables.find(key);
+    return table != null && !table.isPassing();
+  }
+
   boolean isStored(long stamp) {
     return stamp < applied;
   }

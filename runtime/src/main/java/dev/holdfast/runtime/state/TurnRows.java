@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,16 @@ final class TurnRows {
       }
     }
     return false;
+  }
+
+  /** Returns the first key with a value that passes a test. It finds none once there is a tree. */
+  @Nullable Key firstListed(Predicate<Key> test) {
+    for (int place = 0; place < count; place++) {
+      if (values[place] != null && test.test(keys[place])) {
+        return keys[place];
+      }
+    }
+    return null;
   }
 
   /** Returns the rows in order, as a view. */

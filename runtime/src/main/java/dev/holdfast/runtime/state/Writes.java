@@ -90,6 +90,11 @@ final class Writes {
     return rows.get(key) != RowSet.UNKNOWN || clearedOver(key) != null;
   }
 
+  /** See {@link ObjectState#entryLikelyReadAgain}. */
+  @Nullable Key firstKeptEntry() {
+    return rows.firstListed(key -> key.startsWith(Layout.MAPS) && tables.keepsWritesOf(key));
+  }
+
   boolean hasPutUnder(Key prefix) {
     return rows.hasUnder(prefix, false);
   }

@@ -33,4 +33,7 @@ public interface YoungRows {
 
   /** Returns how much memory this holds. */
   long weightBytes();
+
+  /** Loads the records of the first {@code count} names, which are about to be looked for. */
+  default void prefetch(Key[] names, int count) {}
 }

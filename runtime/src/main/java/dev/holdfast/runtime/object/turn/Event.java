@@ -1,6 +1,8 @@
 package dev.holdfast.runtime.object.turn;
 
 import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.state.Key;
+import org.jspecify.annotations.Nullable;
 
 /** Something for an object to handle in one turn. */
 public interface Event {
@@ -27,6 +29,27 @@ public interface Event {
    */
   default Label label() {
     return Label.NONE;
+  }
+
+  /**
+   * For the worker, shortly before its turn: loads the parts of it that are so many steps away,
+   * from 0 up to {@link Lookahead#DEPTHS}. The nearer ones have been loaded. The result means
+   * nothing.
+   */
+  default int touch(int depth) {
+    return 0;
+  }
+
+  /**
+   * For the worker, after that: returns a row that its turn will probably read, if it knows one.
+   */
+  default @Nullable Key likelyRow() {
+    return null;
+  }
+
+  /** The same for the name of a timer that its turn will probably cancel. */
+  default @Nullable Key likelyTimer() {
+    return null;
   }
 
   /** Returns false only if no earlier owner can have begun this event. */

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.object.turn;
 import dev.holdfast.runtime.port.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -45,6 +46,8 @@ final class Mailbox {
 
   /** While arrivals wait, the worker empties the intake only this often. */
   private static final long INTAKE_INTERVAL_NANOS = 200_000;
+
+  private static final MailboxEntry[] NO_ENTRIES = {};
 
   /** What a sender must do next. */
   enum Receipt {
@@ -119,6 +122,24 @@ final class Mailbox {
       hurried = Math.max(0, hurried - 1);
       taken = internal.remove();
     }
+  }
+
+  /**
+   * For the worker: returns an entry that it has just taken and those that follow in its queue, or
+   * none if they are too few.
+   */
+  synchronized MailboxEntry[] upcoming(MailboxEntry entry, int least, int most) {
+    ArrayDeque<MailboxEntry> queue = entry.queues ? arrivals : internal;
+    if (queue.size() + 1 < least) {
+      return NO_ENTRIES;
+    }
+    var entries = new MailboxEntry[Math.min(most, queue.size() + 1)];
+    Iterator<MailboxEntry> rest = queue.iterator();
+    entries[0] = entry;
+    for (int i = 1; i < entries.length; i++) {
+      entries[i] = rest.next();
+    }
+    return entries;
   }
 
   /** For the worker: returns whether internal events have had no more than their half. */

@@ -40,6 +40,7 @@ final class TurnRunner implements TurnTask {
   private final QuarantineCheck quarantineCheck;
   private final Turn turn;
   private final Transactor transactor;
+  private final Lookahead lookahead;
   private final Admission admission;
   private final Bulkhead bulkhead;
   private final RuntimePorts ports;
@@ -78,6 +79,7 @@ final class TurnRunner implements TurnTask {
     bulkhead = node.bulkhead();
     ports = activation.host().ports();
     clock = ports.clock();
+    lookahead = new Lookahead(mailbox, turn.state());
     transactor = new Transactor(turn, batcher, activation.host());
   }
 
@@ -210,6 +212,7 @@ final class TurnRunner implements TurnTask {
       mailbox.putBack(entry);
       return Next.YIELD;
     }
+    lookahead.before(entry);
     Refusal refusal = refusalOf(entry, noRoom);
     if (refusal != null && entry.isRefusedFor(refusal)) {
       return refuse(entry, refusal);

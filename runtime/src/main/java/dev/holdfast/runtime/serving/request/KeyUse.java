@@ -103,6 +103,11 @@ final class KeyUse {
     return firstRow.tag(0).tag(1).number(content);
   }
 
+  /** Loads what it writes. The result means nothing. */
+  int touch() {
+    return digest.length;
+  }
+
   private boolean isAnonymous() {
     return caller.length == 0;
   }

@@ -38,6 +38,15 @@ public final class KeyedRequest {
     return known;
   }
 
+  /** Loads its parts. The result means nothing. */
+  int touch() {
+    Key knownRow = row;
+    KeyUse knownUse = use;
+    return key.length()
+        + (knownRow == null ? 0 : knownRow.bytes().length)
+        + (knownUse == null ? 0 : knownUse.touch());
+  }
+
   KeyUse use() {
     KeyUse known = use;
     if (known == null) {

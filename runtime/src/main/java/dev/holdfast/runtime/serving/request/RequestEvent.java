@@ -19,6 +19,7 @@ import dev.holdfast.runtime.routing.Sender;
 import dev.holdfast.runtime.serving.feed.ObjectFeed;
 import dev.holdfast.runtime.serving.feed.ReadSource;
 import dev.holdfast.runtime.serving.reply.Interim;
+import dev.holdfast.runtime.state.Key;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -78,9 +79,29 @@ public final class RequestEvent implements InvocationEvent {
     if (!isProbe && request.weightBytes() <= PREPARED_BYTES_MAX) {
       match = router.match(request);
       if (keyed != null) {
-        keys.prepare(keyed);
+        var _ = keys.rowOf(keyed);
+        var _ = keyed.use();
       }
     }
+  }
+
+  @Override
+  public int touch(int depth) {
+    return switch (depth) {
+      case 0 -> isRead == (match == null) ? 1 : 0;
+      case 1 ->
+          (request.mayHaveDuplicates() ? 1 : 0)
+              + (done.hasGone() ? 1 : 0)
+              + (match == null ? 0 : match.touch());
+      case 2 ->
+          request.target().length() + request.body().length + (keyed == null ? 0 : keyed.touch());
+      default -> request.body().length == 0 ? 0 : request.body()[request.body().length - 1];
+    };
+  }
+
+  @Override
+  public @Nullable Key likelyRow() {
+    return keyed == null ? null : keys.rowOf(keyed);
   }
 
   @Override

@@ -116,13 +116,14 @@ public final class RequestKeys {
         : savedAtNanos + host.limits().keyLifeNanos() / savesPerGeneration - nowNanos;
   }
 
-  /** For any thread: works out what a request's turn would otherwise have to. */
-  void prepare(KeyedRequest request) {
-    // A key that is too long for a row must fail its turn, and not the loop.
-    if (request.key().length() <= ObjectRequest.KEY_LENGTH_MAX) {
-      var _ = request.rowUnder(generation.livePrefixes.getFirst());
-      var _ = request.use();
-    }
+  /**
+   * For any thread: returns a key's own row, or null if only its turn may find out that it is too
+   * long.
+   */
+  @Nullable Key rowOf(KeyedRequest request) {
+    return request.key().length() > ObjectRequest.KEY_LENGTH_MAX
+        ? null
+        : request.rowUnder(generation.livePrefixes.getFirst());
   }
 
   /** Within a turn: returns the answer that the request's key stands for, if it has one. */

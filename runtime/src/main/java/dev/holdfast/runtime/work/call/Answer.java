@@ -12,6 +12,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.parking.Notice;
 import dev.holdfast.runtime.routing.Invocation;
+import dev.holdfast.runtime.state.Key;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,28 @@ final class Answer implements Event, Output {
   }
 
   @Override
+  public int touch(int depth) {
+    if (depth == 0 || !(subject instanceof OwnAttempt(PendingCall call))) {
+      return hasHadTurn ? 1 : 0;
+    }
+    return switch (depth) {
+      case 1 -> body.length + call.weightBytes() + (call.likelyRow() == null ? 0 : 1);
+      case 2 -> call.touch();
+      default -> call.touchPlace() + (body.length == 0 ? 0 : body[body.length - 1]);
+    };
+  }
+
+  @Override
+  public @Nullable Key likelyRow() {
+    return subject instanceof OwnAttempt(PendingCall call) ? call.likelyRow() : null;
+  }
+
+  @Override
+  public @Nullable Key likelyTimer() {
+    return subject instanceof OwnAttempt(PendingCall call) ? call.likelyTimer() : null;
+  }
+
+  @Override
   public boolean canWait() {
     return true;
   }
@@ -166,7 +189,6 @@ final class Answer implements Event, Output {
     PendingCall attempt = subject instanceof OwnAttempt own ? own.call : null;
     if (attempt != null && !hasHadTurn) {
       hasHadTurn = true;
-      attempt.caller().consumer().touched = attempt.touch() + body.length;
       attempt.caller().window().onHandled();
     }
     CallLane lane =

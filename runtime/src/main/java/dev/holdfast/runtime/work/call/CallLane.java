@@ -56,9 +56,6 @@ final class CallLane implements QueueConsumer {
   private final ParkedTwins twins;
   private boolean retriesGoNext;
 
-  /** Keeps the compiler from dropping loads that are made early only to fill the cache. */
-  int touched;
-
   /** Whether its last call was one that no request and no time-out waits for. */
   private boolean isForCleaningUp;
 
@@ -168,7 +165,7 @@ final class CallLane implements QueueConsumer {
       boolean joinsBacklog =
           isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
       outbox.sendAddedWhile(
-          joinsBacklog ? _ -> false : _ -> true, outbox::handOver, this::onJoinedBacklog);
+          joinsBacklog ? _ -> false : _ -> true, this::handOverNew, this::onJoinedBacklog);
     }
   }
 
@@ -392,6 +389,12 @@ final class CallLane implements QueueConsumer {
 
   boolean isRetired() {
     return sendBudget.status() == SendBudget.Status.RETIRED;
+  }
+
+  /** An answer usually reads the entry that its call's turn has made, and cancels its time-out. */
+  private void handOverNew(PendingCall call) {
+    call.expect(turn.state().entryLikelyReadAgain(), queues.timeOutName());
+    outbox.handOver(call);
   }
 
   private void onJoinedBacklog(PendingCall call) {

@@ -4,11 +4,14 @@ import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.state.Key;
 import org.jspecify.annotations.Nullable;
 
 /** An open call in memory. It is good for one attempt, and is read afresh for the next. */
 final class PendingCall extends Outbox.Item {
   private static final int OVERHEAD_BYTES = 256;
+
+  private static final int EXPECTED_KEY_BYTES_MAX = 64;
 
   private final Caller caller;
   private final StoredCall stored;
@@ -17,6 +20,9 @@ final class PendingCall extends Outbox.Item {
   // The parts of the stored call that its answer needs, so that they can be fetched all at once.
   private final StoredCall.Content content;
   private final byte[] request;
+
+  private @Nullable Key likelyRow;
+  private @Nullable Key likelyTimer;
 
   /** For the calls' thread: an operator may have it taken out of its turn. */
   private boolean isTaken;
@@ -53,12 +59,28 @@ final class PendingCall extends Outbox.Item {
     return stored;
   }
 
-  /**
-   * Loads what an answer's turn reads of it, which has long left the caches. Unlike the turn's own
-   * loads, these do not wait for each other. The result means nothing.
-   */
+  /** For the object's worker: notes what the turn of its answer will probably read. */
+  void expect(@Nullable Key row, @Nullable Key timer) {
+    likelyRow = row != null && row.length() <= EXPECTED_KEY_BYTES_MAX ? row : null;
+    likelyTimer = timer != null && timer.length() <= EXPECTED_KEY_BYTES_MAX ? timer : null;
+  }
+
+  @Nullable Key likelyRow() {
+    return likelyRow;
+  }
+
+  @Nullable Key likelyTimer() {
+    return likelyTimer;
+  }
+
+  /** Loads the parts that the turn of its answer reads. The result means nothing. */
   int touch() {
-    return (int) stored.life() + content.answerSchema() + request.length + (int) number().count();
+    return (int) stored.life()
+        + content.answerSchema()
+        + request.length
+        + (int) number().count()
+        + (likelyRow == null ? 0 : likelyRow.length())
+        + (likelyTimer == null ? 0 : likelyTimer.length());
   }
 
   /** Returns its entry in the schedule, which it has from its first failure on. */
