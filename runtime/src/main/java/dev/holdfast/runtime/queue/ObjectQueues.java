@@ -5,7 +5,6 @@ import dev.holdfast.runtime.object.turn.Event;
 import dev.holdfast.runtime.object.turn.InternalEventSource;
 import dev.holdfast.runtime.object.turn.MailboxSender;
 import dev.holdfast.runtime.object.turn.Turn;
-import dev.holdfast.runtime.state.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -37,7 +36,6 @@ public final class ObjectQueues implements InternalEventSource {
   private boolean isCleaningUp;
   private long timeOutMillis = Lane.NEVER;
 
-  private @Nullable Key timeOutName;
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
 
@@ -185,14 +183,8 @@ public final class ObjectQueues implements InternalEventSource {
   }
 
   /** Notes a timer for {@link #timeOutMillis}. */
-  public void onTimeOutSet(Key name, long inMillis) {
-    timeOutName = name;
+  public void onTimeOutSet(long inMillis) {
     timeOutMillis = Math.min(timeOutMillis, inMillis);
-  }
-
-  /** Returns the name of the last such timer that this turn has set, if any. */
-  public @Nullable Key timeOutName() {
-    return timeOutMillis == Lane.NEVER ? null : timeOutName;
   }
 
   /** Returns the consumer of one of the object's lanes. */

@@ -62,6 +62,7 @@ public final class YoungEntries implements YoungRows {
 
   private long count;
   private long lastListByMillis;
+  private long newestHash;
 
   /** The records from the {@link #oldest} on, young or not. */
   private long span;
@@ -113,6 +114,7 @@ public final class YoungEntries implements YoungRows {
     lastListByMillis = Math.max(count == 0 ? 0 : lastListByMillis, byMillis);
     byte[] value = timer.encode();
     long record = ring.add(timer.name(), value, ~lastListByMillis);
+    newestHash = ring.hashOf(record);
     firstAdded = firstAdded == NONE ? record : firstAdded;
     count++;
     span++;
@@ -176,9 +178,14 @@ public final class YoungEntries implements YoungRows {
   }
 
   @Override
-  public void prefetch(Key[] names, int count) {
-    if (count > 0) {
-      ring.prefetch(names, count);
+  public long newestHash() {
+    return newestHash;
+  }
+
+  @Override
+  public void prefetch(long[] hashes) {
+    if (hashes.length > 0) {
+      ring.prefetch(hashes);
     }
   }
 

@@ -144,12 +144,15 @@ public final class RowRing {
     return NONE;
   }
 
-  /** Loads what {@link #find} would for keys that it has: their buckets, and then their records. */
-  public void prefetch(Key[] keys, int count) {
+  /**
+   * Loads what {@link #find} would for keys with these hashes: their buckets, and then their
+   * records.
+   */
+  public void prefetch(long[] hashes) {
     if (unindexed != NONE) {
       indexNewest();
     }
-    long[] hashes = hash.ofAll(keys, count);
+    int count = hashes.length;
     prefetchBuckets(hashes);
     var records = new long[count];
     for (int i = 0; i < count; i++) {
@@ -342,7 +345,8 @@ public final class RowRing {
     return (long) LONGS.get(bytesOf(record), offsetOf(record));
   }
 
-  private long hashOf(long record) {
+  /** Returns the hash of a record's key. */
+  public long hashOf(long record) {
     return (long) LONGS.get(bytesOf(record), offsetOf(record) + HASH_AT);
   }
 

@@ -109,6 +109,10 @@ final class Table {
     return passing != null;
   }
 
+  boolean keepsManyWrites() {
+    return passing == null && puts >= busyRows;
+  }
+
   /** Does what {@link RowSet#get} does. */
   byte @Nullable [] get(Key key) {
     byte[] value = RowSet.UNKNOWN;

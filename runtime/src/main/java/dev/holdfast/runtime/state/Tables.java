@@ -182,9 +182,9 @@ final class Tables {
     }
   }
 
-  boolean keepsWritesOf(Key key) {
+  boolean keepsManyWritesAt(Key key) {
     Table table = tables.find(key);
-    return table != null && !table.isPassing();
+    return table != null && table.keepsManyWrites();
   }
 
   boolean isStored(long stamp) {

@@ -92,7 +92,7 @@ final class Writes {
 
   /** See {@link ObjectState#entryLikelyReadAgain}. */
   @Nullable Key firstKeptEntry() {
-    return rows.firstListed(key -> key.startsWith(Layout.MAPS) && tables.keepsWritesOf(key));
+    return rows.firstListed(key -> key.startsWith(Layout.MAPS) && tables.keepsManyWritesAt(key));
   }
 
   boolean hasPutUnder(Key prefix) {

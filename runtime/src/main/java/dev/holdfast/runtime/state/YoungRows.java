@@ -34,6 +34,11 @@ public interface YoungRows {
   /** Returns how much memory this holds. */
   long weightBytes();
 
-  /** Loads the records of the first {@code count} names, which are about to be looked for. */
-  default void prefetch(Key[] names, int count) {}
+  /** Returns the hash of the name that was added last, or 0. */
+  default long newestHash() {
+    return 0;
+  }
+
+  /** Loads the records of names with these hashes, which are about to be looked for. */
+  default void prefetch(long[] hashes) {}
 }

@@ -47,9 +47,9 @@ public interface Event {
     return null;
   }
 
-  /** The same for the name of a timer that its turn will probably cancel. */
-  default @Nullable Key likelyTimer() {
-    return null;
+  /** The same for a young timer that its turn will probably cancel: its name's hash, or else 0. */
+  default long likelyTimer() {
+    return 0;
   }
 
   /** Returns false only if no earlier owner can have begun this event. */

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.object.turn;
 
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
+import java.util.Arrays;
 
 /**
  * Fetches the memory of a busy object's next few turns. An event comes from another core, and what
@@ -57,21 +58,21 @@ final class Lookahead {
     }
     touched = sum;
     var rows = new Key[entries.length];
-    var timers = new Key[entries.length];
+    var timers = new long[entries.length];
     int rowCount = 0;
     int timerCount = 0;
     for (MailboxEntry entry : entries) {
       Key row = entry.event.likelyRow();
-      Key timer = entry.event.likelyTimer();
+      long timer = entry.event.likelyTimer();
       if (row != null) {
         rows[rowCount++] = row;
       }
-      if (timer != null) {
+      if (timer != 0) {
         timers[timerCount++] = timer;
       }
     }
     state.prefetch(rows, rowCount);
-    state.prefetchTimers(timers, timerCount);
+    state.prefetchTimers(Arrays.copyOf(timers, timerCount));
     return entries.length;
   }
 }

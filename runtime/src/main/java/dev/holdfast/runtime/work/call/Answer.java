@@ -118,8 +118,9 @@ final class Answer implements Event, Output {
     }
     return switch (depth) {
       case 1 -> body.length + call.weightBytes() + (call.likelyRow() == null ? 0 : 1);
-      case 2 -> call.touch();
-      default -> call.touchPlace() + (body.length == 0 ? 0 : body[body.length - 1]);
+      case 2 -> call.touch() + call.touchPlace();
+      default ->
+          call.stored().content().request().length + (body.length == 0 ? 0 : body[body.length - 1]);
     };
   }
 
@@ -129,8 +130,8 @@ final class Answer implements Event, Output {
   }
 
   @Override
-  public @Nullable Key likelyTimer() {
-    return subject instanceof OwnAttempt(PendingCall call) ? call.likelyTimer() : null;
+  public long likelyTimer() {
+    return subject instanceof OwnAttempt(PendingCall call) ? call.likelyTimer() : 0;
   }
 
   @Override

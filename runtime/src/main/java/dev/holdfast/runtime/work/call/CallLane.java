@@ -393,7 +393,7 @@ final class CallLane implements QueueConsumer {
 
   /** An answer usually reads the entry that its call's turn has made, and cancels its time-out. */
   private void handOverNew(PendingCall call) {
-    call.expect(turn.state().entryLikelyReadAgain(), queues.timeOutName());
+    call.expect(turn.state().entryLikelyReadAgain(), turn.state().newestTimerHash());
     outbox.handOver(call);
   }
 

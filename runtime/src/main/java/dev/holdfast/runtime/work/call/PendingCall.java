@@ -17,12 +17,8 @@ final class PendingCall extends Outbox.Item {
   private final StoredCall stored;
   private final Schedule.@Nullable Entry entry;
 
-  // The parts of the stored call that its answer needs, so that they can be fetched all at once.
-  private final StoredCall.Content content;
-  private final byte[] request;
-
   private @Nullable Key likelyRow;
-  private @Nullable Key likelyTimer;
+  private long likelyTimer;
 
   /** For the calls' thread: an operator may have it taken out of its turn. */
   private boolean isTaken;
@@ -47,8 +43,6 @@ final class PendingCall extends Outbox.Item {
     this.caller = caller;
     this.stored = stored;
     this.entry = entry;
-    content = stored.content();
-    request = content.request();
   }
 
   Caller caller() {
@@ -60,27 +54,24 @@ final class PendingCall extends Outbox.Item {
   }
 
   /** For the object's worker: notes what the turn of its answer will probably read. */
-  void expect(@Nullable Key row, @Nullable Key timer) {
+  void expect(@Nullable Key row, long timer) {
     likelyRow = row != null && row.length() <= EXPECTED_KEY_BYTES_MAX ? row : null;
-    likelyTimer = timer != null && timer.length() <= EXPECTED_KEY_BYTES_MAX ? timer : null;
+    likelyTimer = timer;
   }
 
   @Nullable Key likelyRow() {
     return likelyRow;
   }
 
-  @Nullable Key likelyTimer() {
+  long likelyTimer() {
     return likelyTimer;
   }
 
-  /** Loads the parts that the turn of its answer reads. The result means nothing. */
+  /** Loads the parts that the turn of its answer reads first. The result means nothing. */
   int touch() {
     return (int) stored.life()
-        + content.answerSchema()
-        + request.length
         + (int) number().count()
-        + (likelyRow == null ? 0 : likelyRow.length())
-        + (likelyTimer == null ? 0 : likelyTimer.length());
+        + (likelyRow == null ? 0 : likelyRow.length());
   }
 
   /** Returns its entry in the schedule, which it has from its first failure on. */

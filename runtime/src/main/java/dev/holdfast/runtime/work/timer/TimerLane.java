@@ -157,7 +157,7 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
     Guards guards = named != null ? named : guardsAfter(old, dueMillis);
     queues.setCleaningUp(false);
     if (named != null && !named.calls().isEmpty()) {
-      queues.onTimeOutSet(name, dueMillis - turn.wallMillis());
+      queues.onTimeOutSet(dueMillis - turn.wallMillis());
     }
     if (old != null) {
       remove(old);
