@@ -40,10 +40,6 @@ final class HandedOver<T extends Outbox.Item> extends Taken {
     private int tail;
     private int held;
 
-    int touch(int place) {
-      return items[index(place)] == null ? 0 : 1;
-    }
-
     private boolean accepts(ItemNumber number) {
       return held == 0
           || (number.ownership() == ownership && number.count() > counts[index(tail - 1)]);

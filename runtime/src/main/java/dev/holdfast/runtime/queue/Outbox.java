@@ -84,11 +84,6 @@ public final class Outbox<T extends Outbox.Item> {
       return isBacklog;
     }
 
-    /** For the object's worker: loads where its outbox keeps it. The result means nothing. */
-    public final int touchPlace() {
-      return ring == null ? 0 : ring.touch(place);
-    }
-
     /** For the object's worker: returns whether its outbox awaits the outcome of just this. */
     public final boolean isHandedOver() {
       return isHandedOver;

@@ -32,13 +32,10 @@ public interface Event {
   }
 
   /**
-   * For the worker, shortly before its turn: loads the parts of it that are so many steps away,
-   * from 0 up to {@link Lookahead#DEPTHS}. The nearer ones have been loaded. The result means
-   * nothing.
+   * For the worker, shortly before its turn: lists the objects that the turn will read and that so
+   * many others lead to, from 0 up to {@link Lookahead#DEPTHS}. The nearer ones have been fetched.
    */
-  default int touch(int depth) {
-    return 0;
-  }
+  default void listParts(int depth, Parts parts) {}
 
   /**
    * For the worker, after that: returns a row that its turn will probably read, if it knows one.

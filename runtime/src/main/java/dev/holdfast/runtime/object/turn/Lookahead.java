@@ -14,10 +14,11 @@ import java.util.Arrays;
  */
 final class Lookahead {
   /** How many steps lead from an event to the farthest of its parts. */
-  static final int DEPTHS = 4;
+  static final int DEPTHS = 5;
 
   private static final int EVENTS_MIN = 3;
   private static final int EVENTS_MAX = 16;
+  private static final int PARTS_PER_EVENT_MAX = 5;
 
   private final Mailbox mailbox;
   private final ObjectState state;
@@ -50,11 +51,16 @@ final class Lookahead {
     if (entries.length == 0) {
       return 1;
     }
-    int sum = 0;
+    var parts = new Parts(PARTS_PER_EVENT_MAX * entries.length);
+    for (MailboxEntry entry : entries) {
+      parts.add(entry.event);
+    }
+    int sum = parts.fetch();
     for (int depth = 0; depth < DEPTHS; depth++) {
       for (MailboxEntry entry : entries) {
-        sum += entry.event.touch(depth);
+        entry.event.listParts(depth, parts);
       }
+      sum += parts.fetch();
     }
     touched = sum;
     var rows = new Key[entries.length];

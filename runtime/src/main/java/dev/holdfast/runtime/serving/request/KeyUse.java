@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.Wtf8;
+import dev.holdfast.runtime.object.turn.Parts;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.state.Key;
 import java.security.MessageDigest;
@@ -103,9 +104,8 @@ final class KeyUse {
     return firstRow.tag(0).tag(1).number(content);
   }
 
-  /** Loads what it writes. The result means nothing. */
-  int touch() {
-    return digest.length;
+  void listParts(Parts parts) {
+    parts.add(digest);
   }
 
   private boolean isAnonymous() {

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.serving.request;
 
+import dev.holdfast.runtime.object.turn.Parts;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.state.Key;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +39,17 @@ public final class KeyedRequest {
     return known;
   }
 
-  /** Loads its parts. The result means nothing. */
-  int touch() {
+  void listParts(Parts parts) {
+    parts.add(key).add(row).add(use);
+  }
+
+  /** Lists the parts of its parts. */
+  void listFurtherParts(Parts parts) {
     Key knownRow = row;
     KeyUse knownUse = use;
-    return key.length()
-        + (knownRow == null ? 0 : knownRow.bytes().length)
-        + (knownUse == null ? 0 : knownUse.touch());
+    if (knownRow != null && knownUse != null) {
+      knownUse.listParts(parts.add(knownRow.bytes()));
+    }
   }
 
   KeyUse use() {

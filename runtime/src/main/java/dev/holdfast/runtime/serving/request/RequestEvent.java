@@ -8,6 +8,7 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.object.turn.Instance;
 import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.object.turn.Output;
+import dev.holdfast.runtime.object.turn.Parts;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
@@ -86,17 +87,17 @@ public final class RequestEvent implements InvocationEvent {
   }
 
   @Override
-  public int touch(int depth) {
-    return switch (depth) {
-      case 0 -> isRead == (match == null) ? 1 : 0;
-      case 1 ->
-          (request.mayHaveDuplicates() ? 1 : 0)
-              + (done.hasGone() ? 1 : 0)
-              + (match == null ? 0 : match.touch());
-      case 2 ->
-          request.target().length() + request.body().length + (keyed == null ? 0 : keyed.touch());
-      default -> request.body().length == 0 ? 0 : request.body()[request.body().length - 1];
-    };
+  public void listParts(int depth, Parts parts) {
+    if (depth == 0) {
+      parts.add(request).add(done).add(keyed).add(match);
+    } else if (depth == 1) {
+      parts.add(request.body()).add(request.target());
+      if (keyed != null) {
+        keyed.listParts(parts);
+      }
+    } else if (depth == 2 && keyed != null) {
+      keyed.listFurtherParts(parts);
+    }
   }
 
   @Override

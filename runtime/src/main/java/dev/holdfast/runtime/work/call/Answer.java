@@ -6,6 +6,7 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.object.turn.Event;
 import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.object.turn.Output;
+import dev.holdfast.runtime.object.turn.Parts;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -112,16 +113,17 @@ final class Answer implements Event, Output {
   }
 
   @Override
-  public int touch(int depth) {
-    if (depth == 0 || !(subject instanceof OwnAttempt(PendingCall call))) {
-      return hasHadTurn ? 1 : 0;
+  public void listParts(int depth, Parts parts) {
+    if (depth == 0) {
+      parts.add(subject).add(body);
+    } else if (subject instanceof OwnAttempt(PendingCall call)) {
+      switch (depth) {
+        case 1 -> parts.add(call);
+        case 2 -> parts.add(call.stored()).add(call.number()).add(call.likelyRow());
+        case 3 -> parts.add(call.stored().content());
+        default -> parts.add(call.stored().content().request());
+      }
     }
-    return switch (depth) {
-      case 1 -> body.length + call.weightBytes() + (call.likelyRow() == null ? 0 : 1);
-      case 2 -> call.touch() + call.touchPlace();
-      default ->
-          call.stored().content().request().length + (body.length == 0 ? 0 : body[body.length - 1]);
-    };
   }
 
   @Override

@@ -67,13 +67,6 @@ final class PendingCall extends Outbox.Item {
     return likelyTimer;
   }
 
-  /** Loads the parts that the turn of its answer reads first. The result means nothing. */
-  int touch() {
-    return (int) stored.life()
-        + (int) number().count()
-        + (likelyRow == null ? 0 : likelyRow.length());
-  }
-
   /** Returns its entry in the schedule, which it has from its first failure on. */
   Schedule.@Nullable Entry entry() {
     return entry;
