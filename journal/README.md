@@ -75,6 +75,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md).
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
+- [A second stage for a busy object](a-second-stage.md): what can leave a turn, and why the loop does not encode. [Fetching the next turns' memory together](fetching-ahead.md).
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
 - [What the queues cost a busy object](what-the-queues-cost.md), and [recovering from a service's outage](recovering-from-an-outage.md).
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
