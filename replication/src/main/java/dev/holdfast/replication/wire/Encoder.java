@@ -23,6 +23,13 @@ public final class Encoder {
     return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
   }
 
+  /**
+   * Returns how many bytes {@link #bytes} takes for so many, or {@link #text} for as much ASCII.
+   */
+  public static int sizeOfBytes(int length) {
+    return sizeOf(length) + length;
+  }
+
   /** One byte. */
   public Encoder tag(int value) {
     reserve(1);
@@ -84,6 +91,15 @@ public final class Encoder {
   /** The bytes alone. */
   public Encoder raw(byte[] value) {
     return raw(value, 0, value.length);
+  }
+
+  /** The characters alone, which must be ASCII. */
+  @SuppressWarnings("deprecation") // It drops their high bytes, and so needs no array of its own.
+  public Encoder ascii(String text) {
+    reserve(text.length());
+    text.getBytes(0, text.length(), buffer, size);
+    size += text.length();
+    return this;
   }
 
   /** What another has been given so far, alone. */

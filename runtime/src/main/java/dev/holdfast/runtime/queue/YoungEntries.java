@@ -2,6 +2,7 @@ package dev.holdfast.runtime.queue;
 
 import static dev.holdfast.runtime.state.RowRing.NONE;
 
+import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
@@ -9,6 +10,7 @@ import dev.holdfast.runtime.state.RowRing;
 import dev.holdfast.runtime.state.YoungRows;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The newest timers of an object that cancels most of them soon. The log gets their rows as it does
@@ -60,6 +62,7 @@ public final class YoungEntries implements YoungRows {
 
   private long count;
   private long lastListByMillis;
+  private long newestHash;
 
   /** The records from the {@link #oldest} on, young or not. */
   private long span;
@@ -111,12 +114,12 @@ public final class YoungEntries implements YoungRows {
     lastListByMillis = Math.max(count == 0 ? 0 : lastListByMillis, byMillis);
     byte[] value = timer.encode();
     long record = ring.add(timer.name(), value, ~lastListByMillis);
+    newestHash = ring.hashOf(record);
     firstAdded = firstAdded == NONE ? record : firstAdded;
     count++;
     span++;
     queueSet.changed();
-    state.log(entries.keyOf(timer.name()), value);
-    state.log(waiting.keyOf(timer.dueMillis(), timer.name()), Schedule.NOTHING);
+    log(timer.name(), timer.dueMillis(), value);
   }
 
   /** Cancels a young timer. Returns false if the name has none, though the schedule may. */
@@ -172,6 +175,18 @@ public final class YoungEntries implements YoungRows {
       return hides(ring.find(Schedule.nameIn(key.after(waiting.prefix()))));
     }
     return false;
+  }
+
+  @Override
+  public long newestHash() {
+    return newestHash;
+  }
+
+  @Override
+  public void prefetch(long[] hashes) {
+    if (hashes.length > 0) {
+      ring.prefetch(hashes);
+    }
   }
 
   @Override
@@ -267,8 +282,30 @@ public final class YoungEntries implements YoungRows {
   private void delete(long record, Key name) {
     long dueMillis = Schedule.Entry.dueMillisIn(new Decoder(valueOf(record)));
     end(record);
-    state.log(entries.keyOf(name), null);
-    state.log(waiting.keyOf(dueMillis, name), null);
+    log(name, dueMillis, null);
+  }
+
+  /** Logs a timer's two rows, or their deletions if it has no value. */
+  private void log(Key name, long dueMillis, byte @Nullable [] value) {
+    Key byName = entries.prefix();
+    Key byTime = waiting.prefix();
+    int entryLength = byName.length() + name.length();
+    int placeLength = byTime.length() + Key.sizeOf(dueMillis) + name.length();
+    if (value == null) {
+      state.log(
+          section ->
+              section
+                  .delete(byName.then(name).bytes())
+                  .delete(byTime.number(dueMillis, name).bytes()),
+          Changes.sizeOfDelete(entryLength) + Changes.sizeOfDelete(placeLength));
+    } else {
+      state.log(
+          section ->
+              section
+                  .put(byName.then(name).bytes(), value)
+                  .put(byTime.number(dueMillis, name).bytes(), Schedule.NOTHING),
+          Changes.sizeOfPut(entryLength, value.length) + Changes.sizeOfPut(placeLength, 0));
+    }
   }
 
   private void end(long record) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rows in the order in which they came, with a flat index that finds each key's latest. They leave
  * a chunk at a time, oldest first, and the index is not told: it chains a bucket's records from the
- * newest back, and a search stops at the first that has left. So a row that is never read costs one
- * copy and one word of the index.
+ * newest back, and a search stops at the first that has left. Records join the index only at the
+ * next search, together, so a row that is never read costs one copy.
  *
  * <p>A record is known by its <em>position</em>, which only ever rises. It has a <em>mark</em>,
  * which is its user's. As in a {@link RowSet}, a stack that overflows leaves no change half made.
@@ -23,7 +23,7 @@ public final class RowRing {
   private static final int CHUNK_BYTES_MAX = 1 << OFFSET_BITS;
   private static final int CHUNK_BYTES_MIN = 256;
   private static final int BUCKETS_MIN = 8;
-  private static final int EMPTY_BYTES = 160;
+  private static final int EMPTY_BYTES = 208;
 
   /** A bucket is a position above this many bits, of which each record in its chain has set one. */
   private static final int HINT_BITS = 16;
@@ -34,15 +34,23 @@ public final class RowRing {
   private static final int VALUE_LENGTH_AT = KEY_LENGTH_AT + Integer.BYTES;
   private static final int KEY_AT = VALUE_LENGTH_AT + Integer.BYTES;
   private static final int NO_VALUE = -1;
+  private static final int LINE_BYTES = 64;
+
+  /** Few records lie deeper in their chains. */
+  private static final int PREFETCHED_STEPS = 2;
 
   private static final VarHandle LONGS = viewOf(long[].class);
   private static final VarHandle INTS = viewOf(int[].class);
   private static final Chunk NO_CHUNK = new Chunk(0);
 
   private final KeyHash hash;
+  private final HighWater highest = new HighWater();
 
   /** By their numbers, which wrap around here. */
   private Chunk[] chunks = {NO_CHUNK, NO_CHUNK};
+
+  /** Their bytes, in the same places, so that a search waits for no chunk to be fetched. */
+  private byte[][] contents = {NO_CHUNK.bytes, NO_CHUNK.bytes};
 
   private long firstChunk = 1;
   private long endChunk = 1;
@@ -51,7 +59,13 @@ public final class RowRing {
   private int size;
 
   private long[] buckets = new long[BUCKETS_MIN];
-  private boolean isIndexed = true;
+
+  /** The first record that the index lacks, as it does all later ones. It may have left. */
+  private long unindexed = NONE;
+
+  /** Keeps the compiler from dropping loads that are made early only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
 
   private static final class Chunk {
     final byte[] bytes;
@@ -77,7 +91,7 @@ public final class RowRing {
 
   /** Returns how much memory this holds. */
   public long weightBytes() {
-    return EMPTY_BYTES + chunkBytes + (long) Long.BYTES * (buckets.length + chunks.length);
+    return EMPTY_BYTES + chunkBytes + (long) Long.BYTES * (buckets.length + 2 * chunks.length);
   }
 
   /** Adds a record, which hides any earlier one of its key, and returns its position. */
@@ -86,19 +100,12 @@ public final class RowRing {
     if (length > open.bytes.length - open.end) {
       addChunk(length);
     }
-    if (!isIndexed || size >= buckets.length) {
-      reindex();
-    }
+    highest.raiseTo(key);
     Chunk chunk = open;
     byte[] bytes = chunk.bytes;
     int at = chunk.end;
     long position = (endChunk - 1) << OFFSET_BITS | at;
-    long hashed = hash.of(key);
-    int bucket = bucketOf(hashed);
-    long former = buckets[bucket];
-    long linked = link(position, hashed, former);
-    LONGS.set(bytes, at, former >>> HINT_BITS);
-    LONGS.set(bytes, at + HASH_AT, hashed);
+    LONGS.set(bytes, at + HASH_AT, hash.of(key));
     LONGS.set(bytes, at + MARK_AT, mark);
     INTS.set(bytes, at + KEY_LENGTH_AT, key.length());
     INTS.set(bytes, at + VALUE_LENGTH_AT, value == null ? NO_VALUE : value.length);
@@ -106,7 +113,7 @@ public final class RowRing {
     if (value != null) {
       System.arraycopy(value, 0, bytes, at + KEY_AT + key.length(), value.length);
     }
-    buckets[bucket] = linked;
+    unindexed = unindexed == NONE ? position : unindexed;
     chunk.end = at + length;
     chunk.records++;
     size++;
@@ -115,8 +122,10 @@ public final class RowRing {
 
   /** Returns the key's latest record, or {@link #NONE}. */
   public long find(Key key) {
-    if (!isIndexed) {
-      reindex();
+    if (highest.isBelow(key)) {
+      return NONE;
+    } else if (unindexed != NONE) {
+      indexNewest();
     }
     long hashed = hash.of(key);
     long bucket = buckets[bucketOf(hashed)];
@@ -130,9 +139,49 @@ public final class RowRing {
           return record;
         }
       }
-      record = (long) LONGS.get(bytes, at);
+      record = formerOf(record);
     }
     return NONE;
+  }
+
+  /**
+   * Loads what {@link #find} would for keys with these hashes: their buckets, and then their
+   * records.
+   */
+  public void prefetch(long[] hashes) {
+    if (unindexed != NONE) {
+      indexNewest();
+    }
+    int count = hashes.length;
+    prefetchBuckets(hashes);
+    var records = new long[count];
+    for (int i = 0; i < count; i++) {
+      records[i] = buckets[bucketOf(hashes[i])] >>> HINT_BITS;
+    }
+    for (int step = 0; step < PREFETCHED_STEPS; step++) {
+      long sum = 0;
+      for (long record : records) {
+        if (has(record)) {
+          byte[] bytes = bytesOf(record);
+          int at = offsetOf(record);
+          sum += bytes[at] + bytes[Math.min(at + LINE_BYTES, bytes.length - 1)];
+        }
+      }
+      touched = sum;
+      for (int i = 0; i < count; i++) {
+        long record = records[i];
+        records[i] = has(record) && hashOf(record) != hashes[i] ? formerOf(record) : NONE;
+      }
+    }
+  }
+
+  /** Loads what {@link #find} would for keys that it lacks. */
+  void prefetchBuckets(long[] hashes) {
+    long sum = 0;
+    for (long hashed : hashes) {
+      sum += buckets[bucketOf(hashed)];
+    }
+    touched = sum;
   }
 
   /** Returns the oldest record, or {@link #NONE}. */
@@ -195,12 +244,13 @@ public final class RowRing {
   public void dropFirstChunk() {
     Chunk chunk = chunkAt(firstChunk);
     chunks[(int) firstChunk & (chunks.length - 1)] = NO_CHUNK;
+    contents[(int) firstChunk & (chunks.length - 1)] = NO_CHUNK.bytes;
     firstChunk++;
     open = firstChunk == endChunk ? NO_CHUNK : open;
     chunkBytes -= chunk.bytes.length;
     size -= chunk.records;
     if (buckets.length > BUCKETS_MIN && size < buckets.length / 16) {
-      reindex();
+      replaceIndex();
     }
   }
 
@@ -228,16 +278,27 @@ public final class RowRing {
     return record << HINT_BITS | hints | hintOf(hashed);
   }
 
-  private void reindex() {
-    isIndexed = false;
-    buckets = new long[Math.max(BUCKETS_MIN, Integer.highestOneBit(size) * 2)];
-    for (long record = first(); record != NONE; record = next(record)) {
+  private void indexNewest() {
+    if (size > buckets.length) {
+      replaceIndex();
+    } else if (!has(unindexed)) {
+      unindexed = first();
+    }
+    while (unindexed != NONE) {
+      long record = unindexed;
+      long following = next(record);
       long hashed = hashOf(record);
       int bucket = bucketOf(hashed);
       LONGS.set(bytesOf(record), offsetOf(record), buckets[bucket] >>> HINT_BITS);
       buckets[bucket] = link(record, hashed, buckets[bucket]);
+      unindexed = following;
     }
-    isIndexed = true;
+  }
+
+  private void replaceIndex() {
+    long first = first();
+    buckets = new long[Math.max(BUCKETS_MIN, Integer.highestOneBit(size) * 2)];
+    unindexed = first;
   }
 
   /** A record that is too long for a chunk fills one of its own. */
@@ -248,10 +309,14 @@ public final class RowRing {
       for (long number = firstChunk; number < endChunk; number++) {
         larger[(int) number & (larger.length - 1)] = chunkAt(number);
       }
+      var largerContents = new byte[larger.length][];
+      Arrays.setAll(largerContents, place -> larger[place].bytes);
       chunks = larger;
+      contents = largerContents;
     }
     int usual = Math.clamp(chunkBytes / 4, CHUNK_BYTES_MIN, CHUNK_BYTES_MAX);
     var chunk = new Chunk(Math.max(usual, recordBytes));
+    contents[(int) endChunk & (chunks.length - 1)] = chunk.bytes;
     chunks[(int) endChunk++ & (chunks.length - 1)] = chunk;
     open = chunk;
     chunkBytes += chunk.bytes.length;
@@ -275,7 +340,13 @@ public final class RowRing {
     return 1L << (hashed >>> 60);
   }
 
-  private long hashOf(long record) {
+  /** Returns the record before it in its bucket's chain, which may have left. */
+  private long formerOf(long record) {
+    return (long) LONGS.get(bytesOf(record), offsetOf(record));
+  }
+
+  /** Returns the hash of a record's key. */
+  public long hashOf(long record) {
     return (long) LONGS.get(bytesOf(record), offsetOf(record) + HASH_AT);
   }
 
@@ -288,7 +359,7 @@ public final class RowRing {
   }
 
   private byte[] bytesOf(long record) {
-    return chunkAt(record >>> OFFSET_BITS).bytes;
+    return contents[(int) (record >>> OFFSET_BITS) & (contents.length - 1)];
   }
 
   private Chunk chunkAt(long number) {
