@@ -72,12 +72,27 @@ public final class Key implements Comparable<Key> {
   }
 
   /** Appends text that keeps its order, and ends the key. */
+  @SuppressWarnings("deprecation") // It drops the high bytes of characters, which ASCII lacks.
   public Key text(String text) {
+    if (text.length() <= TEXT_BYTES_MAX && isAscii(text)) {
+      byte[] longer = Arrays.copyOf(bytes, length + text.length());
+      text.getBytes(0, text.length(), longer, length);
+      return new Key(longer);
+    }
     byte[] encoded = Wtf8.encode(text);
     if (encoded.length > TEXT_BYTES_MAX) {
       throw new IllegalArgumentException("a key may have at most " + TEXT_BYTES_MAX + " bytes");
     }
     return raw(encoded);
+  }
+
+  private static boolean isAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) >= 0x80) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Appends a number that keeps its order: a byte for its sign and size, and then its digits. */
@@ -120,7 +135,8 @@ public final class Key implements Comparable<Key> {
         | shifted(shifted(value, Long.BYTES - digits), offset - 1);
   }
 
-  private static int sizeOf(long number) {
+  /** Returns how many bytes {@link #number} appends. */
+  public static int sizeOf(long number) {
     return 1 + (Long.SIZE + 7 - Long.numberOfLeadingZeros(number < 0 ? ~number : number)) / 8;
   }
 

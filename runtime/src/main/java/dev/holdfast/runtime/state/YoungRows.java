@@ -33,4 +33,12 @@ public interface YoungRows {
 
   /** Returns how much memory this holds. */
   long weightBytes();
+
+  /** Returns the hash of the name that was added last, or 0. */
+  default long newestHash() {
+    return 0;
+  }
+
+  /** Loads the records of names with these hashes, which are about to be looked for. */
+  default void prefetch(long[] hashes) {}
 }

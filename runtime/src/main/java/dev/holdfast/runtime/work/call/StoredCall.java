@@ -5,6 +5,7 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.queue.Outbox;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,8 @@ public record StoredCall(
     long madeAtMillis,
     String path,
     Content content,
-    @Nullable Trace trace) {
+    @Nullable Trace trace)
+    implements Outbox.Row {
 
   /** Stands in the place of the path, and says that {@link CallOptions} come first. */
   private static final String HAS_OPTIONS = "";
@@ -56,8 +58,26 @@ public record StoredCall(
     return new StoredCall(life, series, count, madeAtMillis, path, content, Trace.readIfAny(in));
   }
 
+  @Override
+  public int encodedBytes() {
+    return content.options != null || trace != null ? encode().length : plainBytes();
+  }
+
+  /** A path is ASCII. */
+  private int plainBytes() {
+    return Encoder.sizeOf(life)
+        + Encoder.sizeOf(series)
+        + Encoder.sizeOf(count)
+        + Encoder.sizeOf(madeAtMillis)
+        + Encoder.sizeOfBytes(path.length())
+        + Encoder.sizeOfBytes(content.body.length)
+        + Encoder.sizeOfBytes(content.request.length)
+        + Encoder.sizeOf(content.answerSchema);
+  }
+
+  @Override
   public byte[] encode() {
-    var out = new Encoder(64 + sizeBytes());
+    var out = new Encoder(content.options == null ? plainBytes() : 64 + sizeBytes());
     out.number(life).number(series).number(count).number(madeAtMillis);
     if (content.options != null) {
       content.options.write(out.text(HAS_OPTIONS));
