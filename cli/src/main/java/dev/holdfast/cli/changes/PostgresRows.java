@@ -192,9 +192,12 @@ final class PostgresRows {
 
   /** PostgreSQL stores neither a NUL nor half a surrogate pair, and one would stop the stream. */
   static String storable(String json) {
-    return isPlain(json) ? json : UNSURE
-        .matcher(json)
-        .replaceAll(it -> it.group(1) == null ? Matcher.quoteReplacement(it.group()) : "\\\\ufffd");
+    return isPlain(json)
+        ? json
+        : UNSURE
+            .matcher(json)
+            .replaceAll(
+                it -> it.group(1) == null ? Matcher.quoteReplacement(it.group()) : "\\\\ufffd");
   }
 
   /** Spares most text the patterns, which are slow. */
@@ -209,15 +212,20 @@ final class PostgresRows {
   }
 
   private static String storableKey(String key) {
-    return isPlain(key) ? key : UNSTORABLE.matcher(key).replaceAll(it -> "\\\\u%04x".formatted((int) it.group().charAt(0)));
+    return isPlain(key)
+        ? key
+        : UNSTORABLE
+            .matcher(key)
+            .replaceAll(it -> "\\\\u%04x".formatted((int) it.group().charAt(0)));
   }
 
   private void set(ObjectAddress object, String name, @Nullable Object key, List<String> value) {
     List<String> row =
         key == null
             ? List.of(object.id(), name)
-: List.of(object.id(), name, storableKey(key.toString()));
-    List<String> before = batch.computeIfAbsent(object.id(), _ -> new LinkedHashMap<>()).put(row, value);
+            : List.of(object.id(), name, storableKey(key.toString()));
+    List<String> before =
+        batch.computeIfAbsent(object.id(), _ -> new LinkedHashMap<>()).put(row, value);
     bytes += bytesOf(value) + (before == null ? BYTES_PER_ROW + bytesOf(row) : -bytesOf(before));
   }
 
@@ -240,7 +248,8 @@ final class PostgresRows {
         List<List<String>> some = rows.subList(from, Math.min(rows.size(), from + STATEMENT_ROWS));
         for (int column = 0; column < some.getFirst().size(); column++) {
           int own = column;
-          statement.setObject(column + 1, some.stream().map(row -> row.get(own)).toArray(String[]::new));
+          statement.setObject(
+              column + 1, some.stream().map(row -> row.get(own)).toArray(String[]::new));
         }
         statement.executeUpdate();
       }
