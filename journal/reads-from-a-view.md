@@ -53,4 +53,35 @@ Both rates were kept up, but the goals were missed: 15 ms for the reads, and twi
 
 Two changes followed, and **neither has been timed**. The rehearsal had never had a crowd, which may explain the first seconds, so now it has one.
 The generator took 4.1 cores for 100,000 reads, and was woken for each answer at the nodes' expense, so its crowd now dozes.
-Also unmeasured are the show's CPU (its thread spins, so the kernel's figure says nothing), the code before views under the same crowd, and a fleet.
+
+## Where a crowd's time goes
+
+These runs had 20 cores beside 12 that were full, and the host withheld up to 2.5 cores. So trust the shares of a profile, and not the waits.
+At full size the servers took 11 of those cores, the generator the rest, and both sale and crowd fell seconds behind. So we took three nodes, with about the same load on each: 9,000 holds and 54,000 reads a second, and data in memory.
+
+| threads, at 522a9232 | cores | waiting for a core | of which, in the run before |
+|---|---|---|---|
+| HTTP | 3.2 | 1.0 | `send` 37%, naps and `epoll_wait` 17%, `recv` 7%, Netty's parser 8%, routing 3%, encoding 3% |
+| loops | 1.4 | 0.4 | taking and delivering reads about 8% |
+| readers | 0.3 | 0.1 | the loan about a tenth |
+| the generator | 4.3 | | |
+
+A read thus costs about 55 µs of such a core, of which the view is a tenth, and the kernel over half. Its median was 1.7 times a buyer's, since it waits for the probe under way and then for its own, and its p99 about 1.4 times.
+In the calmest second the buyers' p99 was 11 and the reads' 15.5, while the generator's own lag was 1.8. Over the whole run they were 67 and 115. f19c17e4 kept up with this crowd too, for 8 s, with p99s of 17 to 72 and 19 to 121 from its third second. Such noise hides any difference.
+
+**Taken seats still reached the show.** The view did not say whose they were, so each was a turn with two reads of the store. With a sixth of the seats taken that was 21% of the show's work, and it grows until the show is sold out.
+Every holder would not fit in a view, and the show would have to read them all. But a hold is named after its version, so a node can note the holders of the changes that it folds (`NewHolders`).
+That takes up to four bytes a seat on each node with a crowd. The profile then had no read of a seat on the show's thread, and probes and their changes were 1% of its work. Seats that were taken before a node fetched its view, as after a takeover, are still turns.
+
+**Wrong guesses.**
+
+- That connections swing between the loop and the HTTP threads. The loops were full once, and stayed so.
+- That their move to the loop makes the first second slow. With the move switched off its p99 was 121, and with it 130. That second takes three more cores than later ones, which we take for the compiler's.
+- That a shorter linger would help. Switched on for four seconds in twelve, it made no difference that we could see.
+
+**What stands in the way** of 15 ms is the first second, and a `send` and a `recv` for each read on cores that the generator shares. A second probe under way would save a quarter of a round trip, or about 1 ms, for twice the probes. It was not built.
+
+## Plain holds at 100,000 a second
+
+On the same cores one show kept up, but its thread was 80 to 100% busy, at 7.2 to 12.5 µs a hold. So each slow second left a backlog for the next few. Of two runs, one had p99s of 13 to 64 in its last five seconds, and the other 481 over its four.
+That thread's profile is flat: finding the request's key 10%, `RowRing.add` 9%, the body 6%, looking for an earlier timer 6%, and the key's digest 5%. A p99 of 16 needs about 6.5 µs. 10,000 shows kept up on 11 cores, with p99s of 95 to 142 beside a disk that others were using.
