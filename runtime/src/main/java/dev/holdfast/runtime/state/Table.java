@@ -109,6 +109,10 @@ final class Table {
     return passing != null;
   }
 
+  boolean keepsManyWrites() {
+    return passing == null && puts >= busyRows;
+  }
+
   /** Does what {@link RowSet#get} does. */
   byte @Nullable [] get(Key key) {
     byte[] value = RowSet.UNKNOWN;
@@ -121,6 +125,19 @@ final class Table {
       value = deferred.get(key);
     }
     return value == RowSet.UNKNOWN ? rows.get(key) : value;
+  }
+
+  /** Loads what {@link #get} and the filter would for some of its keys. */
+  void prefetch(Key[] keys, int count) {
+    if (passing == null) {
+      rows.prefetch(keys, count, new int[count]);
+      return;
+    }
+    long[] hashes = hash.ofAll(keys, count);
+    passing.prefetchBuckets(hashes);
+    if (filter != null) {
+      filter.prefetch(hashes);
+    }
   }
 
   /**

@@ -1,6 +1,8 @@
 package dev.holdfast.runtime.object.turn;
 
 import dev.holdfast.runtime.guard.ApplicationException;
+import dev.holdfast.runtime.state.Key;
+import org.jspecify.annotations.Nullable;
 
 /** Something for an object to handle in one turn. */
 public interface Event {
@@ -27,6 +29,24 @@ public interface Event {
    */
   default Label label() {
     return Label.NONE;
+  }
+
+  /**
+   * For the worker, shortly before its turn: lists the objects that the turn will read and that so
+   * many others lead to, from 0 up to {@link Lookahead#DEPTHS}. The nearer ones have been fetched.
+   */
+  default void listParts(int depth, Parts parts) {}
+
+  /**
+   * For the worker, after that: returns a row that its turn will probably read, if it knows one.
+   */
+  default @Nullable Key likelyRow() {
+    return null;
+  }
+
+  /** The same for a young timer that its turn will probably cancel: its name's hash, or else 0. */
+  default long likelyTimer() {
+    return 0;
   }
 
   /** Returns false only if no earlier owner can have begun this event. */

@@ -165,7 +165,7 @@ final class CallLane implements QueueConsumer {
       boolean joinsBacklog =
           isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
       outbox.sendAddedWhile(
-          joinsBacklog ? _ -> false : _ -> true, outbox::handOver, this::onJoinedBacklog);
+          joinsBacklog ? _ -> false : _ -> true, this::handOverNew, this::onJoinedBacklog);
     }
   }
 
@@ -210,7 +210,7 @@ final class CallLane implements QueueConsumer {
     turn.state()
         .runEngine(() -> {
           // After an outage, a new hold would expire long before the backlog had been sent.
-          outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored.encode());
+          outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored);
           lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
           doubts.onMade();
         });
@@ -391,6 +391,12 @@ final class CallLane implements QueueConsumer {
     return sendBudget.status() == SendBudget.Status.RETIRED;
   }
 
+  /** An answer usually reads the entry that its call's turn has made, and cancels its time-out. */
+  private void handOverNew(PendingCall call) {
+    call.expect(turn.state().entryLikelyReadAgain(), turn.state().newestTimerHash());
+    outbox.handOver(call);
+  }
+
   private void onJoinedBacklog(PendingCall call) {
     live.add(call.number());
     countIfSavable(call);
@@ -430,7 +436,7 @@ final class CallLane implements QueueConsumer {
 
   /** The call keeps its idempotency key, and its number, by which it is in doubt. */
   private void adopt(ItemNumber number, StoredCall stored) {
-    outbox.add(new PendingCall(caller, number, stored, null, true), stored.encode());
+    outbox.add(new PendingCall(caller, number, stored, null, true), stored);
     doubts.onInherited();
   }
 
