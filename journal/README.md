@@ -75,6 +75,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md).
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
+- [A second stage for a busy object](a-second-stage.md): what can leave a turn, and why the loop does not encode. [Fetching the next turns' memory together](fetching-ahead.md).
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
 - [What the queues cost a busy object](what-the-queues-cost.md), and [recovering from a service's outage](recovering-from-an-outage.md).
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
@@ -196,6 +197,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Upgrading Holdfast](upgrading-holdfast.md), [the release](the-release.md), [seeing the data](seeing-the-data.md) and [ordinary hosting](ordinary-hosting.md).
 - [An operator's trial](an-operators-trial.md): a project, an incident, an export and an upgrade, by a model that had only the archive.
+- [Where the time goes](where-the-time-goes.md): the main job at full size, phase by phase and beside the hardware's limits, and how its sale collapsed.
 - [The fleet, with room](the-fleet-with-room.md): clearing a hot show's next owner, and judging a host by its waits, on 33 machines.
 - [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.

@@ -4,15 +4,21 @@ import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.runtime.queue.Schedule;
+import dev.holdfast.runtime.state.Key;
 import org.jspecify.annotations.Nullable;
 
 /** An open call in memory. It is good for one attempt, and is read afresh for the next. */
 final class PendingCall extends Outbox.Item {
   private static final int OVERHEAD_BYTES = 256;
 
+  private static final int EXPECTED_KEY_BYTES_MAX = 64;
+
   private final Caller caller;
   private final StoredCall stored;
   private final Schedule.@Nullable Entry entry;
+
+  private @Nullable Key likelyRow;
+  private long likelyTimer;
 
   /** For the calls' thread: an operator may have it taken out of its turn. */
   private boolean isTaken;
@@ -45,6 +51,20 @@ final class PendingCall extends Outbox.Item {
 
   StoredCall stored() {
     return stored;
+  }
+
+  /** For the object's worker: notes what the turn of its answer will probably read. */
+  void expect(@Nullable Key row, long timer) {
+    likelyRow = row != null && row.length() <= EXPECTED_KEY_BYTES_MAX ? row : null;
+    likelyTimer = timer;
+  }
+
+  @Nullable Key likelyRow() {
+    return likelyRow;
+  }
+
+  long likelyTimer() {
+    return likelyTimer;
   }
 
   /** Returns its entry in the schedule, which it has from its first failure on. */
