@@ -169,12 +169,18 @@ final class Transactor {
     return batcher.commit(entry, writtenBytes, failed) ? Result.COMMITTED : Result.TOO_LATE;
   }
 
-  /** Nobody can tell whose fields have grown, and any instance may be built again. */
+  /**
+   * Nobody can tell whose fields have grown, and any instance may be built again. A reload counts
+   * as a shortage too, but the instance that follows it is new, and may have been dear to make.
+   */
   private void discardInstanceIfHeapRanShort() {
     int shortages = ports.heapShortages().getAsInt();
+    boolean isNew = turn.takeChangeOfLoad();
     if (shortages != heapShortages) {
       heapShortages = shortages;
-      turn.discardInstance();
+      if (!isNew) {
+        turn.discardInstance();
+      }
     }
   }
 

@@ -31,6 +31,7 @@ public final class Turn {
   /** That of {@link #application}, for the loop. */
   private volatile long build;
 
+  private boolean hasChangedLoad;
   private boolean calledApplication;
   private @Nullable Instance instance;
   private @Nullable Participant participant;
@@ -257,6 +258,7 @@ public final class Turn {
     if (newest != application) {
       application = newest;
       build = newest.build();
+      hasChangedLoad = wasEverConstructed();
       discardInstance();
     }
   }
@@ -264,6 +266,13 @@ public final class Turn {
   /** Returns whether the turn has run classes that have been replaced since it began. */
   boolean ranReplacedCode() {
     return calledApplication && loads.newest() != application;
+  }
+
+  /** Returns whether a reload has dropped its instance since this was last asked. */
+  boolean takeChangeOfLoad() {
+    boolean hasChanged = hasChangedLoad;
+    hasChangedLoad = false;
+    return hasChanged;
   }
 
   /** For any thread: returns whether another jar has taken the place of the one that it runs. */

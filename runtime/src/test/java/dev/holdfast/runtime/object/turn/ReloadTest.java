@@ -25,6 +25,17 @@ class ReloadTest {
   }
 
   @Test
+  void thatInstanceIsKeptThoughTheReloadCountsAsAShortage() {
+    advance();
+    rig.reload();
+    rig.heapShortages++;
+
+    advance();
+
+    assertThat(advance()).isEqualTo("[2,3]");
+  }
+
+  @Test
   void aTurnThatAReloadOvertakesIsUndoneAndRunAgain() {
     var request =
         rig.post(
