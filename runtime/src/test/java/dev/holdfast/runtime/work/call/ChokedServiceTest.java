@@ -1,0 +1,117 @@
+package dev.holdfast.runtime.work.call;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Failure;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A sale of 100 holds a second, which last ten seconds, and whose service then fails. */
+class ChokedServiceTest {
+  private static final int SLOTS = 64;
+  private static final int STEP_MILLIS = 10;
+
+  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(SLOTS));
+  private final List<Sent> sent = new ArrayList<>();
+  private final Set<String> attempted = new HashSet<>();
+  private Timers expiry;
+  private Calls<String> charges;
+  private Health health = Health.WELL;
+  private int holds;
+  private int expiredUnattempted;
+
+  private enum Health {
+    WELL,
+    HANGING,
+    REFUSING
+  }
+
+  private record Sent(long endsAtMillis, Runnable end) {}
+
+  @BeforeEach
+  void givenASale() {
+    rig.declarations =
+        self -> {
+          expiry =
+              self.timers("expiry", hold -> expiredUnattempted += attempted.contains(hold) ? 0 : 1);
+          charges =
+              self.calls(
+                  "charges",
+                  "service",
+                  String.class,
+                  String.class,
+                  (hold, _) -> expiry.cancel(hold));
+        };
+    rig.service = call -> sent.add(serve(call));
+    assertThat(sell(3)).isEqualTo(300);
+  }
+
+  @Test
+  void whileItsCallsHangAnObjectTakesOnLittleMoreThanItCanAttempt() {
+    health = Health.HANGING;
+    sell(2);
+    int granted = sell(23);
+    health = Health.WELL;
+    sell(12);
+
+    assertThat(granted).isLessThan(3 * SLOTS);
+    assertThat(expiredUnattempted).as("made before the silence was noticed").isLessThan(200);
+    assertThat(sell(5)).isEqualTo(500);
+  }
+
+  @Test
+  void aServiceThatStaysSilentIsDownAndHoldsUpNoWrite() {
+    health = Health.HANGING;
+    sell(31);
+
+    assertThat(sell(10)).isEqualTo(1000);
+  }
+
+  @Test
+  void oneThatRefusesIsDownAtOnce() {
+    health = Health.REFUSING;
+
+    assertThat(sell(20)).isEqualTo(2000);
+  }
+
+  /** Returns how many holds were granted. */
+  private int sell(int seconds) {
+    int before = holds;
+    for (int step = 0; step < seconds * 1000 / STEP_MILLIS; step++) {
+      List<Sent> due = sent.stream().filter(it -> it.endsAtMillis <= rig.wallMillis()).toList();
+      sent.removeAll(due);
+      due.forEach(it -> it.end.run());
+      rig.settle();
+      rig.isServedAtOnce(rig.turn("x", _ -> hold()));
+      rig.passMillis(STEP_MILLIS);
+    }
+    return holds - before;
+  }
+
+  private void hold() {
+    String hold = "" + holds++;
+    expiry.set(hold, Duration.ofSeconds(10), List.of(charges.start("/", hold)));
+  }
+
+  private Sent serve(Rig.Call call) {
+    attempted.add(call.request());
+    long nowMillis = rig.wallMillis();
+    return switch (health) {
+      case WELL -> new Sent(nowMillis + 200, () -> call.answer(200, "ok"));
+      case REFUSING -> new Sent(nowMillis, () -> call.answer(503, "down"));
+      case HANGING ->
+          new Sent(
+              nowMillis + 10_000, () -> call.done().accept(new Failed(Failure.SILENT, "late")));
+    };
+  }
+}
