@@ -182,6 +182,24 @@ class HotMoveStoriesTest extends Stories {
     itEndsWell();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aStarvedOwnerHandsOverToWhicheverFollowerKeepsUp(int lagging) {
+    assertThat(sellUntil(this::isOnLargeNodes, seconds(2), CROWD_GAP)).isTrue();
+    Machine starved = owner();
+    List<Machine> followers = large.stream().filter(it -> it != starved).toList();
+    Withheld entries = withhold(entries().and(to(followers.get(lagging))));
+    sellUntil(() -> false, seconds(4), 4 * CROWD_GAP);
+
+    starve(starved);
+    swamp();
+    pass(millis(500));
+
+    assertThat(owner()).isSameAs(followers.get(1 - lagging));
+    entries.release();
+    itEndsWell();
+  }
+
   @Test
   void aStarvedOwnerHandsAQuietShardToTheVoterThatIsNotStarved() {
     starve(b);

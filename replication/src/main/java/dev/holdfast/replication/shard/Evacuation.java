@@ -121,13 +121,13 @@ final class Evacuation {
         .allMatch(voter -> host.capacityOf(voter.node()) >= host.capacityOf(node));
   }
 
+  /** The best may lag, above all behind an owner that is starved, and then the next must do. */
   private boolean handOverToBestOf(Predicate<NodeId> isBetter) {
     return replica.record().voters().stream()
         .map(ReplicaId::node)
         .filter(isBetter)
-        .max(Comparator.comparing(this::isSteady).thenComparingInt(host::capacityOf))
-        .map(owner::handOver)
-        .orElse(false);
+        .sorted(Comparator.comparing(this::isSteady).thenComparingInt(host::capacityOf).reversed())
+        .anyMatch(owner::handOver);
   }
 
   private long pauseNanosMax() {

@@ -8,6 +8,7 @@ import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +71,10 @@ public final class Balancer {
 
   private Map<Integer, Integer> lastHeats = Map.of();
   private Set<NodeId> lastOnProbation = Set.of();
+  private final Map<NodeId, Long> onProbationSince = new HashMap<>();
+
+  /** The nodes that have been on probation for as long as a dead one is waited for. */
+  private Set<NodeId> ailing = Set.of();
 
   /**
    * @param replicas a live view of the node's replicas, by shard
@@ -133,6 +138,7 @@ public final class Balancer {
       Map<Integer, Integer> heats = heat.weights(host.now());
       Map<Integer, Integer> before = weights.steady();
       weights.onRound(heats);
+      noteAiling();
       hasNews |= !weights.steady().equals(before) || !onProbation().equals(lastOnProbation);
       boolean evensOut = isCalm() && isDueToEvenOut();
       boolean isAnyBusy = !heats.isEmpty() || !lastHeats.isEmpty() || !weights.steady().isEmpty();
@@ -140,6 +146,19 @@ public final class Balancer {
         balance(heats, evensOut);
       }
     }
+  }
+
+  private void noteAiling() {
+    Set<NodeId> onProbation = onProbation();
+    onProbationSince.keySet().retainAll(onProbation);
+    onProbation.forEach(node -> onProbationSince.putIfAbsent(node, host.now()));
+    Set<NodeId> before = ailing;
+    ailing =
+        onProbationSince.entrySet().stream()
+            .filter(it -> host.hasPassed(host.settings().repairGraceNanos(), it.getValue()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    hasNews |= !ailing.equals(before);
   }
 
   private boolean isCalm() {
@@ -215,7 +234,7 @@ public final class Balancer {
   private void balance(Map<Integer, Integer> heats, boolean isCalm) {
     Set<NodeId> onProbation = onProbation();
     var draft = new Draft(host.map(), available, weights.steady(), heats, onProbation);
-    var proposals = new ArrayList<>(new HotMoves(draft).propose());
+    var proposals = new ArrayList<>(new HotMoves(draft, ailing).propose());
     // An owner declines a hot shard's next step while its newcomer is still a moment behind.
     hasHotNews = !proposals.isEmpty() && !host.hasPassed(roundNanos, hotMovedAt);
     proposals.addAll(new Clearing(draft).propose());

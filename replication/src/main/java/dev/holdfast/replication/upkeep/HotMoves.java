@@ -1,5 +1,6 @@
 package dev.holdfast.replication.upkeep;
 
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.upkeep.Draft.Station;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Moves shards that are too busy for their nodes to larger ones, the hottest first. An object lives
@@ -15,16 +17,21 @@ import java.util.Optional;
  * <p>The owner has no strength to spare, so it seeds one larger follower and hands over to it. That
  * one then replaces the other followers, any of which may have to take over. Every step leads to a
  * larger node, so the steps come to an end, and among nodes that are alike there are none.
+ *
+ * <p>A large follower that has long been on probation is replaced too, by a steady equal. Once
+ * another voter failed, every write would wait for it.
  */
 final class HotMoves {
   /** A node must have this many times the room for a shard, to be worth copying it to. */
   private static final double GAIN_MIN = 1.25;
 
   private final Draft draft;
+  private final Set<NodeId> ailing;
 
   private record Owned(ShardMetadata record, Station owner) {}
 
-  HotMoves(Draft draft) {
+  HotMoves(Draft draft, Set<NodeId> ailing) {
+    this.ailing = ailing;
     this.draft = draft;
   }
 
@@ -88,11 +95,23 @@ final class HotMoves {
   private Optional<Station> roomier(ShardMetadata record, Station from) {
     int heat = draft.heat(record);
     return draft.stations().stream()
-        .filter(to -> to.size > from.size && draft.maySwapAsLastResort(record, from, to))
-        .filter(to -> GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size)
+        .filter(to -> isRoomier(to, from, heat) || isSounder(to, from, heat))
+        .filter(to -> draft.maySwapAsLastResort(record, from, to))
         .min(
             Comparator.comparing((Station to) -> !draft.takesMore(to))
                 .thenComparingDouble(to -> (to.heat + heat) / to.size));
+  }
+
+  private static boolean isRoomier(Station to, Station from, int heat) {
+    return to.size > from.size && GAIN_MIN * (to.heat + heat) / to.size < from.heat / from.size;
+  }
+
+  private boolean isSounder(Station to, Station from, int heat) {
+    return from.size > 1
+        && to.size >= from.size
+        && ailing.contains(from.member.node())
+        && draft.takesMore(to)
+        && (to.heat + heat) / to.size < GAIN_MIN * from.heat / from.size;
   }
 
   private boolean isHotFor(Station station, Owned shard) {

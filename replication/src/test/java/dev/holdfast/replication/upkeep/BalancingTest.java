@@ -157,7 +157,7 @@ class BalancingTest {
         new Draft(
             map, withLarge(members(30), 3), Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
 
-    assertThat(new HotMoves(draft).propose())
+    assertThat(new HotMoves(draft, Set.of()).propose())
         .extracting(Message.WithRecord::shard)
         .containsExactly(7);
     assertThat(new OwnerMoves(draft).propose()).isEmpty();
@@ -192,7 +192,7 @@ class BalancingTest {
     List<Member> available = withLarge(members(2), 1);
     var draft = new Draft(map, available, Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
 
-    assertThat(new HotMoves(draft).propose())
+    assertThat(new HotMoves(draft, Set.of()).propose())
         .containsExactly(new Message.HandOver(map.record(7), new NodeId("n0")));
   }
 
@@ -343,7 +343,7 @@ class BalancingTest {
   private Draft settle(List<Member> members, Map<Integer, Integer> weights) {
     for (int round = 0; round < 100; round++) {
       var draft = new Draft(map, members, weights, weights, onProbation);
-      List<Message.WithRecord> hot = new HotMoves(draft).propose();
+      List<Message.WithRecord> hot = new HotMoves(draft, Set.of()).propose();
       var handovers = new ArrayList<>(new Clearing(draft).propose());
       var moves = new ArrayList<>(new ReplicaMoves(draft).propose());
       handovers.addAll(new OwnerMoves(draft).propose());

@@ -59,8 +59,8 @@ public final class StealWatch {
   }
 
   /**
-   * Takes the line that sums up all cores, and the median wait since the last, and returns whether
-   * the machine is starved now.
+   * Takes the line that sums up all cores, and the median wait since the last or else 0, and
+   * returns whether the machine is starved now.
    */
   boolean onReading(String line, double waitMillis) {
     Times now = Times.of(line);
@@ -69,7 +69,9 @@ public final class StealWatch {
     long idle = now.idle - last.idle;
     long all = ran + stolen + idle;
     // Any full machine may lose a sixth. Long waits alone may be due to a follower.
-    boolean looksStarved = 4 * stolen > all && waitMillis >= LONG_WAIT_MILLIS;
+    // A node that only follows has no waits, and must then lose more than it gets.
+    boolean suffers = waitMillis == 0 ? stolen > ran : waitMillis >= LONG_WAIT_MILLIS;
+    boolean looksStarved = 4 * stolen > all && suffers;
     last = now;
     badReadings = looksStarved ? Math.min(badReadings + 1, BAD_READINGS_MIN) : 0;
     return badReadings == BAD_READINGS_MIN;

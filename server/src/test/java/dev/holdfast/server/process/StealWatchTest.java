@@ -44,6 +44,15 @@ class StealWatchTest {
     assertThat(pass(10, 135, 5, 60)).isFalse();
   }
 
+  @Test
+  void oneWithNoOutputsIsStarvedOnceItLosesMoreThanItGets() {
+    waitMillis = 0;
+
+    assertThat(pass(3, 400, 100, 300)).isFalse();
+    assertThat(pass(3, 20, 750, 30)).isFalse();
+    assertThat(pass(3, 250, 150, 400)).isTrue();
+  }
+
   private boolean pass(int seconds, int ranTicks, int idleTicks, int stolenTicks) {
     boolean isStarved = false;
     for (int i = 0; i < seconds; i++) {
