@@ -101,3 +101,7 @@ A service that is down holds up no write, so it then granted holds again, and it
 
 So for that show the provider was out of reach, unknown to the audit. The contract allows for a 200 that the network withholds. **We have not shown that for the other shows,** though five more of their providers' machines were short in the same way.
 What it shows of the design is that a service which is choked counts as down, and so lifts the brake just when it is needed.
+
+## The cures
+
+Thirty-three hosts are to show, before and after the cures, what a sale does when its owner is starved and the next loses power. Just over a hundred, the fewest that gather requests, are to show a tour of ten that begins in calm.
