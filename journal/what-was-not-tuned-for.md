@@ -42,3 +42,23 @@ The last six rows ran while both builds were still compiling. In an earlier pair
 ## Also seen
 
 Six clients that each wrote 1 MB at once over TLS got a 429 for `link_full`. The owner's appends to a follower fill the 2 MB that also decide whether that node's requests are taken. 2a26d29 has the same rule.
+
+## Against 0.1.0
+
+These are 10d1326b and 522a9232 beside f19c17e4, which comes first, on twelve cores that were very full. No median and no CPU is over a tenth worse, once a row that was had been run again.
+
+| | p50 | p99 | CPU |
+|---|---|---|---|
+| a hold; a read | 1.84, 1.20; 0.68, 0.58 | 9.6, 7.5; 3.9, 3.9 | 1.89, 1.08; 0.61, 0.51 |
+| a hold over TLS; with five replicas | 3.78, 3.02; 2.86, 2.90 | 12.8, 12.9; 14.5, 13.6 | 2.91, 2.65; 3.84, 3.36 |
+| a transfer, of only 200 | 19.3, 19.9 | 38, **45** | 19.4, 19.7 |
+| a chat's line, twice | 2.70, 2.49; 2.76, 2.57 | 10.5, 9.4; 8.0, 8.3 | 2.36, 2.23; 3.14, 2.94 |
+| 50 lines read, twice | 1.25, 1.23; 1.87, 1.45 | 6.2, **7.0**; 6.1, 4.6 | 0.98, **1.20**; 1.78, 1.37 |
+| 1 MB written; read | 17.6, 17.8; 8.3, 7.9 | 31, 32; 15.8, 17.4 | 29.9, 28.1; 10.1, 8.6 |
+| 1 MB written over TLS, twice | 24.7, 25.3; 20.2, 19.0 | 54, 49; 38, 32 | 35.6, **39.3**; 33.7, 30.7 |
+| 1 MB read over TLS, twice | 12.4, 11.2; 11.1, 9.6 | 40, **81**; 25, 19 | 13.5, 11.8; 13.1, 11.1 |
+| 100 gets; 100 scans | 4.31, 4.15; 6.37, 6.74 | 9.2, 9.2; 15.8, 13.1 | 4.76, 4.57; 7.99, 7.69 |
+| 2,000 sockets and 12,000 echoes a second, both builds at once | 4.78, 3.19 | 39, 30 | 2.7, 2.6 cores |
+
+With 60 to 100 threads waiting for those cores, three runs gave no figures. Twice a get from the large object was refused with 429, once by the old build and once by we do not know which. Once a new node with TLS was not ready in two minutes.
+The sockets' p99s were then 134 and 178 for the old build and 271 and 4,342 for the new, in turn, and 23,216 against 405 at once.
