@@ -17,6 +17,7 @@ import dev.holdfast.coordinator.ClusterSettings;
 import dev.holdfast.coordinator.Founding;
 import dev.holdfast.coordinator.ensemble.TestEnsemble;
 import dev.holdfast.faults.cluster.FreePorts;
+import dev.holdfast.host.folder.Folders;
 import dev.holdfast.host.security.Security;
 import dev.holdfast.replication.Invariant;
 import java.io.IOException;
@@ -68,6 +69,7 @@ class RehearsalIT {
   private final Map<Integer, NodeServer> joined = new ConcurrentHashMap<>();
   private HttpServer service;
   private int basePort;
+  private TestConfigs.Build build = TestConfigs.Build.PLAIN;
 
   /** Each ring of a bell is a write, and a call to each of two services. */
   public static final class Bells implements Application, Rehearsal {
@@ -170,6 +172,26 @@ class RehearsalIT {
         .contains("holdfast_gate_wait_seconds_count 0", "holdfast_link_rejections_total 0");
     assertThat(call("POST", basePort, "/bells/door")).isEqualTo("1");
     Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> realCalls.get() > 0);
+  }
+
+  @Test
+  void aNodeWithABackupRehearsesUploadsIntoAFolderOfItsOwn() throws Exception {
+    Path place = Files.createDirectory(folder.resolve("place"));
+    build = ContinuousBackupIT.uploadingTo(place.toString());
+    start(0, Duration.ofHours(1));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+    try {
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() ->
+              Files.exists(folder.resolve("data0/rehearsal/backup/log"))
+                  && !Folders.list(place).isEmpty());
+    } finally {
+      joined.get(0).close();
+    }
+
+    assertThat(Folders.list(place)).hasSize(1);
   }
 
   @Test
@@ -333,7 +355,7 @@ class RehearsalIT {
   private void start(int node, Duration rehearsal) {
     var destinations = Map.of("service", "127.0.0.1:" + service.getAddress().getPort());
     var config =
-        new TestConfigs(folder, ensemble.connectString(), basePort)
+        new TestConfigs(folder, ensemble.connectString(), basePort, build)
             .of(node, "app", destinations, rehearsal);
     nodes.add(threads.submit(() -> NodeServer.start(config, it -> joined.put(node, it))));
   }

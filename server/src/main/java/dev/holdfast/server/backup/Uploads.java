@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class Uploads implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Uploads.class);
   private static final Duration LOOK = Duration.ofSeconds(1);
+  private static final int END_SECONDS_MAX = 3;
 
   /** One each for the log, the bases and the removal of old files. */
   private static final int THREADS = 3;
@@ -51,12 +52,12 @@ public final class Uploads implements AutoCloseable {
             schemas,
             BackupSettings.keeping(target.retention().toMillis()));
     loop.execute(() -> node.backUpTo(site));
-    loop.every(LOOK.toNanos(), this::look);
-    log.info("The continuous backup goes to {}", location);
   }
 
-  /** Adds its gauges. */
+  /** Adds its gauges, and logs its troubles from now on. */
   public void reportTo(Metrics metrics) {
+    loop.every(LOOK.toNanos(), this::look);
+    log.info("The continuous backup goes to {}", location);
     metrics.gauge(
         "backup_lag_seconds",
         "The age of the newest moment that the continuous backup has of all this node's shards.",
@@ -90,6 +91,11 @@ public final class Uploads implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     bucket.close();
+    try {
+      var _ = threads.awaitTermination(END_SECONDS_MAX, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void look() {

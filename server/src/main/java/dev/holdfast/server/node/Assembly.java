@@ -329,7 +329,8 @@ final class Assembly {
         data()::format);
   }
 
-  private <T extends AutoCloseable> T keep(T part) {
+  /** The part is closed once the loop has stopped, and before the store is. */
+  <T extends AutoCloseable> T keep(T part) {
     parts.addFirst(part);
     return part;
   }

@@ -5,6 +5,9 @@ import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.server.backup.BackupTarget;
+import dev.holdfast.server.backup.Uploads;
+import dev.holdfast.server.bucket.Location;
 import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
@@ -168,6 +171,7 @@ final class ScratchCluster {
     try {
       Engine engine = node.join(coordinator.membership(newsFor(name, node)), Jars.ANY, _ -> true);
       node.data().raiseFormat(format);
+      real.backup().ifPresent(target -> uploadBeside(node, engine, target.retention()));
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
       InetSocketAddress address = node.serveClients(engine, real.security().operators()).address();
@@ -178,6 +182,12 @@ final class ScratchCluster {
       coordinator.abandon(failure);
       throw new CompletionException(failure);
     }
+  }
+
+  /** Dated entries and messages take branches of their own. Nothing goes to the real place. */
+  private void uploadBeside(Assembly node, Engine engine, Duration retention) {
+    var target = new BackupTarget(new Location.Folder(folder), retention);
+    node.keep(new Uploads(target, "backup", node.loop(), engine.node(), () -> new byte[0]));
   }
 
   private static Executor newsFor(NodeId name, Assembly node) {
