@@ -66,7 +66,7 @@ with the whole state. Reloading only the one shard would be quicker, but every c
 
 ## What was measured
 
-All of it is on three shared cores, and none at the sale's rate.
+The first figures are from three shared cores.
 
 | | |
 |---|---|
@@ -75,8 +75,47 @@ All of it is on three shared cores, and none at the sale's rate.
 | the age of PostgreSQL's tables, at about 1,500 hot holds a second | p50 1.0 s, p99 1.6 s, worst 1.8 s |
 | that sale's 57,618 holds | 14 MB of files, which `export` folded and printed in 3 s |
 
-**The cost to the default sale's p99 and CPU has not been measured,** nor the restore of 2 million objects. One pair of sales at 2,000 holds a second overloaded those
-cores both ways (p99 31 s without the backup, 22 s with it), and shows nothing. Measure it with `./holdfast bench sale -- --backup DIR`.
+### What it costs the sale
+
+These are `bench sale --duration 30s`, which is half its usual length, at feebb290 on 32 cores, in turn. The backup went to a folder, and two `changes --follow` read it. Every hold was granted.
+
+| | p50 | p99 | nodes' cores | the same in the last 10 s | core-seconds stolen |
+|---|---|---|---|---|---|
+| without | 4.0; 3.3; 2.5 | 389; 161; 11 | 13.2; 13.8; 12.6 | 12.3; 12.6; 12.3 | 61; 11; 1 |
+| with | 2.9; 2.7; 2.4 | 218; 103; 80 | 13.2; 12.9; 12.7 | 12.3; 11.9; 12.0 | 1; 0; 0 |
+
+The uploads' threads took 0.13 cores, and in a profile all of the backup was 1% of the nodes' CPU. S3 was not timed at this rate.
+
+**The p99 is within the spread, but the spread is the host's.** From the sixth second on the two are alike. The one quiet run without a backup began with a p99 of 22,
+and the three with one began at 153 to 231. The rehearsal's nodes had no backup, so the first dated message threw compiled code away.
+They now upload to their own folder if the real node uploads. In one small sale each, compiled methods were left 170 times in the first seconds, against 280,
+and none of those was in the delivery of messages or the joining of entries any more. Other changes lay between those two runs too. **The full sale has not been timed since.**
+
+### A lost site
+
+`bench/backups.py site --seconds 30` killed all five nodes at the full rate, and deleted their disks. It samples the newest holds of six shows, some 100 a second in all.
+The restore lacked 25 of those, of which the oldest had been seen 0.27 s before the kill. That is one run.
+
+A new cluster served that backup after 21 s, its own start included. It had 229 MB, of about 690,000 holds and 215,000 objects. **That is a twentieth of ten minutes, and a tenth of 2 million objects.**
+
+Before, a like restore took 37 s on crowded cores. `cluster` ran with the quick compiler alone, which has no instructions for SHA-256, and wrote the folded shards one after another.
+Both changed together. Folding is still one thread's work, and so is loading any one shard.
+
+### The stream at 5,000 holds a second
+
+`bench/backups.py stream -- --rate 5000 --watchers 0` has 3,000 more on other shows. It ran on 20 busy cores, with PostgreSQL's defaults. One run each.
+
+| | from a hold to its row: p50; p99, s | catching up on 55 s of that sale: time; PostgreSQL's CPU, s | rows written, for 1.02 million |
+|---|---|---|---|
+| batches of 5,000 changes | 4.1; 9.4 | 67; 39 | 1.97 million |
+| batches of 64 MB | 1.4; 2.2 | 32; 15 | 1.19 million |
+
+The first reader was no faster than the sale. Two thirds of its time was waiting for PostgreSQL, which wrote each hold twice, and a page of seats again and again.
+A batch keeps only a row's last change, so a reader that is behind now does less for each. The second row also spares plain text two regular expressions, which were 15% of the reader's time.
+
+Then the first run killed the show's owner, both readers and the database. The 1,058,776 rows of shows equalled `export`. Its time ran out while it compared the accounts, which were equal in a run at 300 a second.
+
+**What stands in the way of 20,000** is the one connection for each type. PostgreSQL takes 13 µs for a row, and a hold makes nearly three. More connections would need a commit in two phases.
 
 ## Wrong guesses
 
@@ -86,6 +125,8 @@ cores both ways (p99 31 s without the backup, 22 s with it), and shows nothing. 
 - A node proposed one id for the marker all its life, so a folder that was emptied got its old id again, and nobody made bases. The simulated story passed only because another node came first.
 - The newest moment was refused only if a file was seen to be missing. The last files of a run that had ended left no such trace, and a restore silently took a moment from before that restart. An independent test found it. Now any hole before what the nodes have vouched for is an error.
 - Deleting a small object deletes its rows one by one, and an object can be deleted and made again within one entry, with its schemas after its values. So the stream decodes only each row's last write in an entry.
+- A stream picked its cursor's cluster out of a place with several, so after a restore it followed the dead one for ever, in silence. Now it lists them, like any command, and looks again whenever its backup has stood still for 12 s.
+- `status` asked no node about backups before `finish-upgrade`, since an old one closes the link on that question. It now asks those whose links are new enough, once all nodes are.
 
 ## What is left
 

@@ -46,7 +46,7 @@ Three nodes and their coordinator shared four cores of a busy machine, with the 
 | 65,536 | after, under a profiler | 0.22 | 1,820 | 587 | 133 | 7.3 |
 | 65,536 | with the three changes below, likewise | 0.29, of which the loop 0.05 | 1,760 | 607 | 83 | 2.2 |
 
-With no profiler, 65,536 opened in 74 s, where the goal was a minute. While they opened, three walks of the map took most of the time. They were removed together.
+With no profiler, 65,536 opened in 74 s on those cores, and in 56 s on 20 (`bench/shards.py 65536`), where the goal was a minute. While they opened, three walks of the map took most of the time. They were removed together.
 
 - The balancer drafted the whole cluster each second, even when it could propose nothing: 23% of the loop.
 - The search for peers read every record although it had found all three nodes: 19%.
@@ -70,7 +70,24 @@ The last column may be much of the reason, and not thinner batches. The balancer
 So the show's owner kept an eighth of all other work. Moves were bounded for a few large shards too: four copies and eight handovers for each node in a round.
 Now several of a node's many shards count as one, in weights and in those bounds (`Grain`). In `BalancingTest` the hot shard's neighbours then all leave, and three nodes with 1,024 or 4,096 shards grow evenly to 300.
 
-**The sale has not been timed since that change,** nor have the fleet and holds over many shows at 1,024. Do that before raising the default.
+We timed it again after that change, at feebb290, with sales of 30 s. The show's owner was left with one shard each time.
+
+| shards | buyers' p50 | buyers' p99 | others' p99 | nodes' cores | the same in the last 10 s | core-seconds stolen |
+|---|---|---|---|---|---|---|
+| 80 | 4.0; 3.3; 2.5 | 389; 161; 11 | 112; 48; 8 | 13.2; 13.8; 12.6 | 12.3; 12.6; 12.3 | 61; 11; 1 |
+| 1,024 | 5.2; 4.8; 4.3 | 147; 66; 51 | 55; 46; 41 | 14.9; 14.5; 14.6 | 13.5; 13.5; 13.7 | 5; 2; 1 |
+
+The weighting was most of the first gap. **What remains is 11% more CPU, and on a quiet host about twice the wait, so the default stays.** The p99s overlap only because the host stole from two runs of the first row.
+In the quietest pair, the median second's p99 was 6 against 11, and the worst second's 22 against 167.
+
+- **No shard is idle in a sale.** Some 14,000 tickets and other holds a second reach each of 1,024 shards every 70 ms, so little is shared, and few rest for long.
+  In profiles of two starved sales, ticks were 32% of the loops' time, against 12%.
+- **The difference is all on the way in.** Turns, calls, logs and stores cost the same to a tenth of a core. The loops took 3.6 cores both ways, but with 80 shards that includes the clients' connections.
+  With 1,024 they seem to have had no room for those, and the HTTP threads took 1.0 cores, against 0.06 to 0.19.
+- **The show's owner hands over 200 shards, and not 15,** in the sale's first seconds. We think that this makes the slow fourth second, but did not trace it.
+
+A cure would have the shards that have the same owner and followers share their entries, rounds and ticks. That is a change to replication as large as the splits that [we gave up](growing-without-splits.md).
+Since the sale decides the matter, we did not time the fleet or holds over many shows at 1,024, or grow real nodes to 48. Growth to 300 is tested on the balancer's drafts, and not in the simulator.
 
 ## What we got wrong
 
