@@ -89,7 +89,7 @@ The uploads' threads took 0.13 cores, and in a profile all of the backup was 1% 
 **The p99 is within the spread, but the spread is the host's.** From the sixth second on the two are alike. The one quiet run without a backup began with a p99 of 22,
 and the three with one began at 153 to 231. The rehearsal's nodes had no backup, so the first dated message threw compiled code away.
 They now upload to their own folder if the real node uploads. In one small sale each, compiled methods were left 170 times in the first seconds, against 280,
-and none of those was in the delivery of messages or the joining of entries any more. Other changes lay between those two runs too. **The full sale has not been timed since.**
+and none of those was in the delivery of messages or the joining of entries any more. The run without the change had busier neighbours. **The full sale has not been timed since.**
 
 ### A lost site
 

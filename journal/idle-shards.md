@@ -54,9 +54,17 @@ With no profiler, 65,536 opened in 74 s on those cores, and in 56 s on 20 (`benc
 
 What is left is spread out. A fifth is heartbeats, which are read whole while each differs from the last.
 
+`bench/shards.py` gave these later, with both compilers, on a machine that others kept busy. Its CPU is counted only 5 s after the start, so compare its rows only with each other.
+
+| shards | idle cores for each node | resident MB | start, s | stall, s |
+|---|---|---|---|---|
+| 64 | 0.19; 0.18 | 497; 495 | with a build; 13.6 | 0.16; 0.19 |
+| 1,024 | 0.23; 0.19 | 537; 532 | 12.6; 12.9 | 0.48; 0.33 |
+| 4,096 | 0.26; 0.27 | 684; 669 | 20.8; 15.6 | 0.46; 0.47 |
+
 ## The default stays
 
-4,096 misses the goals of 100 MB and half a second more than 64. So we timed 1,024, which meets those, in the sale: `bench sale --duration 20s`, five nodes on 32 cores, in turn.
+4,096 misses the goal of 100 MB more than 64. So we timed 1,024, which meets it, in the sale: `bench sale --duration 20s`, five nodes on 32 cores, in turn.
 A sale's first seconds set the p99 of one so short.
 
 | shards | buyers' p50 | buyers' p99 | other shows' p99 | nodes' cores | shards left on the show's owner |
