@@ -3,13 +3,15 @@ package dev.holdfast.server.process;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the limit on open files among the sockets whose number is decided outside the node,
  * because a node that cannot open a file must stop. Clients and outside calls share one count. The
- * admin and peer ports have small counts of their own, so that clients cannot use them up. Any
- * thread may use it.
+ * admin and peer ports have small counts of their own, so that clients cannot use them up. Up to
+ * half of the reserve is lent while nothing else has it open, though never to watchers, who would
+ * not give it back. Any thread may use it.
  */
 public final class SocketBudget {
   /** For the log, the store, links, operators, and the few calls that go ahead regardless. */
@@ -25,23 +27,26 @@ public final class SocketBudget {
   private static final int PRIVATE_PORT_SOCKETS_MAX = 256;
 
   private final int max;
+  private final IntUnaryOperator loanGivenTaken;
   private final @Nullable SocketBudget whole;
   private final AtomicInteger taken = new AtomicInteger();
   private final AtomicInteger wantedByCalls = new AtomicInteger();
 
   public SocketBudget(int max) {
-    this(max, null);
+    this(max, _ -> 0, null);
   }
 
-  private SocketBudget(int max, @Nullable SocketBudget whole) {
+  SocketBudget(int max, IntUnaryOperator loanGivenTaken, @Nullable SocketBudget whole) {
     this.max = max;
+    this.loanGivenTaken = loanGivenTaken;
     this.whole = whole;
   }
 
   /** All the descriptors that this process can spare. */
   public static SocketBudget ofThisProcess() {
     long allowed = descriptorsAllowed();
-    return new SocketBudget(Math.clamp(allowed - reserved(allowed), 1, SOCKETS_MAX));
+    var loan = new DescriptorLoan(reserved(allowed) / 2, Descriptors::open, System::nanoTime);
+    return new SocketBudget(Math.clamp(allowed - reserved(allowed), 1, SOCKETS_MAX), loan, null);
   }
 
   /** How many sockets strangers may hold on the admin port, and again on the peer port. */
@@ -59,7 +64,7 @@ public final class SocketBudget {
 
   /** Returns a budget of at most {@code partMax}, whose sockets count against this one too. */
   public SocketBudget part(int partMax) {
-    return new SocketBudget(Math.min(max, partMax), this);
+    return new SocketBudget(Math.min(max, partMax), _ -> 0, this);
   }
 
   public int max() {
@@ -80,7 +85,7 @@ public final class SocketBudget {
    */
   public boolean hasRoomForWatcher(int requestSockets) {
     SocketBudget all = whole == null ? this : whole;
-    int spare = -all.excess() - all.wantedByCalls.get();
+    int spare = all.max - all.taken() - all.wantedByCalls.get();
     return spare > 2 * all.max / MARGIN_PART || requestSockets > all.max / 4;
   }
 
@@ -96,13 +101,13 @@ public final class SocketBudget {
 
   /** Returns how many sockets too many there are: 0 or less if none. */
   public int excess() {
-    int own = taken.get() - max;
+    int own = excessAt(taken.get());
     return whole == null ? own : Math.max(own, whole.excess());
   }
 
   /** Counts one more socket, and returns the {@link #excess} that this makes. */
   public int take() {
-    int own = taken.incrementAndGet() - max;
+    int own = excessAt(taken.incrementAndGet());
     return whole == null ? own : Math.max(own, whole.take());
   }
 
@@ -111,6 +116,11 @@ public final class SocketBudget {
     if (whole != null) {
       whole.giveBack();
     }
+  }
+
+  private int excessAt(int sockets) {
+    boolean isNearlySpent = max - sockets <= max / MARGIN_PART;
+    return sockets - max - (isNearlySpent ? loanGivenTaken.applyAsInt(sockets) : 0);
   }
 
   private static long descriptorsAllowed() {
