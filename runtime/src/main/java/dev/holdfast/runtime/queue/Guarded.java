@@ -43,9 +43,10 @@ public interface Guarded {
   long firstDoubtMillis();
 
   /**
-   * Hears that a timer fires which guards this call. The call may have ended, or be another lane's.
+   * Hears that a timer fires which guards this call, and was due then. The call may have ended, or
+   * be another lane's.
    */
-  void onTimedOut(ItemNumber call);
+  void onTimedOut(ItemNumber call, long dueMillis);
 
   /** Has a call that blocks a timer sent sooner. */
   void hasten(ItemNumber call);

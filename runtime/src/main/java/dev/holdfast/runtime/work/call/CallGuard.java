@@ -76,8 +76,8 @@ final class CallGuard implements Guarded {
   }
 
   @Override
-  public void onTimedOut(ItemNumber call) {
-    calls.onTimedOut(call);
+  public void onTimedOut(ItemNumber call, long dueMillis) {
+    calls.onTimedOut(call, dueMillis);
   }
 
   @Override

@@ -122,7 +122,8 @@ final class CallLane implements QueueConsumer {
     }
     // What is read for a service that is down would be too late, and in the way, when it is back.
     long timeOutMillis = caller.timeOutMillis();
-    double savable = room.isAnswered(nowMillis) ? live.savable(nowMillis, timeOutMillis) : 0;
+    boolean maySave = room.isAnswered(nowMillis) && !live.lacksTime(nowMillis);
+    double savable = maySave ? live.savable(nowMillis, timeOutMillis) : 0;
     caller.window().setSavable(savable, timeOutMillis);
     boolean hasReady = outbox.hasReady() && mayReadAhead();
     if (!(hasRetry || hasReady) || !outbox.hasRoomForBacklog(true)) {
@@ -178,9 +179,9 @@ final class CallLane implements QueueConsumer {
     return rows;
   }
 
-  void onTimedOut(ItemNumber call) {
+  void onTimedOut(ItemNumber call, long dueMillis) {
     if (!isForCleaningUp) {
-      live.onTimedOut(call);
+      live.onTimedOut(call, dueMillis, turn.wallMillis());
     }
   }
 

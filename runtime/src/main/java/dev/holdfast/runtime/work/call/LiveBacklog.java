@@ -15,11 +15,17 @@ final class LiveBacklog {
   /** So much of it is given up when it is overtaken, as a head start for the rest. */
   private static final int GIVEN_UP_PART = 4;
 
+  /** An object whose time-outs fire later than this has no time to spare for a while. */
+  private static final long LATE_MILLIS = 100;
+
+  private static final long WHILE_MILLIS = 1_000;
+
   /** Null while it is empty. */
   private @Nullable ItemNumber first;
 
   private ItemNumber last = ItemNumber.NONE;
   private boolean isOvertaken;
+  private long wasLateAtMillis;
 
   /** About how many timed calls have been put off lately, as of a time. It fades slowly. */
   private double savable;
@@ -29,6 +35,14 @@ final class LiveBacklog {
   /** Returns whether calls must go by {@link #send}, since older ones are too late. */
   boolean isOvertaken() {
     return isOvertaken;
+  }
+
+  /**
+   * Returns whether its object has no time to save the calls that are left. After so long, an
+   * answer costs more than the time-out that it prevents, and requests would wait for both.
+   */
+  boolean lacksTime(long nowMillis) {
+    return isOvertaken && Math.abs(nowMillis - wasLateAtMillis) < WHILE_MILLIS;
   }
 
   /** If not, any backlog that the lane has was there before its object was loaded. */
@@ -54,7 +68,8 @@ final class LiveBacklog {
   }
 
   /** The time-out of a call has fired. Those of all earlier calls are taken to have, too. */
-  void onTimedOut(ItemNumber call) {
+  void onTimedOut(ItemNumber call, long dueMillis, long nowMillis) {
+    wasLateAtMillis = nowMillis - dueMillis > LATE_MILLIS ? nowMillis : wasLateAtMillis;
     if (first != null && !first.isAfter(call)) {
       // That pace keeps ahead of the time-outs, and a flood would stop the object's requests.
       savable /= isOvertaken ? 1 : 2;

@@ -4,6 +4,7 @@ import dev.holdfast.runtime.queue.SendBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,14 @@ final class Slots {
    */
   private static final int BACKLOG_SLOTS_ASSURED = 512;
 
+  /** While any object's writes wait for room, a kind's untried backlog has only this part. */
+  private static final int TRICKLE_PART = 256;
+
+  /**
+   * Room comes and goes with each answer, and a backlog would fill its slots in any such moment.
+   */
+  private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final int concurrency;
 
   /** In the order of their next turns. */
@@ -43,6 +52,8 @@ final class Slots {
 
   private volatile int capacity;
   private int inFlight;
+  private boolean hasCallersBehind;
+  private long wasBehindAtNanos;
 
   /** Whether the last {@link #take} passed a call over for want of a slot. */
   private boolean wasFull;
@@ -121,6 +132,12 @@ final class Slots {
   void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
     int slots = capacity - capacity / RESERVED_PART;
     kinds.values().forEach(kind -> kind.review(giveBack, slots, hasFewConnections(), nowNanos));
+    if (kinds.values().stream().anyMatch(KindQueues::hasCallersBehind)) {
+      hasCallersBehind = true;
+      wasBehindAtNanos = nowNanos;
+    } else if (nowNanos - wasBehindAtNanos >= BEHIND_NANOS) {
+      hasCallersBehind = false;
+    }
   }
 
   void purge() {
@@ -149,7 +166,7 @@ final class Slots {
     // Urgent repeats may take half of what the others must leave to new calls.
     int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
     int repeats = kind.inFlight() - kind.newCalls.inFlight();
-    int untriedMax = kind.hasCallersBehind() ? 1 : Math.ceilDiv(capacity, RESERVED_PART);
+    int untriedMax = Math.ceilDiv(capacity, hasCallersBehind ? TRICKLE_PART : RESERVED_PART);
     boolean hasItsShare =
         repeats >= BACKLOG_SLOTS_ASSURED || (queue == kind.stale && queue.inFlight() >= untriedMax);
     if (queue.isBacklog()

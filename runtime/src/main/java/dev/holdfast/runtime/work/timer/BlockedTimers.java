@@ -61,7 +61,8 @@ final class BlockedTimers {
               calls.stream().filter(this::awaits).findFirst().map(call -> under(call, timer));
         };
     filed.ifPresentOrElse(
-        schedule::add, () -> queues.guarded().forEach(it -> it.onTimedOut(guards.likeliest())));
+        schedule::add,
+        () -> queues.guarded().forEach(it -> it.onTimedOut(guards.likeliest(), timer.dueMillis())));
     return filed.isPresent();
   }
 

@@ -132,6 +132,33 @@ class BacklogOrderTest {
     assertThat(open - expired.size()).as("saved").isGreaterThan(open / 5);
   }
 
+  @Test
+  void anObjectThatIsBehindItsTimeOutsGetsNoFloodOfOldAnswers() {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    declare();
+    sellThroughAnOutage(14, 600);
+
+    int mostUnderWay = 0;
+    var workers = new ArrayList<Runnable>();
+    for (int step = 0; step < 3 * STEPS_PER_SECOND; step++) {
+      underWay.add(new ArrayList<>());
+      rig.delaysWork = workers::add;
+      underWay.remove().forEach(call -> call.answer(200, "ok"));
+      rig.passMillis(step % 2 == 0 ? 50 : 150);
+      rig.delaysWork = _ -> false;
+      if (step % 2 == 1) {
+        workers.forEach(Runnable::run);
+        workers.clear();
+        rig.settle();
+      }
+      mostUnderWay = Math.max(mostUnderWay, underWay.stream().mapToInt(List::size).sum());
+    }
+
+    assertThat(mostUnderWay).isLessThan(3000);
+    pass(150, 0);
+    assertThat(rig.store.countWork()).isZero();
+  }
+
   private void sellThroughAnOutage(int seconds) {
     sellThroughAnOutage(seconds, HOLDS_PER_STEP);
   }

@@ -93,6 +93,29 @@ class FewConnectionsTest {
   }
 
   @Test
+  void anotherKindsBacklogOnlyTricklesWhileWritesWaitForRoom() {
+    connections = 2000;
+    rig.capacity = connections;
+    health = Health.SILENT;
+    rig.turn("x", _ -> IntStream.range(0, 15_000).forEach(_ -> startAnsweredRefund()));
+    pass(9);
+    health = Health.WELL;
+
+    int granted = 0;
+    for (int i = 0; i < 800; i++) {
+      var answer = rig.turn("y", y -> IntStream.range(0, 150).forEach(_ -> y.calls.post("/", "0")));
+      granted += rig.isServedAtOnce(answer) && i >= 300 ? 150 : 0;
+      step();
+    }
+
+    assertThat(granted).as("of the 50,000 that the connections carry").isGreaterThan(46_000);
+  }
+
+  private void startAnsweredRefund() {
+    refunds.start(CallRequest.post("/answered").withJson("0"), "");
+  }
+
+  @Test
   void aKindThatHangsLeavesConnectionsToOthers() {
     connections = 48;
     rig.turn(
