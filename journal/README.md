@@ -170,6 +170,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [When the provider returns](when-the-provider-returns.md): refunds behind the backlog, a slow start for a crowd of objects, and answers without seeks.
 - [Coming back from a fault](coming-back-from-a-fault.md): what kept the full sale down before it had credits.
 - [Calls in time](calls-in-time.md): calls lag so that buyers need not, and a short outage loses no hold.
+- [Room to catch up](room-to-catch-up.md): each fault at the full rate, and why the sale took so long to come back.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
