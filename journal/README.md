@@ -157,6 +157,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 ## Speed, and too much load
 
+- [Where the time goes on one machine](where-the-time-goes-on-one-machine.md): a calm sale and a double one by stage and by thread, and what stands in the way.
 - [Carrying the sale](carrying-the-sale.md): the whole sale after each step of the new engine, and where the bottleneck went.
 - [The threads of a request](threads-of-a-request.md): HTTP on the loop, turns on the loop, and a thread for a hot object.
 - [What a crowd of watchers costs](what-a-crowd-costs.md) and [calls by the batch](calls-by-the-batch.md).
