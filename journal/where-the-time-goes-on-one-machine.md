@@ -43,7 +43,7 @@ Forwarding and HTTP are not timed apart: they are what is left of the calm media
 | 9c86b7a6 | 37,111; 31,779; 39,384 | 2,720; 22,413; 696 | 26.4; 30.9; 24.9 | 1.36; 1.48; 1.33 | 54; 156; 0.5 |
 | c7fb188e | 38,158; 38,200; 39,292 | 1,499; 2,015; 631 | 25.7; 25.6; 24.9 | 1.50; 1.46; 1.83 | 60; 47; 0.8 |
 
-In the worst, 414 buyers gave up. The other five had every answer right. The later build has [a second stage](a-second-stage.md) and [fetches ahead](fetching-ahead.md), which finer meters put at about a fifth together.
+In the worst, 414 buyers gave up. The other five had every answer right. The later build has [a second stage](a-second-stage.md) and [fetches ahead](fetching-ahead.md), which finer meters put at about a sixth together.
 **These runs do not confirm that much.** The later build mostly met slower cores, and cost the same or less on them, but its median lies within the earlier one's range.
 
 ## What stands in the way
@@ -55,8 +55,8 @@ The show's thread is the only one that is full, and no part of it is large. Thes
 | committing a turn to the tables, the section and the batch | 16% |
 | reading and writing JSON | 7% |
 | the request's key, with reads of the store for repeats | 10% |
-| finding the hold again | 9% |
-| seats and the feed | 7% |
+| finding the hold again | 5% |
+| seats and the feed, with 5% that the profiler puts on neighbouring lines | 12% |
 | setting and cancelling the timer | 6% |
 | the mailbox and admission | 6% |
 | reads and listings | 6% |
