@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 
 now = time.time
@@ -37,7 +38,7 @@ ROWS = "select json_build_object('id', id, 'map', map, 'key', key::bigint, 'valu
 
 
 def instant(moment):
-    return datetime.fromtimestamp(moment, timezone.utc).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+    return datetime.fromtimestamp(moment + 0.0001, timezone.utc).isoformat(timespec="milliseconds").replace("+00:00", "Z")
 
 
 def maps_in(lines, name):
@@ -102,10 +103,10 @@ class Operator:
         s.place, s.over, s.readers, s.lives = folder + "/backup", threading.Event(), {}, itertools.count()
         s.samples, s.exits, s.database = [], [], None
         s.thread = threading.Thread(target=s.follow, daemon=True)
-        os.mkdir(s.place)
+        os.makedirs(s.place, exist_ok=True)
 
     def begin(s):
-        s.began, s.database = now(), Database()
+        s.database = Database()
         s.thread.start()
 
     def restart(s, reader):
@@ -140,7 +141,7 @@ class Operator:
         s.thread.join()
         while now() < ended + 60 and not any(moment > ended for moment, _ in s.database.ask(SAMPLE)):
             time.sleep(1)
-        s.tables = maps_in(s.database.ask(ROWS), "holds")
+        return dict(samples=s.samples, exits=s.exits, tables=maps_in(s.database.ask(ROWS), "holds"))
 
     def close(s):
         s.over.set()
@@ -159,23 +160,23 @@ class Operator:
         done = subprocess.run(command, capture_output=True, text=True)
         return done.stderr[-500:] if done.returncode else maps_in(whole_lines(done.stdout), name)
 
+    def read(s, moment):
+        return moment, s.export("show", "holds", moment), s.export("account", "tickets", moment)
+
     def look_back(s, run, restored_type, read_ledgers):
         """With the cluster gone, reads moments from around its faults and its end, and restores one of the former."""
-        s.close()
+        with open(s.folder + "/lines.last.out", "w") as out:
+            last = [s.server, "changes", "show", "--backup", s.place, "--cursor", s.folder + "/cursor"]
+            subprocess.run(last, stdout=out)
         edges = [edge for fault in run["faults"] for edge in (fault.applied, fault.healing)]
         times = [edge + s.dice.uniform(-0.3, 1) for edge in s.dice.sample(edges, min(7, len(edges)))] + [run["ended"]]
-        moments = [
-            (moment, s.export("show", "holds", moment), s.export("account", "tickets", moment))
-            for moment in (round(it, 3) for it in times)
-        ]
+        with ThreadPoolExecutor(3) as pool:
+            moments = list(pool.map(s.read, (round(it, 3) for it in times)))
         usable = [moment for moment, *parts in moments if not any(isinstance(it, str) for it in parts)]
         return dict(
             moments=moments,
             restored=usable and s.restore(usable[0], run["ops"], restored_type, read_ledgers),
             stream=[whole_lines(open(it).read()) for it in sorted(glob.glob(s.folder + "/lines.*.out"))],
-            samples=s.samples,
-            tables=s.tables,
-            exits=s.exits,
         )
 
     def restore(s, moment, ops, restored_type, read_ledgers):
