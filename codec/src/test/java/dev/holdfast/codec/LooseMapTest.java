@@ -155,6 +155,25 @@ class LooseMapTest {
     assertThat(letters).allMatch(letter -> map.get(letter).equals(read.byName.get(letter)));
   }
 
+  @Test
+  void underAnEarlierMarkEachLetterFindsTheSameOrIsRefused() {
+    var map = sorted(String.CASE_INSENSITIVE_ORDER);
+    List<String> letters = IntStream.range(0, 0x20000).mapToObj(Character::toString).toList();
+    letters.forEach(letter -> map.putIfAbsent(letter, (long) map.size()));
+    Guests read = Codec.of(Guests.class).decode(encode(new Guests(map), 7));
+
+    var refused = new StringBuilder();
+    for (String letter : letters) {
+      try {
+        assertThat(read.byName.get(letter)).isEqualTo(map.get(letter));
+      } catch (IllegalStateException _) {
+        refused.append(letter);
+      }
+    }
+
+    assertThat(refused.toString()).hasSizeLessThan(100).doesNotContainPattern("\\p{ASCII}");
+  }
+
   static Stream<Map<String, Long>> exact() {
     var recent = new Recent();
     recent.put("Ann", 1L);
