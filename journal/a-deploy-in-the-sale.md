@@ -45,6 +45,8 @@ A relay's own switch is harder: watchers stand at many versions, all shown by th
 | The old code serves until its watchers have caught up | A stop, or the application's `close`, may have damaged it. |
 | Both encode each message, which is sent only if they agree | **Chosen** (`Crossing`). The old code is only a witness. It costs two more copies of the view for five seconds. |
 
+We first did that at every reload, which ran code that had just been stopped. `CheckpointsIT` caught it. It is now only for another build.
+
 ## What stands in the way
 
 New classes are cold, and so is every compiled method that had inlined the old ones. Many others are thrown away for branches that only a switch takes, and a second switch cost a third as much.

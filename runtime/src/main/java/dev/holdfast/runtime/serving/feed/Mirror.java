@@ -61,7 +61,13 @@ final class Mirror {
   private sealed interface Update {}
 
   private record View(
-      Stamp stamp, long version, byte[] bytes, long weightBytes, List<Push> changes, long atNanos)
+      Stamp stamp,
+      long relaysBuild,
+      long version,
+      byte[] bytes,
+      long weightBytes,
+      List<Push> changes,
+      long atNanos)
       implements Update {}
 
   private record Changes(Push push, long atNanos) implements Update {}
@@ -91,6 +97,7 @@ final class Mirror {
   private final Map<Long, Watch.Message> messagesByFrom = new HashMap<>();
   private final List<Push> unfolded = new ArrayList<>(); // since the copy's code was replaced
   private @Nullable FoldedCopy copy;
+  private long copysBuild; // this node's, as the copy's view came
   private long foldedBytes; // since the copy was last weighed
   private long weighedAtNanos;
   private long messageBytes;
@@ -108,6 +115,7 @@ final class Mirror {
    */
   void offerView(
       Stamp madeIn,
+      long relaysBuild,
       long viewVersion,
       byte[] view,
       long weightBytes,
@@ -119,7 +127,7 @@ final class Mirror {
     fetchedBytes = view.length;
     // Add before removing, or a joiner could find the queue empty and be given the old copy.
     undecodedBytes.addAndGet(weightBytes);
-    queue.add(new View(madeIn, viewVersion, view, weightBytes, changes, nowNanos));
+    queue.add(new View(madeIn, relaysBuild, viewVersion, view, weightBytes, changes, nowNanos));
     for (Update stale : superseded) {
       if (queue.remove(stale)) {
         dequeued(stale);
@@ -375,9 +383,12 @@ final class Mirror {
     replaceCopy(fresh, view, continues);
   }
 
-  /** The replaced classes only bear witness, so it does no harm if a stop has damaged them. */
+  /**
+   * The classes of another build bear witness for a {@link Crossing}. Those of the same build were
+   * replaced for a stop, so they are not run again, and watchers get the whole view.
+   */
   private void takeInNewestLoad(View view) throws ApplicationException {
-    FoldedCopy old = copy;
+    FoldedCopy old = view.relaysBuild == copysBuild ? null : copy;
     List<Push> changes = Stream.concat(unfolded.stream(), view.changes.stream()).toList();
     unfolded.clear();
     crossing.set(null);
@@ -410,6 +421,7 @@ final class Mirror {
 
   private void replaceCopy(FoldedCopy fresh, View view, boolean continues) {
     copy = fresh;
+    copysBuild = view.relaysBuild;
     if (!continues) {
       generation.incrementAndGet();
       whole = null;

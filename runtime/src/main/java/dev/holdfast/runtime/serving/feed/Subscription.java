@@ -208,7 +208,13 @@ final class Subscription {
       outdated = false;
       encoding = encoding.inNewestLoad();
       mirror.offerView(
-          stamp, version, view, answer.decodedBytes(), changesLeadingTo(answer), nowNanos);
+          stamp,
+          build.getAsLong(),
+          version,
+          view,
+          answer.decodedBytes(),
+          changesLeadingTo(answer),
+          nowNanos);
     } else if (!sameLineage) {
       // The watchers have seen versions that were lost (D4), and a connection's versions never go
       // back, so they must connect again.

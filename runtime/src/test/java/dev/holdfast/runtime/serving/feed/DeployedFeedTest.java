@@ -63,7 +63,7 @@ class DeployedFeedTest {
     room.run(30);
     new Watcher().read();
 
-    newest = Feed.binary("words", String.class, String.class, it -> new Words(it, _ -> "wrong"));
+    switchRelay(2, _ -> "wrong");
     watcher.catchUp();
 
     assertThat(watcher.shown).isEqualTo(words);
@@ -78,20 +78,34 @@ class DeployedFeedTest {
     var first = new Watcher();
     write("b");
     room.run(30);
-    switchRelay(Newsroom.FIRST_BUILD, it -> it);
+    switchRelay(2, it -> it);
     var second = new Watcher();
     isBroken[0] = true;
     first.catchUp();
 
     write("c");
-    room.run(30);
-    first.read();
+    first.catchUp();
     switchRelay(Newsroom.FIRST_BUILD, it -> it);
     first.catchUp();
     room.run(5_000);
     second.catchUp();
 
     assertThat(List.of(first, second)).allMatch(it -> it.shown.equals(words) && it.wholeViews == 2);
+  }
+
+  @Test
+  void andAfterAReloadOfTheSameBuildWhoseOldClassesAreNotRunAgain() {
+    int[] oldRuns = {0};
+    newest = load(it -> it + "".repeat(++oldRuns[0]));
+    write(LARGE);
+    var watcher = new Watcher();
+
+    switchRelay(Newsroom.FIRST_BUILD, it -> it);
+    write("b");
+    watcher.catchUp();
+
+    assertThat(watcher.wholeViews).isEqualTo(2);
+    assertThat(oldRuns[0]).isZero();
   }
 
   static IntStream seeds() {

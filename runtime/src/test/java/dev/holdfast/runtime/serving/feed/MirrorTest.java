@@ -49,7 +49,7 @@ class MirrorTest {
     givenACopyOf(Feed.json("words", int[].class, int[].class, MirrorTest::addInPlace), new int[0]);
     var numbers = Codec.of(int[].class);
     var stamp = new Stamp(new Lineage(0, 0, 0, 0, numbers.schema()), 0);
-    mirror.offerView(stamp, 0, numbers.encode(new int[0]), 0, List.of(), 0);
+    mirror.offerView(stamp, Newsroom.FIRST_BUILD, 0, numbers.encode(new int[0]), 0, List.of(), 0);
     var header = new ChangeHeader(numbers.schema());
     byte[] changes =
         new Encoder()
@@ -175,7 +175,8 @@ class MirrorTest {
   private <V> void givenACopyOf(Feed<V, ?> feed, V view) {
     mirror = new Mirror(TOPIC, new Encoding(() -> feed, TimeLimit.NONE), 0);
     watch = new Watch(mirror, 0);
-    mirror.offerView(FIRST, 0, Codec.of(feed.viewType()).encode(view), 0, List.of(), 0);
+    mirror.offerView(
+        FIRST, Newsroom.FIRST_BUILD, 0, Codec.of(feed.viewType()).encode(view), 0, List.of(), 0);
     assertThat(watch.next(0)).isNotNull();
   }
 
