@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayList;
@@ -30,8 +31,8 @@ final class Section {
 
   private final byte[] label;
 
-  /** What comes before all the rows, already encoded. Each list begins and ends under the label. */
-  private final List<Changes> front = new ArrayList<>(0);
+  /** What comes before all the rows. */
+  private final List<LoggedRows> front = new ArrayList<>(0);
 
   private Key[] keys = NO_KEYS;
   private byte[] @Nullable [] values = NO_VALUES;
@@ -111,16 +112,18 @@ final class Section {
   }
 
   /** Adds writes that any {@link #put} since the last range deletion is to come after. */
-  void log(Changes writes) {
-    front.add(writes);
-    bytes += writes.sizeBytes();
+  void log(List<LoggedRows> writes, int writesBytes) {
+    for (int i = 0; i < writes.size(); i++) {
+      front.add(writes.get(i));
+    }
+    bytes += writesBytes;
   }
 
   /** No later write may take the place of one that precedes this, so those are encoded now. */
   void clear(Key prefix) {
     byte[] end = prefix.end().bytes();
-    Changes earlier = encodeRows(new Changes(), label, true);
-    front.add(earlier.deleteRange(prefix.bytes(), end));
+    Changes earlier = encodeRows(new Changes(), label, true).deleteRange(prefix.bytes(), end);
+    front.add(changes -> changes.add(earlier));
     forgetRows();
     bytes += (int) sizeOf(prefix, end);
   }
@@ -133,9 +136,12 @@ final class Section {
     var changes = new Changes(sizeBytes());
     if (!front.isEmpty()) {
       changes.section(label);
-      front.forEach(changes::add);
+      for (int i = 0; i < front.size(); i++) {
+        front.get(i).addTo(changes);
+      }
     }
     byte[] encoded = encodeRows(changes, front.isEmpty() ? null : label, false).toBytes();
+    Invariant.check(encoded.length <= sizeBytes(), "a section is larger than its turns said");
     front.clear();
     forgetRows();
     bytes = 0;

@@ -23,6 +23,8 @@ final class Batcher {
   /** A mailbox entry, and its places in lists. */
   private static final int TURN_BYTES = 64;
 
+  private static final int BUSY_ROWS_PER_TURN = 16;
+
   private final Turn turn;
   private final Admission admission;
   private final ArrayDeque<Batch> sealed = new ArrayDeque<>(1);
@@ -136,10 +138,20 @@ final class Batcher {
     batch.pinned = turn.eventSource().isPinned();
   }
 
+  /**
+   * An object that only had to wait for a worker has few turns. It gets no help, since a node has
+   * many workers and one loop.
+   */
+  private boolean isBehind(Batch batch) {
+    return batch.waitedNanos >= NANOS_MAX
+        && BUSY_ROWS_PER_TURN * batch.entries.size() >= turn.state().busyRows();
+  }
+
   /** It charges at once, or workers could fill the heap while the loop was busy. */
   private void seal() {
     if (open != null) {
       open.section = turn.state().seal();
+      open.isBehind = isBehind(open);
       admission.addResultBytes(open.resultBytes);
       admission.expectBusyBytes(open.instanceBytes, open.objectBytes);
       sealed.add(open);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.Wtf8;
+import dev.holdfast.runtime.object.turn.Parts;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.state.Key;
 import java.security.MessageDigest;
@@ -101,6 +102,10 @@ final class KeyUse {
   /** Where such a use leaves a mark, which a repeat finds whatever its caller is called by then. */
   Key rowByContent(Key firstRow) {
     return firstRow.tag(0).tag(1).number(content);
+  }
+
+  void listParts(Parts parts) {
+    parts.add(digest);
   }
 
   private boolean isAnonymous() {

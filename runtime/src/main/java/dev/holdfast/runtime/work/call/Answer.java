@@ -6,12 +6,14 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.object.turn.Event;
 import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.object.turn.Output;
+import dev.holdfast.runtime.object.turn.Parts;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.parking.Notice;
 import dev.holdfast.runtime.routing.Invocation;
+import dev.holdfast.runtime.state.Key;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +110,30 @@ final class Answer implements Event, Output {
             onUnreadable(turn, lane, call, why);
           }
         });
+  }
+
+  @Override
+  public void listParts(int depth, Parts parts) {
+    if (depth == 0) {
+      parts.add(subject).add(body);
+    } else if (subject instanceof OwnAttempt(PendingCall call)) {
+      switch (depth) {
+        case 1 -> parts.add(call);
+        case 2 -> parts.add(call.stored()).add(call.number()).add(call.likelyRow());
+        case 3 -> parts.add(call.stored().content());
+        default -> parts.add(call.stored().content().request());
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Key likelyRow() {
+    return subject instanceof OwnAttempt(PendingCall call) ? call.likelyRow() : null;
+  }
+
+  @Override
+  public long likelyTimer() {
+    return subject instanceof OwnAttempt(PendingCall call) ? call.likelyTimer() : 0;
   }
 
   @Override
