@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Times a sale's seconds and threads, and ends it before its audit. phases.py SECONDS CALM [bench flags]
+# Times a sale's seconds and threads, and its waits. phases.py SECONDS CALM [bench flags]
 import sys,os,subprocess as sp,time,re,json,glob,shutil,tempfile,datetime,urllib.request,collections as C,statistics as st
 secs,calm,flags=int(sys.argv[1]),int(sys.argv[2]),sys.argv[3:]
 W=tempfile.mkdtemp(); began=time.time(); L={}; T=[]; S={}; H={}; ST={}
@@ -33,18 +33,13 @@ for l in b.stdout:
         f=l.replace(',','').split(); s=int(f[0][:-1]); T.append(time.time()-s); L[s]=f; ST[s]=steal()
         if s in(1,5,calm): S[s]=threads()
         if s in(5,calm): H[s]=waits()
-        if s>=secs-1: break
+        if s==secs-1: logs=[open(f).read() for f in sorted(glob.glob(W+'/*/logs/n*'))]
 if not L: sys.exit(last)
-runs=[n['run'] for n in nodes()]; logs=[open(f).read() for f in sorted(glob.glob(W+'/*/logs/n*'))]
-for p in kids(b.pid)+[b.pid]:
-    try: os.kill(int(p),9)
-    except OSError: pass
-time.sleep(1)
-for r in [W,*runs]: shutil.rmtree(r,ignore_errors=True)
+b.wait(); R=json.load(open(W+'/out/result.json')); shutil.rmtree(W,ignore_errors=True)
 marks=sorted((round(datetime.datetime.fromisoformat(t+'+00:00').timestamp()-min(T)),w[:5]) for x in logs for t,w in re.findall(r'(?m)^(\S+)Z INFO .*?(Starting|Rehearsing|is ready|Handing)',x))
 print('up',round(min(T)-began),'reh',*[m for x in logs for m in re.findall(r'Rehearsed (\d+)\d\d\d',x)],*dict.fromkeys(f'{w}@{t}' for t,w in marks if t>0))
 p=lambda f,k='p99':float(f[f.index(k)+1].replace('-','nan')); row=lambda n,g,to=secs:print(n,*[f'{g(f):.0f}' for s,f in L.items() if s<=to])
-row('p99',p);row('oth',lambda f:p(f[f.index('others'):]),calm);row('gate',lambda f:p(f,'gate'),calm)
+print('p99',*[f"{x['hot'].get('waitMs',{}).get('p99',-1):.0f}" for x in R['seconds'] if x['fromSecond']<secs]);row('oth',lambda f:p(f[f.index('others'):]),calm);row('gate',lambda f:p(f,'gate'),calm)
 print('steal',*[f'{s}:{ST[s]-ST[s-1]:.0f}' for s in ST if s-1 in ST and ST[s]-ST[s-1]>.5][:30],'all',round(max(ST.values())-min(ST.values())),'p50',st.median(p(f,'p50') for s,f in L.items() if s<=calm))
 for a,z in(1,5),(5,calm):
     K=C.Counter()
@@ -53,3 +48,6 @@ for a,z in(1,5),(5,calm):
 for a,z in(0,5),(5,calm):
     h=H[z]-H.get(a,C.Counter())
     print(f'{a}-{z} % over',*[f"{k}{le*1e3:g}:{100-100*h[k,le]/h[k,float('inf')]:.2f}" for k in('gate','queue') for le in(.0025,.005,.01) if (k,le) in h])
+M=R['measured']; B=R['events'][0]['before'] if R['events'] else M; h=B['hot']
+print('wrong',R['wrong'],R['unaudited'],'gave up',R['unanswered'],'expired',R['counts'].get('holds expired'),'of',M['hot']['granted'],'all p99',M['hot']['waitMs']['p99'])
+print('calm',h['waitMs'],'charge',h['holdToChargeMs']['p99'],'watcher',h['holdToWatcherMs']['p99'],'cores',B.get('serverCores'),'steal',B.get('stealSeconds'))
