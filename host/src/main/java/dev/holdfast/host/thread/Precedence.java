@@ -98,16 +98,6 @@ public final class Precedence {
   public static void warmUpApart() {
     if (isRoomy(allowedCores())) {
       corner(Kernel.THIS_THREAD);
-      compileApart();
-    }
-  }
-
-  /**
-   * Confines the compilers to the corner, if requests keep out of that. They take several cores at
-   * once, and most when traffic has just changed.
-   */
-  public static void compileApart() {
-    if (isRoomy(allowedCores())) {
       forThreadsNamed(COMPILERS, Precedence::corner);
     }
   }
