@@ -90,8 +90,8 @@ That is probably also the run that [did not come back](the-slow-seconds.md#all-t
 | C2; the collector | 0.7; 0.2 | |
 
 - **The slowest 1% wait mostly for the show's thread.** On the owner, the mailbox has a median of 0.15 ms and a p99 of 7.5, and the gate 2 and 5. At 35 µs a grant that thread is three quarters full, so any hiccup makes a queue.
-- **The first four seconds** have 0.6 to 9% of all turns waiting over 10 ms, against 0.01% later. The other shows and the gate are then slow too. We have no profile of them on a quiet host. Nodes had rehearsed 75,000 to 110,000 requests, short of the 120,000 that they want.
-- **C2 still takes 0.7 cores** in those later seconds, which is about what the goal of 12 lacks. In our traces three quarters of its work was methods that it had never compiled, so a longer rehearsal would move that, and no drill.
+- **The first four seconds** have 0.6 to 13% of all turns waiting over 10 ms, against under 0.1% later. The other shows and the gate are then slow too. We have no profile of them on a quiet host. Nodes had rehearsed 75,000 to 110,000 requests, short of the 120,000 that they want.
+- **C2 still takes 0.7 cores** in those later seconds, which is about what the goal of 12 lacks. In our traces three quarters of its compilations were of methods that it had never compiled, so a longer rehearsal would move that, and no drill.
 - **A rehearsal beside the sale** plays only 10,000 to 20,000 requests in its 15 s. We do not know whether it disturbs the sale through the disk, the memory or the host's cores. A probe of syncs beside one was spoilt by other work.
   Untried: throw-away nodes that never sync, and no overtime for a node that gets so little done.
 - **A move to another date** was run only at 11,000 holds a second, on a crowded machine. In three moves the new owner's compilers took at most 0.7 cores, and no second was over 260.
