@@ -19,7 +19,8 @@ public final class Together {
   /** Returns when all have ended. The first to fail interrupts the others, and is thrown. */
   public static <T> void each(Collection<T> items, int atOnce, Step<T> step)
       throws IOException, InterruptedException {
-    ExecutorService threads = Executors.newFixedThreadPool(atOnce, Thread.ofVirtual().factory());
+    ExecutorService threads =
+        Executors.newFixedThreadPool(atOnce, Thread.ofPlatform().daemon().factory());
     try {
       var ends = new ExecutorCompletionService<T>(threads);
       for (T item : items) {

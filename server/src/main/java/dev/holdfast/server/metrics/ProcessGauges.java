@@ -1,6 +1,5 @@
 package dev.holdfast.server.metrics;
 
-import dev.holdfast.server.process.Descriptors;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.Collector;

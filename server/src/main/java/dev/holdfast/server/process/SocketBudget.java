@@ -1,6 +1,7 @@
 package dev.holdfast.server.process;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.holdfast.server.metrics.Descriptors;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;

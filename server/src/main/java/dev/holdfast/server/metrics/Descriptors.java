@@ -1,4 +1,4 @@
-package dev.holdfast.server.process;
+package dev.holdfast.server.metrics;
 
 import java.io.File;
 
