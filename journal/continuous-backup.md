@@ -101,6 +101,10 @@ A new cluster served that backup after 21 s, its own start included. It had 229 
 Before, a like restore took 37 s on crowded cores. `cluster` ran with the quick compiler alone, which has no instructions for SHA-256, and wrote the folded shards one after another.
 Both changed together. Folding is still one thread's work, and so is loading any one shard.
 
+A second run had 2 million shows and one minute of the sale, with no watchers (`site --seconds 60 -- --other-shows 2000000 --watchers 0`, at eb8e9ec9). Its 482 MB were 1.55 GiB of rows.
+On a machine with a load of several hundred, a new cluster served them after **145 s**: 29 to start, 51 to fold, and 64 to load. We did not check its last holds.
+Shards changed hands meanwhile, so an eighth was sent twice. **Ten minutes of the sale have not been restored.** They would be nearly 6 GiB: about 7 minutes at this run's pace, where the goal is 5.
+
 ### The stream at 5,000 holds a second
 
 `bench/backups.py stream -- --rate 5000 --watchers 0` has 3,000 more on other shows. It ran on 20 busy cores, with PostgreSQL's defaults. One run each.
