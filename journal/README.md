@@ -230,6 +230,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Notebooks](notebooks.md): checking deletion, listing, questions, upgrades and both clients under faults.
 - [Separate machines](separate-machines.md): clocks, cold memory and power cuts.
 - [Bugs found by review](bugs-found-by-review.md): bounds that held for each part and not for their sum.
+- [A review of the faster turn, and of deploys](a-review-of-the-faster-turn.md): what was suspected, and which tests changed.
 - [Bugs found from outside](bugs): a hundred that were reproduced at fbaa771, and those that their fixes led to, each in a file of its own. The first hundred are numbered.
 - [The work on batches](the-work-on-batches.md): a rewrite that never passed CI, where it is kept, and which of its fixes came over.
 - [The stories under new salts](bugs/salts-on-the-new-engine.md): three delays in the balancer, and stories that passed by luck.
