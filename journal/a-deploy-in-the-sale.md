@@ -29,6 +29,7 @@ So trust the counts and the CPU, and not the waits. No change was timed by itsel
 
 At a quarter of the rate, with the first two cures, the deploy took 11.7 s and the rollback 4.6. No attempt failed, and the watchers' p99 was 1.45 s.
 The worst second's p99 was 1.6 s in the deploy, as four nodes switched at once on 20 cores, and 0.4 s in the rollback.
+At the full rate the cures have not been timed. At half of it, on a machine that was behind before the deploy began, attempts still failed.
 
 **Wrong guesses.** That the switch made the hot show drop its caches: only idle objects do. That credits throttled it after a few slow turns: they began a second later.
 

@@ -50,3 +50,17 @@ after a reload of the same code, a long turn must keep its count of overtakings,
 
 One hot object that hangs is the worst case, so the trial can excuse none, as it does two failures. But a cold constructor on a full machine can take a second. So a node neither vouches nor complains while
 a turn from its three seconds is stuck, and complains once that has outlasted a request's deadline. Three times as many as were stuck before the switch are excused, so that a jar which hangs can be replaced.
+
+## Many nodes, and many deploys
+
+Among 48 idle nodes on 20 cores, a deploy took 36 s and its rollback 10, in one run. Twenty of the 36 went to rehearsals, which on so full a machine answered almost nothing.
+
+Three nodes took copies of Larkfield and rolled each back, with rehearsals of a second. We meant to make fifty switches, and had time for 28. These are one node's figures after a collection.
+
+| after | loads of the application | classes | live heap, MB | other memory, MB | threads | files |
+|---|---|---|---|---|---|---|
+| 6 switches | 7 | 11,849 | 61.2 | 270 | 197 | 184 |
+| 28 | 8 | 11,975 | 61.4 | 273 | 261 | 184 |
+| a further minute | 2 | 11,275 | 59.8 | 258 | 83 | 182 |
+
+A rehearsal's helper threads idle for a minute, and keep its classes until then. `DeployIT` counts the loads after six deploys, and keeps a socket busy through one. `SecurityIT` deploys under TLS.
