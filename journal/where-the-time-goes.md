@@ -1,6 +1,7 @@
 # Where the time goes
 
 **At full size the sale collapsed in its twelfth second, and never caught up.** Its owner's machine lost half of its cores to other tenants, and kept the show for twelve more seconds.
+[Some causes are cured, and four things still stand in the way](#what-stands-in-the-way).
 Nothing was lost, but 272,328 requests were given up, and the audit found [450,670 holds that expired wrongly](#the-expired-holds). Among 33 hosts the same script met its goals, with every answer right.
 
 **The machines mostly wait for one another, and the slowest set everyone's pace.** Under steady load they compute for 12% of their time, send for 28%, lose 16% to other tenants and idle for 41%.
@@ -99,9 +100,70 @@ We kept only the first 101,000, which are all of one show of the tour. Its owner
 The owner had 29,000 calls under way, could send 90 a second, and refused buyers as A7 demands. After eight seconds the calls timed out, and it took the provider for down.
 A service that is down holds up no write, so it then granted holds again, and its unsent calls grew by 160,000 in six seconds.
 
-So for that show the provider was out of reach, unknown to the audit. The contract allows for a 200 that the network withholds. **We have not shown that for the other shows,** though five more of their providers' machines were short in the same way.
-What it shows of the design is that a service which is choked counts as down, and so lifts the brake just when it is needed.
+So for that show the provider was out of reach, unknown to the audit. The large hosts' records end at second 105, and the audit kept no count by show, so the rest is by counters:
+
+| owners whose timers fired by the thousand | what their counters show | their providers' machines |
+|---|---|---|
+| three, which took the provider for down | Calls under way rose to the limit of 29,000 at the two that we traced, and answers stopped for seven seconds or more. Their thread for calls was a tenth busy. | lost 2 to 4 cores, and sent 340 to 990 packets a second again |
+| four new owners | The three that we traced had inherited 33,000 to 40,000 open calls, whose timers waited in doubt. Their own answers came in bursts, two to six seconds apart. | had their tunnel's thread 82 to 93% busy, and sent 200 to 880 again |
+
+The contract allows for a 200 that the network withholds, and nothing suggests that one which had arrived lost to its timer. **That is not proved:** nobody recorded when each arrived.
+A provider that we choked on one machine gave 77,000 and 103,000 holds with no charge in two runs, and none that expired after a timely 200.
+The holds with no charge are ours, and [only a part of that is mended](bugs/a-choked-provider-gets-holds-that-it-cannot-charge.md).
 
 ## The cures
 
-Thirty-three hosts are to show, before and after the cures, what a sale does when its owner is starved and the next loses power. Just over a hundred, the fewest that gather requests, are to show a tour of ten that begins in calm.
+| | what it gains by itself |
+|---|---|
+| A starved owner tries its other follower, if the first lags (`Evacuation`). It used to ask only the first. | In a story it hands over within 0.5 s. We infer that this kept the show above: both followers were steady, and the second took over. We could not make one lag on real machines. |
+| A hot shard's large follower is replaced by a steady equal after 30 s of probation (`HotMoves`). | After a power loss the gate took 10 ms, not 35. **The sale came back no sooner.** |
+| A host with no outputs is starved if it loses more than it gets (`StealWatch`). | Not measured. Such a host only follows, and could otherwise never be replaced. |
+
+On the same 33 machines, other processes took 55% of the cores of the sale's owner from second 20, and its node read that as stolen. The next owner lost power at second 71 or 76. Each column is one run, and every answer was right.
+
+| | 4af106cb | 66ed0ac9 |
+|---|---|---|
+| before the sale: typical p99 | 17 ms | 18 ms |
+| the sale's full rate after | 5 s | 5 s |
+| the starved owner handed over after | 3.2 s | 2.4 s |
+| its seat went to another host after | never | 44 s, of which 11 were copying |
+| after the power loss: the gate's median | 35 ms | 10 ms |
+| holds a second that the successor could grant | 27,000 to 30,000 | 19,000 to 24,000 |
+| full rate again after | 20 s | **not within 24 s** |
+
+Both successors' turn threads were full. The second was another machine, whose copy was 16 s old and still being compacted, and it had just seeded a further follower. We cannot tell which of those made it slower.
+The replacement stays, since at full size the starved follower held the gate for seconds. But a fresh replica should not be the first choice of a takeover.
+
+## A tour of ten among 111 hosts
+
+Does a tour of ten open in time, among the fewest hosts that gather requests? We ran 66ed0ac9 on 81 small hosts and 30 large, with 160,000 other writes a second and 12,000 watchers. The tour followed 25 s of the sale.
+**Neither reached its full rate,** but nothing was given up, and every answer was right. This time the load's machines had room, and the hosts lost 18% of their CPU.
+
+- **The sale** had a large owner after two seconds, which lost 1 to 1.8 cores. Its compiler took up to two more for eight seconds, while it seeded two followers until second 14. It then granted 23,000 a second for the 20,000 that came, and was still a second behind when the tour began.
+- **The tour's** seven busiest shows had large owners after 2 to 10 s, and another after 25. One began on a large host, and one never reached one. Twelve of the 30 large hosts were on probation by then.
+  From its 15th second the fleet answered a little more than came, with a median of 2 to 4 s, and a p99 of up to 21.
+- **Every node folds every feed.** With ten in place of one, a small host's feeds and young collections took 0.61 cores, not 0.15.
+
+## What stands in the way
+
+| | the measurement | what we would do |
+|---|---|---|
+| 1. A hot show has too little to spare. | Its one thread grants 19,000 to 30,000 holds a second on these machines, for 20,000 that come. So a second's pause costs from two seconds to for ever. | A cheaper turn, or a show split by seats. |
+| 2. A new owner is cold. | For 4 to 8 s it grants about half, while its compiler takes up to two cores. | Let followers run the show's code. Seed only once the backlog has gone, which is not built. |
+| 3. Stolen time. | A bare handshake's p99 is 7 ms between quiet hosts, and 110 with a starved one. No goal for the p99 of 35 ms can be met among them. | Fail `/health/spare` on a starved host, so that buyers enter elsewhere. Or use hosts with cores of their own. |
+| 4. A write's packets. | 3.2 for each writing turn among 33 hosts and 4.3 among 309, for 485 µs in the node and 719 below it. The limit is about 140. | Send buyers to owners, or use fewer and larger hosts. Links under this load hardly ping, and [the bare acknowledgments are TCP's](planning-beside-the-loop.md#not-built). No cure was measured. |
+
+The balancer's host spent 0.09 cores more in its loop than its peers, so [planning beside the loop](planning-beside-the-loop.md) stays unmerged.
+
+## 1,000 nodes
+
+`simulate fleet` started 1,000 nodes and 16,000 shards in 8.0 simulated seconds, with one coordinator write for each shard. A destroyed node's shards were served after 0.6 s, and whole after 31.6, for 470 operations.
+We stopped it after seven minutes, before it had repaired a lost zone. It does not hold 10 million objects: the control plane knows only shards, and each node would have 10,000 objects, against 6,500 above.
+
+On paper, the first to break would be the four above, which do not depend on the fleet's size. Then, in order:
+
+1. **The watchers.** Ten sales with 50,000 each are 55 GB a second, and every node folds all ten feeds.
+2. **Large hosts that are well.** Ten sales need thirty, and nearly half were on probation here. So they need sixty.
+3. **The mesh.** With 1,000 links no frame finds company, and each brings a bare acknowledgment.
+4. **The coordinator.** Each member used a core for 309 nodes, two thirds of it for packets, so it would need four.
+5. **The balancer's round,** which stops one node's loop for 44 ms.

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** A sale of 100 holds a second, which last ten seconds, and whose service then fails. */
@@ -21,9 +21,9 @@ class ChokedServiceTest {
   private static final int SLOTS = 64;
   private static final int STEP_MILLIS = 10;
 
-  private final Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(SLOTS));
   private final List<Sent> sent = new ArrayList<>();
   private final Set<String> attempted = new HashSet<>();
+  private Rig rig;
   private Timers expiry;
   private Calls<String> charges;
   private Health health = Health.WELL;
@@ -38,8 +38,8 @@ class ChokedServiceTest {
 
   private record Sent(long endsAtMillis, Runnable end) {}
 
-  @BeforeEach
-  void givenASale() {
+  private void givenASale(int slots) {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(slots));
     rig.declarations =
         self -> {
           expiry =
@@ -58,6 +58,7 @@ class ChokedServiceTest {
 
   @Test
   void whileItsCallsHangAnObjectTakesOnLittleMoreThanItCanAttempt() {
+    givenASale(SLOTS);
     health = Health.HANGING;
     sell(2);
     int granted = sell(23);
@@ -71,6 +72,7 @@ class ChokedServiceTest {
 
   @Test
   void aServiceThatStaysSilentIsDownAndHoldsUpNoWrite() {
+    givenASale(SLOTS);
     health = Health.HANGING;
     sell(31);
 
@@ -79,9 +81,20 @@ class ChokedServiceTest {
 
   @Test
   void oneThatRefusesIsDownAtOnce() {
+    givenASale(SLOTS);
     health = Health.REFUSING;
 
     assertThat(sell(20)).isEqualTo(2000);
+  }
+
+  @Test
+  void withSlotsToSpareItTakesOnEveryCallThoughNoneIsAnswered() {
+    givenASale(4096);
+    health = Health.HANGING;
+    sell(2);
+
+    assertThat(sell(7)).isEqualTo(700);
+    Assumptions.abort("known bug: a choked provider gets holds that it cannot charge");
   }
 
   /** Returns how many holds were granted. */
