@@ -4,6 +4,7 @@
 
 **It is built at 78980ac9, and is not part of the product yet.** The quick tests of the simulator and of replication passed before `Clearing` joined the plan, and only the analysers and the map's test since.
 Still to run: those tests again, the long seeds, `ExpectIT`, `HealingIT` and `RehearsalIT`. No real cluster has run it.
+[At full size](where-the-time-goes.md#what-stands-in-the-way) the balancer later cost its loop 0.09 cores, so it waits.
 
 ## The problem
 

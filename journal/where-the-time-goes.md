@@ -1,8 +1,8 @@
 # Where the time goes
 
 **At full size the sale collapsed in its twelfth second, and never caught up.** Its owner's machine lost half of its cores to other tenants, and kept the show for twelve more seconds.
-[Some causes are cured, and four things still stand in the way](#what-stands-in-the-way).
 Nothing was lost, but 272,328 requests were given up, and the audit found [450,670 holds that expired wrongly](#the-expired-holds). Among 33 hosts the same script met its goals, with every answer right.
+[Three cures](#the-cures) followed, and [four things still stand in the way](#what-stands-in-the-way).
 
 **The machines mostly wait for one another, and the slowest set everyone's pace.** Under steady load they compute for 12% of their time, send for 28%, lose 16% to other tenants and idle for 41%.
 
@@ -105,7 +105,7 @@ So for that show the provider was out of reach, unknown to the audit. The large 
 | owners whose timers fired by the thousand | what their counters show | their providers' machines |
 |---|---|---|
 | three, which took the provider for down | Calls under way rose to the limit of 29,000 at the two that we traced, and answers stopped for seven seconds or more. Their thread for calls was a tenth busy. | lost 2 to 4 cores, and sent 340 to 990 packets a second again |
-| four new owners | The three that we traced had inherited 33,000 to 40,000 open calls, whose timers waited in doubt. Their own answers came in bursts, two to six seconds apart. | had their tunnel's thread 82 to 93% busy, and sent 200 to 880 again |
+| four new owners | The three that we traced had inherited 33,000 to 40,000 open calls, which are in doubt, so their holds could not expire. Their own answers came in bursts, two to six seconds apart. | had their tunnel's thread 82 to 93% busy, and sent 200 to 880 again |
 
 The contract allows for a 200 that the network withholds, and nothing suggests that one which had arrived lost to its timer. **That is not proved:** nobody recorded when each arrived.
 A provider that we choked on one machine gave 77,000 and 103,000 holds with no charge in two runs, and none that expired after a timely 200.
@@ -150,7 +150,7 @@ Does a tour of ten open in time, among the fewest hosts that gather requests? We
 |---|---|---|
 | 1. A hot show has too little to spare. | Its one thread grants 19,000 to 30,000 holds a second on these machines, for 20,000 that come. So a second's pause costs from two seconds to for ever. | A cheaper turn, or a show split by seats. |
 | 2. A new owner is cold. | For 4 to 8 s it grants about half, while its compiler takes up to two cores. | Let followers run the show's code. Seed only once the backlog has gone, which is not built. |
-| 3. Stolen time. | A bare handshake's p99 is 7 ms between quiet hosts, and 110 with a starved one. No goal for the p99 of 35 ms can be met among them. | Fail `/health/spare` on a starved host, so that buyers enter elsewhere. Or use hosts with cores of their own. |
+| 3. Stolen time. | A bare handshake's p99 is 7 ms between quiet hosts, and 110 with a starved one. No goal for the p99 of 35 ms can be met among them. | Have the load balancer follow `/health/spare`, which such a host fails. These runs did not. Or use hosts with cores of their own. |
 | 4. A write's packets. | 3.2 for each writing turn among 33 hosts and 4.3 among 309, for 485 µs in the node and 719 below it. The limit is about 140. | Send buyers to owners, or use fewer and larger hosts. Links under this load hardly ping, and [the bare acknowledgments are TCP's](planning-beside-the-loop.md#not-built). No cure was measured. |
 
 The balancer's host spent 0.09 cores more in its loop than its peers, so [planning beside the loop](planning-beside-the-loop.md) stays unmerged.

@@ -93,8 +93,8 @@ class ChokedServiceTest {
     health = Health.HANGING;
     sell(2);
 
-    assertThat(sell(7)).isEqualTo(700);
-    Assumptions.abort("known bug: a choked provider gets holds that it cannot charge");
+    assertThat(sell(7)).as("the known bug still shows").isEqualTo(700);
+    Assumptions.abort("known bug: journal/bugs/a-choked-provider-gets-holds-that-it-cannot-charge.md");
   }
 
   /** Returns how many holds were granted. */
