@@ -94,7 +94,8 @@ class ChokedServiceTest {
     sell(2);
 
     assertThat(sell(7)).as("the known bug still shows").isEqualTo(700);
-    Assumptions.abort("known bug: journal/bugs/a-choked-provider-gets-holds-that-it-cannot-charge.md");
+    Assumptions.abort(
+        "known bug: journal/bugs/a-choked-provider-gets-holds-that-it-cannot-charge.md");
   }
 
   /** Returns how many holds were granted. */
