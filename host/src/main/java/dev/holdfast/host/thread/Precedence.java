@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +46,6 @@ public final class Precedence {
   private static final ThreadLocal<Boolean> YIELDS = new InheritableThreadLocal<>();
 
   private static final BitSet INTERRUPTED = Interrupts.busiestCores();
-  private static final AtomicBoolean IS_WATCHED = new AtomicBoolean();
 
   private Precedence() {}
 
@@ -148,16 +146,7 @@ public final class Precedence {
 
   private static void corner(int threadId) {
     Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
-    BitSet allowed = allowedCores();
-    BitSet corner = cornerOf(allowed);
-    if (!corner.equals(allowed) && !IS_WATCHED.getAndSet(true)) {
-      new CornerWatch(corner, allowed).start();
-    }
-    Kernel.setCores(threadId, corner);
-  }
-
-  static void forEachThread(IntConsumer action) {
-    forThreadsNamed(".*", action);
+    Kernel.setCores(threadId, cornerOf(allowedCores()));
   }
 
   /** Those of the process's first thread, which keeps what it was started with. */
