@@ -73,5 +73,5 @@ Reading one round trip ahead saved 2,435. Giving up a quarter, where all runs ab
 ## What is left
 
 - `Pacing` and `BacklogWindow` remain. One measured pace of departures could replace the first, but it overshoots at a slow service's first burst. Nothing simpler than the second keeps a dead backlog out of the buyers' way.
-- The dead backlog of a long outage drains at about 6,000 calls a second over HTTP/1.1, and at up to 45,000 over HTTP/2. Some 22 s after the return over HTTP/1.1, buyers waited again in both runs. We did not find why.
+- The dead backlog of a long outage drains at about 6,000 calls a second over HTTP/1.1, and at up to 45,000 over HTTP/2. Some 22 s after the return over HTTP/1.1, buyers waited again in both runs. [Other backlogs took its connections](room-to-catch-up.md#where-the-time-went), it seems.
 - A call that is made while its service is down still goes to the calls' thread and back. That thread then takes a tenth of a core, and the way back was under 4% of the show's profile, so we left it.
