@@ -278,8 +278,16 @@ public final class Outbox<T extends Outbox.Item> {
   }
 
   /** Returns the same for an item that need not wait for the backlog. */
-  public boolean hasRoomForNew() {
+  private boolean hasRoomForNew() {
     return link.hasRoom(-link.share.backlogBytes());
+  }
+
+  /**
+   * Returns whether a new item lacks room until another ends. An object that holds none may also
+   * lack only its turn, which comes once it has an item that waits.
+   */
+  public boolean awaitsRoomForNew() {
+    return link.share.heldBytes() == 0 ? !hasRoomInReserve() : !hasRoomForNew();
   }
 
   /** Returns whether the send budget has any room, within the object's share or not. */

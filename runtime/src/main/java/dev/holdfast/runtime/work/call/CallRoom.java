@@ -67,7 +67,7 @@ final class CallRoom {
   /** A timed call that found no memory would join the backlog, where newer ones pass it. */
   private boolean isSpent(long nowMillis) {
     return caller.isBehind()
-        || (Pacing.isTimed(caller) && isAnswered(nowMillis) && !outbox.hasRoomForNew());
+        || (Pacing.isTimed(caller) && isAnswered(nowMillis) && outbox.awaitsRoomForNew());
   }
 
   /**
