@@ -1,6 +1,6 @@
 # A write waited for a turn that it could not get
 
-**How it showed.** Seed 170100040 broke `SERVICE_GOES_ON`, as the only one of about 4,000 new seeds. A show stood still for a second at a time, from its storm's end until the trial gave up. No answer was wrong.
+**How it showed.** Seed 170100040 broke `SERVICE_GOES_ON`, one of two to fail among 7,000 new seeds. A show stood still for a second at a time, from its storm's end until the trial gave up. No answer was wrong.
 
 **Cause.** An object whose last call took the rest of its node's memory for calls must wait its turn for the next, and the shard gives that turn to an object that has a call waiting.
 A7 held the object's writes back while it lacked room. So it made no call, and the turn that it was given went unused, though all the memory was free again. Only a second without an answer lifted the rule.
