@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import tempfile
@@ -272,11 +273,14 @@ class Verdicts:
             lambda: f"{show} at {instant(moment)} has version {version}, and not {least} to {most}",
         )
 
+    def gap(s, moment, words):
+        crashed = any(fault.kind == "kill all" for fault in s.judge.near(moment - 60, moment + 5))
+        s.judge.notes["gaps met near a crash of all"] += crashed
+        s.check("P197", crashed, moment, lambda: f"{instant(moment)}: {words}")
+
     def moment(s, moment, shows, accounts):
         if refusal := next((it for it in (shows, accounts) if isinstance(it, str)), None):
-            crashed = any(fault.kind == "kill all" for fault in s.judge.near(moment - 60, moment + 5))
-            s.judge.notes["moments refused near a crash of all"] += crashed
-            return s.check("P197", crashed, moment, lambda: f"{instant(moment)}: {refusal}")
+            return s.gap(moment, refusal)
         s.judge.counts["P197"] += 1
         versions = {show: max(map(version_of, shows.get(show, ())), default=0) for show in s.ledgers}
         for show, version in versions.items():
@@ -305,7 +309,8 @@ class Verdicts:
             latest = {}
             for row in life:
                 if "restart" in row:
-                    s.judge.notes["restarts of the stream"] += 1
+                    since = re.search(r"\d{4}-\S+Z", row["restart"])
+                    s.gap(datetime.fromisoformat(since[0]).timestamp() if since else 0, row["restart"])
                     latest, rows = {}, []
                 elif row.get("map") == "holds":
                     name, version = (row["id"], row["key"]), version_of(row["value"])
