@@ -53,3 +53,7 @@ We first did that at every reload, which ran code that had just been stopped. `C
 New classes are cold, and so is every compiled method that had inlined the old ones. Many others are thrown away for branches that only a switch takes, and a second switch cost a third as much.
 A switch within the start's rehearsal would take those early, but would leave two types at each call into the application, in every sale. We did not build it.
 We suspect that the compilers hold those locks for long because they are nice, and lose their cores. That was not tested.
+
+## At the full rate, after the cures
+
+[One run of 3f26d2c5](../docs/performance.md#a-deploy-in-the-sale) met every limit. Its host withheld 8 core-seconds, against 48 to 209 in the three before, so not all of the gain is the cures'.

@@ -3,6 +3,7 @@
 **Open.**
 
 **How it showed.** Seed 170106427 breaks `HOLDS_EXPIRE_ON_TIME`: a hold that its provider never decided stayed held for 16 s past its time, with no cause of doubt that the judge knows. Nothing was lost.
+Seeds 170108947 and 170109022 break it in the same words, and also switch jars. Those are three of 11,500.
 
 **Cause.** At a switch of jars, [a turn of the old one that has run for a second is given up](../deploying-a-jar.md). The answers in that object's mailbox go with it, so all of its open calls are put in doubt, and their timers wait for the service.
 Without that rule the seed passes, and the hold expires.
