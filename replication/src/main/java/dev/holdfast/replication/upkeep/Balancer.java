@@ -7,7 +7,6 @@ import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.message.Message.ShardLoad;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Replica;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +50,7 @@ public final class Balancer {
   private final Demand demand = new Demand();
   private final Heat heat = new Heat();
   private final Weights weights = new Weights();
+  private final Rebounds rebounds = new Rebounds();
 
   private List<Member> available = List.of();
   private long calmSince;
@@ -139,6 +139,7 @@ public final class Balancer {
       Map<Integer, Integer> before = weights.steady();
       weights.onRound(heats);
       noteAiling();
+      hasNews |= rebounds.onRound();
       hasNews |= !weights.steady().equals(before) || !onProbation().equals(lastOnProbation);
       boolean evensOut = isCalm() && isDueToEvenOut();
       boolean isAnyBusy = !heats.isEmpty() || !lastHeats.isEmpty() || !weights.steady().isEmpty();
@@ -224,30 +225,27 @@ public final class Balancer {
 
   private void onRecord(ShardMetadata record) {
     hasNews = true;
+    rebounds.onRecord(record);
     if (lastHeats.getOrDefault(record.shard(), 1) >= Weights.HOT_MIN) {
       hasHotNews = true;
       hotMovedAt = host.now();
     }
   }
 
-  /** Hot shards and those in their way move at any time, and the others only if {@code isCalm}. */
   private void balance(Map<Integer, Integer> heats, boolean isCalm) {
     Set<NodeId> onProbation = onProbation();
     var draft = new Draft(host.map(), available, weights.steady(), heats, onProbation);
-    var proposals = new ArrayList<>(new HotMoves(draft, ailing).propose());
+    Plan plan = Plan.of(draft, ailing, rebounds, isCalm);
     // An owner declines a hot shard's next step while its newcomer is still a moment behind.
-    hasHotNews = !proposals.isEmpty() && !host.hasPassed(roundNanos, hotMovedAt);
-    proposals.addAll(new Clearing(draft).propose());
+    hasHotNews = plan.movesHotShards() && !host.hasPassed(roundNanos, hotMovedAt);
     if (isCalm) {
-      proposals.addAll(new ReplicaMoves(draft).propose());
-      proposals.addAll(new OwnerMoves(draft).propose());
       lastOnProbation = onProbation;
       evenedOutAt = host.now();
     }
     lastHeats = heats;
     // A proposal may be lost or declined, so only a calm round with none lets the balancer rest.
-    hasNews = !isCalm || !proposals.isEmpty();
-    proposals.forEach(this::deliver);
+    hasNews = !isCalm || !plan.proposals().isEmpty();
+    plan.proposals().forEach(this::deliver);
   }
 
   private NodeId elected() {

@@ -26,11 +26,13 @@ final class HotMoves {
   private static final double GAIN_MIN = 1.25;
 
   private final Draft draft;
+  private final OwnerMoves owners;
   private final Set<NodeId> ailing;
 
   private record Owned(ShardMetadata record, Station owner) {}
 
-  HotMoves(Draft draft, Set<NodeId> ailing) {
+  HotMoves(Draft draft, OwnerMoves owners, Set<NodeId> ailing) {
+    this.owners = owners;
     this.ailing = ailing;
     this.draft = draft;
   }
@@ -45,22 +47,11 @@ final class HotMoves {
     busy.sort(Comparator.comparingInt(shard -> -draft.heat(shard.record())));
     var moves = new ArrayList<Message.WithRecord>();
     for (Owned shard : busy) {
-      handOverToLarger(shard).or(() -> replaceFollowers(shard)).ifPresent(moves::add);
+      owners
+          .promote(shard.record(), shard.owner())
+          .ifPresentOrElse(moves::add, () -> replaceFollowers(shard).ifPresent(moves::add));
     }
     return moves;
-  }
-
-  private Optional<Message.WithRecord> handOverToLarger(Owned shard) {
-    Station owner = shard.owner();
-    return draft
-        .staying(shard.record(), owner)
-        .filter(draft::takesMore)
-        .filter(follower -> isHotFor(owner, shard) && follower.size > owner.size)
-        .min(
-            Comparator.<Station>comparingDouble(
-                    to -> (to.ownedHeat + draft.heat(shard.record())) / to.size)
-                .thenComparingDouble(to -> to.load / to.size))
-        .map(follower -> draft.handOver(shard.record(), owner, follower));
   }
 
   /** A larger owner replaces them all at once, since each second adds to what it must copy. */

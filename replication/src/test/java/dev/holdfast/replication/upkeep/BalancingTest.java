@@ -12,11 +12,16 @@ import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.placement.Copysets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +31,7 @@ class BalancingTest {
   private static final int SHARDS = 256;
 
   private ShardMap map = new ShardMap(SHARDS);
+  private final Rebounds rebounds = new Rebounds();
   private Set<NodeId> onProbation = Set.of();
 
   @Test
@@ -157,10 +163,10 @@ class BalancingTest {
         new Draft(
             map, withLarge(members(30), 3), Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
 
-    assertThat(new HotMoves(draft, Set.of()).propose())
+    assertThat(new HotMoves(draft, ownerMoves(draft), Set.of()).propose())
         .extracting(Message.WithRecord::shard)
         .containsExactly(7);
-    assertThat(new OwnerMoves(draft).propose()).isEmpty();
+    assertThat(ownerMoves(draft).evenOut()).isEmpty();
   }
 
   @Test
@@ -170,7 +176,7 @@ class BalancingTest {
     var heats = Map.of(7, Weights.of(20_000));
     var draft = new Draft(map, withLarge(members(3), 1), Map.of(), heats, Set.of());
 
-    List<Message.HandOver> moves = new Clearing(draft).propose();
+    List<Message.HandOver> moves = ownerMoves(draft).clear();
 
     assertThat(moves).hasSize(64);
     assertThat(moves).extracting(it -> it.record().owner().node().name()).containsOnly("n0");
@@ -182,7 +188,7 @@ class BalancingTest {
     found(members(3));
     var draft = new Draft(map, members(3), Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
 
-    assertThat(new Clearing(draft).propose()).isEmpty();
+    assertThat(ownerMoves(draft).clear()).isEmpty();
   }
 
   @Test
@@ -192,7 +198,7 @@ class BalancingTest {
     List<Member> available = withLarge(members(2), 1);
     var draft = new Draft(map, available, Map.of(), Map.of(7, Weights.of(20_000)), Set.of());
 
-    assertThat(new HotMoves(draft, Set.of()).propose())
+    assertThat(new HotMoves(draft, ownerMoves(draft), Set.of()).propose())
         .containsExactly(new Message.HandOver(map.record(7), new NodeId("n0")));
   }
 
@@ -211,7 +217,7 @@ class BalancingTest {
     var moved = new ArrayList<Integer>();
     for (int round = 0; round < 10; round++) {
       for (Message.HandOver move :
-          new OwnerMoves(new Draft(map, members, Map.of(), Map.of(), Set.of())).propose()) {
+          ownerMoves(new Draft(map, members, Map.of(), Map.of(), Set.of())).evenOut()) {
         if (!move.successor().equals(dead)) {
           moved.add(move.shard());
           map.learn(ownedBy(move.record(), move.successor()));
@@ -299,13 +305,62 @@ class BalancingTest {
     assertThat(draft.stations()).anySatisfy(it -> assertThat(it.owned).containsOnly(map.record(7)));
   }
 
+  @RepeatedTest(300)
+  void amongNodesOfAnySizesAndShardsOfAnyHeatsItComesToRest(RepetitionInfo repetition) {
+    var random = new Random(repetition.getCurrentRepetition() * 0x9E3779B97F4A7C15L);
+    List<Member> members =
+        members(3 + random.nextInt(8)).stream()
+            .map(it -> new Member(it.replica(), "z", 1 << random.nextInt(4), it.state()))
+            .toList();
+    map = new ShardMap(members.size() * (1 + random.nextInt(20)));
+    found(members);
+    var weights = new HashMap<Integer, Integer>();
+    for (int left = 1 + random.nextInt(5); left > 0; left--) {
+      weights.put(random.nextInt(map.shardCount()), 2 + random.nextInt(2 << random.nextInt(7)));
+    }
+    settle(members, weights);
+
+    // Each round's rates are now up to half above the steady ones. A new peak may move a shard.
+    var moves = new HashMap<Integer, Integer>();
+    for (int round = 0; round < 200; round++) {
+      var heats = new TreeMap<>(weights);
+      heats.replaceAll((_, weight) -> weight + random.nextInt(1 + (weight - 1) / 2));
+      runRound(new Draft(map, members, weights, heats, Set.of()))
+          .forEach(it -> moves.merge(it.shard(), 1, Integer::sum));
+    }
+
+    assertThat(moves.values()).allSatisfy(count -> assertThat(count).isLessThanOrEqualTo(6));
+  }
+
+  @Test
+  void aShardThatFleesFromItsReadersIsNotHandedBackAgainAndAgain() {
+    List<Member> members = withLarge(members(3), 1);
+    NodeId large = members.getFirst().node();
+    found(members);
+    map.onChange(rebounds::onRecord);
+    IntStream.range(0, SHARDS).forEach(shard -> map.learn(ownedBy(map.record(shard), large)));
+
+    int flights = 0;
+    for (int round = 0; round < 100; round++) {
+      runRound(new Draft(map, members, Map.of(), Map.of(), Set.of()));
+      if (!map.record(0).owner().node().equals(large)) {
+        map.learn(ownedBy(map.record(0), large));
+        flights++;
+      }
+    }
+
+    assertThat(flights).isOne();
+    assertThat(settle(members, Map.of()).stations())
+        .allSatisfy(it -> assertThat(it.load / it.size).isCloseTo(SHARDS / 6.0, within(2.0)));
+  }
+
   @Test
   void aNewClusterIsLeftAlone() {
     found(members(12));
     var draft = new Draft(map, members(12), Map.of(), Map.of(), Set.of());
 
     assertThat(new ReplicaMoves(draft).propose()).isEmpty();
-    assertThat(new OwnerMoves(draft).propose()).isEmpty();
+    assertThat(ownerMoves(draft).evenOut()).isEmpty();
   }
 
   @Test
@@ -343,28 +398,30 @@ class BalancingTest {
   private Draft settle(List<Member> members, Map<Integer, Integer> weights) {
     for (int round = 0; round < 100; round++) {
       var draft = new Draft(map, members, weights, weights, onProbation);
-      List<Message.WithRecord> hot = new HotMoves(draft, Set.of()).propose();
-      var handovers = new ArrayList<>(new Clearing(draft).propose());
-      var moves = new ArrayList<>(new ReplicaMoves(draft).propose());
-      handovers.addAll(new OwnerMoves(draft).propose());
-      for (Message.WithRecord proposal : hot) {
-        if (proposal instanceof Message.Move move) {
-          moves.add(move);
-        } else {
-          handovers.add((Message.HandOver) proposal);
-        }
-      }
-      if (moves.isEmpty() && handovers.isEmpty()) {
+      if (runRound(draft).isEmpty()) {
         return draft;
       }
-      for (Message.Move move : moves) {
+    }
+    throw new AssertionError("the balancer never settled");
+  }
+
+  private List<Message.WithRecord> runRound(Draft draft) {
+    var _ = rebounds.onRound();
+    List<Message.WithRecord> proposals = Plan.of(draft, Set.of(), rebounds, true).proposals();
+    for (Message.WithRecord proposal : proposals) {
+      if (proposal instanceof Message.Move move) {
         ShardMetadata moved = move.record().planning(move.voters()).joint().settled();
         boolean ownerStays = moved.members().contains(moved.owner().node());
         map.learn(ownerStays ? moved : ownedBy(moved, moved.members().getFirst()));
+      } else {
+        map.learn(ownedBy(proposal.record(), ((Message.HandOver) proposal).successor()));
       }
-      handovers.forEach(h -> map.learn(ownedBy(h.record(), h.successor())));
     }
-    throw new AssertionError("the balancer never settled");
+    return proposals;
+  }
+
+  private static OwnerMoves ownerMoves(Draft draft) {
+    return new OwnerMoves(draft, _ -> false);
   }
 
   private static ShardMetadata ownedBy(ShardMetadata record, NodeId node) {
