@@ -1,6 +1,6 @@
 # Reading a large map just after a write exhausted the heap
 
-**Fixed** for writes. `Tables.trim` still evicts nothing while the store lacks one of the object's range deletions. One attempt to show that in a test failed.
+**Fixed.** So are [its siblings](reads-beside-passing-writes-filled-the-heap.md), for passing writes and range deletions.
 
 **How it showed.** A turn that read 400 MB from a map, key by key, killed an owner with 256 MB if a write of 20 kB came just before it.
 

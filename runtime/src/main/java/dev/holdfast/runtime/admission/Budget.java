@@ -69,6 +69,11 @@ public final class Budget {
         : (takenPerLeft * whole.room() - bytes.get()) / (takenPerLeft + 1);
   }
 
+  /** Returns what {@link #room} would for a shard that held all that is taken. */
+  long roomOfOnlyShard() {
+    return (SHARD_TAKEN_PER_LEFT * room() - bytes.get()) / (SHARD_TAKEN_PER_LEFT + 1);
+  }
+
   private boolean isUnused() {
     return whole == null ? bytes.get() == 0 : whole.isUnused();
   }

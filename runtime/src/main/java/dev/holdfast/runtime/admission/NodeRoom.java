@@ -48,6 +48,11 @@ public final class NodeRoom {
     return arrivals.bytes() + results.bytes();
   }
 
+  /** Returns whether busy objects hold so much that one shard with them all would be crowded. */
+  public boolean mayRefuseToLoadSoon() {
+    return busyObjects.roomOfOnlyShard() <= limits.nodeWaitingBytes();
+  }
+
   /** Returns an object's credits, or null if it sets no limit. */
   public @Nullable Credits creditsOf(ObjectAddress object) {
     return crowded.isEmpty() ? null : crowded.get(object);

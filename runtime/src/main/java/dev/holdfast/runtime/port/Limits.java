@@ -72,14 +72,11 @@ public record Limits(
     return Math.min(Math.min(windowBytes, 24 << 20), nodeWindowBytes / 4);
   }
 
-  /** Returns what one object's filters may take. With its cache, that leaves others a fifth. */
-  public long objectFilterBytes() {
+  /**
+   * Returns what all objects' filters may take. With one full cache, that leaves others a fifth.
+   */
+  public long nodeFilterBytes() {
     return Math.max(nodeCacheBytes / 5 * 4 - objectCacheBytes, nodeCacheBytes / 2);
-  }
-
-  /** Returns what one object may keep of timers that it is likely to cancel soon. */
-  public long objectYoungTimerBytes() {
-    return objectCacheBytes / 2;
   }
 
   /**

@@ -183,9 +183,9 @@ public final class Lane {
     return items() == 0 && sizeOf(Table.ENTRIES) == 0 && (young == null || !young.hasTimers());
   }
 
-  /** For the lane of timers, once: returns where it may keep its newest, in so much memory. */
-  public YoungEntries keepYoung(ObjectState state, long bytesMax) {
-    var entries = new YoungEntries(state, this, bytesMax);
+  /** For the lane of timers, once: returns where it may keep its newest. */
+  public YoungEntries keepYoung(ObjectState state) {
+    var entries = new YoungEntries(state, this);
     state.hide(entries);
     young = entries;
     return entries;

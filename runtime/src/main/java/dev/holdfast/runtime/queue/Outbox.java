@@ -4,9 +4,9 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.object.turn.Sink;
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Scratch;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -104,7 +104,7 @@ public final class Outbox<T extends Outbox.Item> {
   private int readyBacklogInHand;
 
   /** What this turn has added, and may hand over itself. */
-  private final List<T> added = new ArrayList<>();
+  private final ArrayList<T> added = new ArrayList<>();
 
   /** The row of the first of those, if it is unlisted and has yet to be handed over. */
   private @Nullable Row unlistedRow;
@@ -112,7 +112,7 @@ public final class Outbox<T extends Outbox.Item> {
   @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew in each turn.
   private final Runnable forgetAllAdded =
       () -> {
-        added.clear();
+        Scratch.empty(added);
         unlistedRow = null;
       };
 
@@ -202,7 +202,7 @@ public final class Outbox<T extends Outbox.Item> {
       onKept.accept(added.get(next++));
     }
     listAdded();
-    added.clear();
+    Scratch.empty(added);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ObjectState;
+import dev.holdfast.runtime.state.Scratch;
 import dev.holdfast.runtime.state.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +31,7 @@ public final class QueueSet {
   private ObjectState.@Nullable LateRow wakeRow;
 
   /** Restores what this turn has changed in memory, if it is run backwards. */
-  private final List<Runnable> undoLog = new ArrayList<>(0);
+  private final ArrayList<Runnable> undoLog = new ArrayList<>(0);
 
   private boolean isStored;
   private boolean isChanged;
@@ -109,7 +110,7 @@ public final class QueueSet {
   /** Under the batch's lock: lets the turn's changes stand, and returns whether it had any. */
   boolean committed() {
     if (!undoLog.isEmpty()) {
-      undoLog.clear();
+      Scratch.empty(undoLog);
     }
     isChanged = false;
     if (committedLanes != lanes) {
@@ -126,6 +127,7 @@ public final class QueueSet {
     while (!undoLog.isEmpty()) {
       undoLog.removeLast().run();
     }
+    undoLog.trimToSize();
     for (Lane lane : lanes) {
       lane.undo();
     }

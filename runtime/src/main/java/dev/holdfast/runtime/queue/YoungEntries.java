@@ -55,7 +55,6 @@ public final class YoungEntries implements YoungRows {
   private final Index entries;
   private final Index waiting;
   private final RowRing ring;
-  private final long bytesMax;
 
   /** How many may be young. Cancelled timers raise it, and listed ones lower it. */
   private long room;
@@ -78,9 +77,8 @@ public final class YoungEntries implements YoungRows {
   private long[] ended = {};
   private int endedWords;
 
-  YoungEntries(ObjectState state, Lane lane, long bytesMax) {
+  YoungEntries(ObjectState state, Lane lane) {
     this.state = state;
-    this.bytesMax = bytesMax;
     queueSet = lane.queueSet();
     schedule = new Schedule(lane);
     entries = lane.table(Lane.Table.ENTRIES);
@@ -100,7 +98,7 @@ public final class YoungEntries implements YoungRows {
     return !hides(record)
         && count < room
         && (count == 0 || dueMillis >= lastListByMillis)
-        && (ring.isEmpty() || ring.weightBytes() < bytesMax)
+        && (ring.isEmpty() || ring.weightBytes() < bytesMax())
         && state.mayLogTimer(entries.keyOf(name), !entries.isEmpty());
   }
 
@@ -263,12 +261,15 @@ public final class YoungEntries implements YoungRows {
     }
   }
 
+  /** It follows the cache, so a node that is short of memory gets the ring back too. */
+  private long bytesMax() {
+    return state.cacheBytesMax() / 2;
+  }
+
   /** A full ring makes all new timers ordinary ones, so its stragglers go sooner. */
   private boolean isSparse(long records) {
     long most =
-        ring.weightBytes() < bytesMax - bytesMax / 4
-            ? RECORDS_PER_TIMER_MAX * count
-            : count + count / 4;
+        ring.weightBytes() < bytesMax() / 4 * 3 ? RECORDS_PER_TIMER_MAX * count : count + count / 4;
     return count > 0 && records > most + LISTING_COST;
   }
 

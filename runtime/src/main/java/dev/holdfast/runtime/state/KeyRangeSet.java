@@ -6,8 +6,16 @@ import java.util.function.BiPredicate;
 
 /** A set of keys that is made of a few ranges. Each change replaces one array, whole. */
 final class KeyRangeSet {
+  private static final int BOUND_BYTES = 48;
+
   /** In order: where a range begins, where it has ended, where the next begins, and so on. */
   private Key[] bounds = {};
+
+  private long weightBytes;
+
+  long weightBytes() {
+    return weightBytes;
+  }
 
   int count() {
     return bounds.length / 2;
@@ -49,7 +57,9 @@ final class KeyRangeSet {
         kept.add(bounds[i + 1]);
       }
     }
-    bounds = kept.toArray(Key[]::new);
+    Key[] fewer = kept.toArray(Key[]::new);
+    weightBytes = weightOf(fewer, 0, fewer.length);
+    bounds = fewer;
   }
 
   private void set(Key from, Key to, boolean contained) {
@@ -67,7 +77,17 @@ final class KeyRangeSet {
       changed[changed.length - after - 1] = to;
     }
     System.arraycopy(bounds, passed, changed, changed.length - after, after);
+    weightBytes +=
+        weightOf(changed, before, changed.length - after) - weightOf(bounds, before, passed);
     bounds = changed;
+  }
+
+  private static long weightOf(Key[] keys, int from, int to) {
+    long bytes = 0;
+    for (int i = from; i < to; i++) {
+      bytes += BOUND_BYTES + keys[i].length();
+    }
+    return bytes;
   }
 
   private int boundsThrough(Key key) {

@@ -24,11 +24,13 @@ final class ObjectStore {
     return value;
   }
 
-  /** Visits the rows of a range within one kind, until {@code visitor} says no. */
-  void scan(Key from, Key to, BiPredicate<Key, byte[]> visitor) {
+  /** Visits the rows of a range within one kind, and returns false if {@code visitor} said no. */
+  boolean scan(Key from, Key to, BiPredicate<Key, byte[]> visitor) {
     Key end = to.kind() == from.kind() ? qualify(to) : qualify(from.first(1)).end();
-    store.scan(qualify(from), end, (key, value) -> visitor.test(unqualify(key), value));
+    boolean[] goesOn = {true};
+    store.scan(qualify(from), end, (key, value) -> goesOn[0] = visitor.test(unqualify(key), value));
     requireUnfenced();
+    return goesOn[0];
   }
 
   private Key qualify(Key key) {

@@ -23,6 +23,7 @@ final class Section {
   private static final int SPARSE_UNTIL_SHRUNK = 64;
   private static final int ROWS_MIN = 8;
   private static final int SCRATCH_BYTES_PER_ROW = 64;
+  private static final int SCRATCH_PART_OF_CACHE = 4;
   private static final int PROBES_MAX = 8;
   private static final Key[] NO_KEYS = {};
   private static final byte[] @Nullable [] NO_VALUES = {};
@@ -32,7 +33,7 @@ final class Section {
   private final byte[] label;
 
   /** What comes before all the rows. */
-  private final List<LoggedRows> front = new ArrayList<>(0);
+  private final ArrayList<LoggedRows> front = new ArrayList<>(0);
 
   private Key[] keys = NO_KEYS;
   private byte[] @Nullable [] values = NO_VALUES;
@@ -59,7 +60,11 @@ final class Section {
 
   private long sealed;
   private int bytes;
+
+  /** The most rows that the arrays have held since they were made. */
   private int mostRows;
+
+  private int rowsKeptMax = ROWS_KEPT_MAX;
 
   Section(byte[] label) {
     this.label = label;
@@ -85,12 +90,17 @@ final class Section {
     return bytes == 0 ? 0 : headerBytes() + bytes;
   }
 
-  /**
-   * Returns about what the arrays take that are kept for the next batch, here and in the object's
-   * queues and outputs. All have grown with its largest.
-   */
+  /** Returns about what the arrays take that are kept for the next batch, here and in outboxes. */
   long scratchBytes() {
-    return (long) SCRATCH_BYTES_PER_ROW * Math.max(0, Math.max(mostRows, count) - ROWS_MIN);
+    int rows = Math.min(Math.max(mostRows, count + front.size()), rowsKeptMax);
+    return (long) SCRATCH_BYTES_PER_ROW * Math.max(0, rows - ROWS_MIN);
+  }
+
+  /** Has them take no more than a part of the object's cache, from the next seal on. */
+  void fitScratchTo(long cacheBytes) {
+    rowsKeptMax =
+        Math.clamp(
+            cacheBytes / SCRATCH_PART_OF_CACHE / SCRATCH_BYTES_PER_ROW, ROWS_MIN, ROWS_KEPT_MAX);
   }
 
   long stamp() {
@@ -131,6 +141,7 @@ final class Section {
   /** Returns the writes as encoded {@link Changes}, or null if there are none, and begins anew. */
   byte @Nullable [] seal() {
     if (bytes == 0) {
+      dropLargeArrays();
       return null;
     }
     var changes = new Changes(sizeBytes());
@@ -142,32 +153,38 @@ final class Section {
     }
     byte[] encoded = encodeRows(changes, front.isEmpty() ? null : label, false).toBytes();
     Invariant.check(encoded.length <= sizeBytes(), "a section is larger than its turns said");
-    front.clear();
     forgetRows();
+    front.clear();
+    dropLargeArrays();
     bytes = 0;
     sealed++;
     return encoded;
   }
 
   private void forgetRows() {
-    mostRows = Math.max(mostRows, count);
-    if (keys.length > ROWS_KEPT_MAX || base > Integer.MAX_VALUE / 2) {
+    mostRows = Math.max(mostRows, count + front.size());
+    Arrays.fill(keys, 0, count, null);
+    Arrays.fill(values, 0, count, null);
+    base += count;
+    sparseSections = 8 * count < slotCount ? sparseSections + 1 : 0;
+    if (sparseSections == SPARSE_UNTIL_SHRUNK) {
+      sparseSections = 0;
+      slotCount /= 2;
+    }
+    count = 0;
+  }
+
+  /** It must be empty. */
+  private void dropLargeArrays() {
+    if (mostRows > rowsKeptMax || base > Integer.MAX_VALUE / 2) {
+      front.trimToSize();
       keys = NO_KEYS;
       values = NO_VALUES;
       slots = NO_SLOTS;
       base = 1;
       slotCount = 0;
-    } else {
-      Arrays.fill(keys, 0, count, null);
-      Arrays.fill(values, 0, count, null);
-      base += count;
-      sparseSections = 8 * count < slotCount ? sparseSections + 1 : 0;
-      if (sparseSections == SPARSE_UNTIL_SHRUNK) {
-        sparseSections = 0;
-        slotCount /= 2;
-      }
+      mostRows = 0;
     }
-    count = 0;
   }
 
   private void add(Key key, byte @Nullable [] value) {

@@ -31,6 +31,7 @@ final class Table {
   private static final int KEPT_BYTES_PER_BUSY_ROW = 256;
   private static final int EMPTY_BYTES = 176;
   private static final int BOUNDS_BYTES = 144;
+  private static final int READ_AHEAD_BYTES = 512;
 
   /** All objects share the bounds of the runtime's own tables, of which there are a few dozen. */
   private static final Map<Key, Bounds> COMMON = new ConcurrentSkipListMap<>();
@@ -185,6 +186,7 @@ final class Table {
     return EMPTY_BYTES
         + (isCommon(prefix) ? 0 : BOUNDS_BYTES)
         + (deferred == null ? 0 : DeferredWrites.WEIGHT_BYTES)
+        + (readAhead == null ? 0 : READ_AHEAD_BYTES)
         + (passing == null ? 0 : passing.weightBytes())
         + rows.weightBytes();
   }

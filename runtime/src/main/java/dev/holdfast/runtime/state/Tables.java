@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A row in memory is the truth. For any other key the store is, but it is not asked if the key
  * lies in a <em>known range</em>, in which every value is in memory, or if a filter rules it out.
  * So what a scan has once stepped over, deleted rows included, costs nothing again.
+ *
+ * <p>Only a write that the store lacks may keep memory beyond the cache's bound. What was read can
+ * always be evicted, or else is not kept, so a turn may read any amount.
  */
 final class Tables {
   /** A scan that goes on from a known range takes this many small rows, to save later seeks. */
@@ -59,8 +62,7 @@ final class Tables {
   /** The store has every row whose stamp is below this. */
   private long applied = Section.stampAfter(0);
 
-  /** Until the store has this range deletion, only a known range hides the rows that it deletes. */
-  private long lastClear = Section.STORED;
+  private @Nullable PendingClears clears;
 
   private long lastWrite;
   private long scansOfEvicted;
@@ -107,13 +109,18 @@ final class Tables {
   void advance(long appliedSections, long bytesMax) {
     applied = Section.stampAfter(appliedSections);
     rowBytesMax = bytesMax;
+    if (clears != null && !clears.advance(applied)) {
+      clears = null;
+    }
     trim();
     for (int i = 0; i < filters.size(); i++) {
       filters.get(i).beforeTurn(store, workers);
     }
-    if (filterBytes() > filterBytesMax) {
-      Collections.max(filters, Comparator.comparingLong(TableFilter::weightBytes)).giveUp();
-    }
+    trimFilters();
+  }
+
+  long rowBytesMax() {
+    return rowBytesMax;
   }
 
   RowRing newRing() {
@@ -153,7 +160,7 @@ final class Tables {
       table.misses++;
       return null;
     }
-    if (table.misses == 1 && Layout.isRequestKey(key) && lastClear < applied) {
+    if (table.misses == 1 && Layout.isRequestKey(key)) {
       // An object that is used twice will be again, and most have so few keys that one read has
       // all.
       table.misses++;
@@ -261,11 +268,12 @@ final class Tables {
       rowBytes += table.reweigh();
     }
     known.add(prefix, end);
-    lastClear = stamp;
+    clears = clears == null ? new PendingClears() : clears;
+    clears.add(prefix, stamp);
   }
 
   long weightBytes() {
-    return rowBytes + filterBytes() + young.weightBytes();
+    return rowBytes + known.weightBytes() + filterBytes() + young.weightBytes();
   }
 
   /**
@@ -278,7 +286,7 @@ final class Tables {
     return table != null
         && table.hasEvicted
         && rowBytes > rowBytesMax / 2
-        && Math.max(table.lastWrite, lastClear) < applied
+        && table.lastWrite < applied
         && table.prefix.isBelow(from)
         && !table.end.isBelow(to)
         && !known.isBound(from)
@@ -301,7 +309,7 @@ final class Tables {
   }
 
   private void sort(Table table) {
-    if (table.weightBytes() > Table.CONVERTED_BYTES_MAX && lastClear < applied) {
+    if (table.weightBytes() > Table.CONVERTED_BYTES_MAX) {
       for (int left = 2 * rowsOf(table).partCount(); left > 0; left--) {
         evictNext(table);
       }
@@ -317,7 +325,7 @@ final class Tables {
     return rows;
   }
 
-  private long filterBytes() {
+  long filterBytes() {
     long bytes = 0;
     for (int i = 0; i < filters.size(); i++) {
       bytes += filters.get(i).weightBytes();
@@ -326,7 +334,10 @@ final class Tables {
   }
 
   private byte @Nullable [] read(Table table, Key key) {
-    byte[] stored = young.hides(key) ? null : store.get(key);
+    byte[] stored =
+        young.hides(key) || (clears != null && clears.ranges().contains(key))
+            ? null
+            : store.get(key);
     if (stored == null && ++table.misses >= MISSES_UNTIL_FILTER && Layout.isLabelled(key)) {
       if (table.filter == null) {
         addFilter(table, table.prefix);
@@ -338,8 +349,10 @@ final class Tables {
       if (table.noteRead() && table.isPassing()) {
         var _ = rowsOf(table);
       }
-      cache(table, key, stored);
-      trim();
+      if (mayCacheIn(table)) {
+        cache(table, key, stored);
+        trim();
+      }
     }
     if (stored != null && !Layout.isRequestKey(key)) {
       table.readAhead = table.readAhead == null ? new ReadAhead() : table.readAhead;
@@ -363,11 +376,10 @@ final class Tables {
     }
   }
 
-  /** It stays out of the known ranges, where the store may still have rows that were cleared. */
   private void scanWindow(Table table, ReadAhead.Window window, ObjIntConsumer<Key> onScanned) {
     Key from = knownFrom(window.from().max(table.prefix));
     Key to = known.nextBound(from).min(window.to()).min(table.end);
-    if (from.isBelow(to)) {
+    if (from.isBelow(to) && mayCacheIn(table)) {
       var read = new Rows(window.rows());
       long bytesMax = Math.min(rowBytesMax / WINDOW_PART, WINDOW_BYTES_MAX);
       scanStore(
@@ -397,7 +409,21 @@ final class Tables {
   }
 
   private void scanStore(Key from, Key to, BiPredicate<Key, byte[]> visitor) {
-    store.scan(from, to, (key, value) -> young.hides(key) || visitor.test(key, value));
+    KeyRangeSet cleared = clears == null ? null : clears.ranges();
+    for (Key next = from; next.isBelow(to); ) {
+      Key bound = cleared == null ? to : cleared.nextBound(next).min(to);
+      if ((cleared == null || !cleared.contains(next))
+          && !store.scan(
+              next, bound, (key, value) -> young.hides(key) || visitor.test(key, value))) {
+        return;
+      }
+      next = bound;
+    }
+  }
+
+  /** What joins passing writes stays for as long as they do, which no eviction can shorten. */
+  private boolean mayCacheIn(Table table) {
+    return !table.isPassing() || rowBytes <= rowBytesMax;
   }
 
   private static boolean isAmple(Rows read) {
@@ -409,14 +435,18 @@ final class Tables {
   }
 
   private void trim() {
-    if (lastClear >= applied) {
-      return;
-    }
     if (rowBytes > rowBytesMax && (applied >= retryAtApplied || rowBytes > retryAtBytes)) {
       evictFromLargest();
+      trimFilters();
     }
     if (known.count() > INNER_RANGES_MAX + 2 * tables.size()) {
       known.removeIf(this::isInsideOneTable);
+    }
+  }
+
+  private void trimFilters() {
+    while (filterBytes() > filterBytesMax) {
+      Collections.max(filters, Comparator.comparingLong(TableFilter::weightBytes)).giveUp();
     }
   }
 

@@ -19,14 +19,12 @@ final class Writes {
   /** The rest of their entry is for what feeds note of any write. */
   private static final int COPIES_BYTES_MAX = Ownership.ENTRY_BYTES_MAX - (64 << 10);
 
-  private static final int LOGGED_KEPT_MAX = 32;
-
   private final Tables tables;
   private final Section section;
   private final TurnRows rows = new TurnRows();
 
   /** The writes that only the log gets. */
-  private ArrayList<LoggedRows> logged = new ArrayList<>(0);
+  private final ArrayList<LoggedRows> logged = new ArrayList<>(0);
 
   private int loggedBytes;
 
@@ -230,11 +228,7 @@ final class Writes {
   /** Forgets the writes. */
   void reset() {
     rows.clear();
-    if (logged.size() > LOGGED_KEPT_MAX) {
-      logged = new ArrayList<>(0);
-    } else {
-      logged.clear();
-    }
+    Scratch.empty(logged);
     loggedBytes = 0;
     cleared = List.of();
     unfinished = 0;

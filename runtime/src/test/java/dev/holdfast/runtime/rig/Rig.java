@@ -316,6 +316,10 @@ public final class Rig implements Clock {
     settle();
   }
 
+  public long build() {
+    return application.build();
+  }
+
   public Site owner() {
     return site(record.owner().node());
   }

@@ -116,7 +116,7 @@ public final class ShardEngine {
     confirmations = new Confirmations(ownership);
     queues = new ShardQueues(objects, origin.ordinalOf(ownership), this::factoryOf);
     calls = new ShardCalls(objects, queues, node.dispatchers());
-    timers = new ShardTimers(parked, node.ports().clock(), objects.limits());
+    timers = new ShardTimers(parked, node.ports().clock());
     messages = new ShardMessages(objects, queues, node.forwarder(), node.messages(), dated);
     place.begin(this);
   }

@@ -50,6 +50,7 @@ final class Activation implements MailboxSender, Supervised {
   private volatile long appliedSections;
   private long objectBytes;
   private long instanceBytes;
+  private long filterBytes;
   private long usedAtNanos;
   private long turns;
   private long arrivals;
@@ -279,6 +280,15 @@ final class Activation implements MailboxSender, Supervised {
     return shrinks;
   }
 
+  /** Has it let go of filters, which count as gone until its next batch says otherwise. */
+  void shrinkFiltersTo(long bytesMax) {
+    if (!tryEvict()) {
+      setFilterBytes(bytesMax);
+      runner.shrinkFiltersTo(bytesMax);
+      wake();
+    }
+  }
+
   /** G4: fails all that waits, on either side of the object, and the turn that is running. */
   void fence() {
     List<MailboxEntry> waiting = mailbox.close();
@@ -373,6 +383,7 @@ final class Activation implements MailboxSender, Supervised {
     isBehind = batch.isBehind;
     resize(batch.objectBytes);
     instanceBytes = batch.instanceBytes;
+    setFilterBytes(batch.filterBytes);
     admission.credits().onServed(batch.queuedArrivals, nowNanos);
     RuntimeMetrics metrics = ports.metrics();
     metrics.count(Count.WRITE_TURNS, batch.writingTurns);
@@ -447,12 +458,20 @@ final class Activation implements MailboxSender, Supervised {
     admission.close();
     heldOutputs.close();
     resize(0);
+    setFilterBytes(0);
     runner.releaseBody();
   }
 
   private void resize(long bytes) {
     node.addCachedBytes(bytes - objectBytes);
     objectBytes = bytes;
+  }
+
+  private void setFilterBytes(long bytes) {
+    if (bytes != filterBytes) {
+      filterBytes = bytes;
+      node.filters().set(this, bytes);
+    }
   }
 
   private static void abandon(MailboxEntry entry) {

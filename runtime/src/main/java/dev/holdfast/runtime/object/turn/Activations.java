@@ -29,6 +29,7 @@ public final class Activations {
       new LinkedHashMap<>(16, 0.75f, true);
   private final Newcomers newcomers = new Newcomers();
   private final EvictedImages images;
+  private final FilterHolders filters;
   private final LoadQueue loads;
   private final NodeRoom room;
   private final Bulkhead bulkhead;
@@ -45,6 +46,7 @@ public final class Activations {
   public Activations(Limits limits) {
     this.limits = limits;
     images = new EvictedImages(limits.nodeCacheBytes() / IMAGES_PART);
+    filters = new FilterHolders(limits.nodeFilterBytes());
     loads = new LoadQueue(limits);
     bulkhead = new Bulkhead(limits);
     supervision = new Supervision(limits);
@@ -60,6 +62,7 @@ public final class Activations {
   /** Evicts objects that have been idle for long, and more if memory is short. */
   public void evict(long nowNanos) {
     newcomers.evictSurplus();
+    filters.trim();
     for (int left = Math.min(count(), EVICTION_VISITS_MAX); left > 0; left--) {
       Activation activation = leastUsedFirst.sequencedValues().getFirst();
       if (!isOverBudget() && nowNanos - activation.usedAtNanos() < limits.idleNanos()) {
@@ -73,7 +76,8 @@ public final class Activations {
     }
     images.trimTo(limits.nodeCacheBytes() - cachedBytes);
     // Busy objects cannot be evicted, so they give up their caches instead.
-    objectCacheBytesMax = limits.objectCacheBytes() / (isOverBudget() ? SHRUNK_CACHE_PART : 1);
+    boolean isShort = isOverBudget() || room.mayRefuseToLoadSoon();
+    objectCacheBytesMax = limits.objectCacheBytes() / (isShort ? SHRUNK_CACHE_PART : 1);
   }
 
   /**
@@ -135,6 +139,10 @@ public final class Activations {
 
   EvictedImages images() {
     return images;
+  }
+
+  FilterHolders filters() {
+    return filters;
   }
 
   LoadQueue loads() {

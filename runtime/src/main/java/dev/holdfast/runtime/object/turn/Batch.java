@@ -43,6 +43,7 @@ final class Batch {
   // seal the batch, it is as of the first, and the worker will seal another before it leaves.
   long objectBytes;
   long instanceBytes;
+  long filterBytes;
   boolean pinned;
 
   // What the batch waits for at the gate. No log reaches this position before it is given its own.

@@ -135,6 +135,7 @@ final class Batcher {
   private void describeObjectIn(Batch batch) {
     batch.objectBytes = Activation.EMPTY_BYTES + turn.weightBytes();
     batch.instanceBytes = turn.instanceBytes();
+    batch.filterBytes = turn.state().filterBytes();
     batch.pinned = turn.eventSource().isPinned();
   }
 

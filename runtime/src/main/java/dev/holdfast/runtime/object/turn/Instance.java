@@ -85,6 +85,14 @@ public final class Instance {
     return false;
   }
 
+  long feedBytes() {
+    long bytes = 0;
+    for (int i = 0; i < feeds.size(); i++) {
+      bytes += feeds.get(i).weightBytes();
+    }
+    return bytes;
+  }
+
   void recordFeeds() {
     feeds.forEach(ObjectFeed::endBatch);
   }

@@ -47,6 +47,7 @@ final class Mailbox {
   /** While arrivals wait, the worker empties the intake only this often. */
   private static final long INTAKE_INTERVAL_NANOS = 200_000;
 
+  private static final int PLACES_KEPT_MAX = 256;
   private static final MailboxEntry[] NO_ENTRIES = {};
 
   /** What a sender must do next. */
@@ -59,9 +60,12 @@ final class Mailbox {
 
   final Intake intake;
 
-  private final ArrayDeque<MailboxEntry> urgent = new ArrayDeque<>(0);
-  private final ArrayDeque<MailboxEntry> internal = new ArrayDeque<>(0);
-  private final ArrayDeque<MailboxEntry> arrivals = new ArrayDeque<>(2);
+  private ArrayDeque<MailboxEntry> urgent = new ArrayDeque<>(0);
+  private ArrayDeque<MailboxEntry> internal = new ArrayDeque<>(0);
+  private ArrayDeque<MailboxEntry> arrivals = new ArrayDeque<>(2);
+
+  /** Whether a queue has grown, so that all are made anew once they are empty. */
+  private boolean hasGrown;
 
   /** An internal event that was taken and put back. Nothing may run before it. */
   private @Nullable MailboxEntry first;
@@ -103,6 +107,12 @@ final class Mailbox {
       takeOther();
     } else {
       taken = arrivals.remove();
+    }
+    if (taken == null && hasGrown) {
+      hasGrown = false;
+      urgent = new ArrayDeque<>(urgent);
+      internal = new ArrayDeque<>(internal);
+      arrivals = new ArrayDeque<>(arrivals);
     }
     return taken;
   }
@@ -250,6 +260,7 @@ final class Mailbox {
         hurried = canWait ? hurried : internal.size();
       }
     }
+    hasGrown |= urgent.size() + internal.size() + arrivals.size() > PLACES_KEPT_MAX;
   }
 
   private boolean urgentGoesFirst() {

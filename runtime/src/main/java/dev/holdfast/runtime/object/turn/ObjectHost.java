@@ -264,7 +264,6 @@ public final class ObjectHost {
 
   Turn newTurn(ObjectAddress object, BooleanSupplier isOver) {
     var state = new ObjectState(object, store, isOver, hash, ports.workers(), ports.format());
-    state.limitFilters(limits().objectFilterBytes());
     state.setBusyRows(limits().busyRows());
     byte[] image = activations.images().take(number, object);
     if (image != null) {

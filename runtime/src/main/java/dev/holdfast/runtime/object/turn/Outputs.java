@@ -1,16 +1,17 @@
 package dev.holdfast.runtime.object.turn;
 
+import dev.holdfast.runtime.state.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 
 /** What a turn or a batch has emitted: single outputs, and one list for each {@link Sink}. */
 final class Outputs {
-  private final List<Output> singles = new ArrayList<>(4);
+  private final ArrayList<Output> singles = new ArrayList<>(4);
   private final List<Lot<?>> lots = new ArrayList<>(0);
   private long weightBytes;
   private boolean mayRevealReads;
 
-  private record Lot<T>(Sink<T> sink, List<T> items) {
+  private record Lot<T>(Sink<T> sink, ArrayList<T> items) {
     void moveTo(Outputs other) {
       if (!items.isEmpty()) {
         moveAll(items, other.itemsFor(sink));
@@ -51,7 +52,7 @@ final class Outputs {
   }
 
   void clear() {
-    singles.clear();
+    Scratch.empty(singles);
     lots.clear();
     weightBytes = 0;
     mayRevealReads = false;
@@ -106,10 +107,10 @@ final class Outputs {
   }
 
   /** {@code addAll} would copy the list first. */
-  private static <T> void moveAll(List<T> from, List<T> to) {
+  private static <T> void moveAll(ArrayList<T> from, List<T> to) {
     for (int i = 0; i < from.size(); i++) {
       to.add(from.get(i));
     }
-    from.clear();
+    Scratch.empty(from);
   }
 }

@@ -331,11 +331,12 @@ public final class Turn {
     return outputs;
   }
 
+  /** Returns all that {@link #discardInstance} would free. */
   long instanceBytes() {
-    return instanceBytes;
+    return instanceBytes + state.decodedBytes() + (instance == null ? 0 : instance.feedBytes());
   }
 
   long weightBytes() {
-    return state.weightBytes() + state.decodedBytes() + instanceBytes;
+    return state.weightBytes() + instanceBytes();
   }
 }

@@ -68,6 +68,9 @@ final class TurnRunner implements TurnTask {
   /** Whether to keep no instance and no cache, until the next turn. */
   private volatile boolean shrunk;
 
+  /** What the next batch is to bring the object's filters down to. */
+  private volatile long filterBytesMax = Long.MAX_VALUE;
+
   TurnRunner(Activation activation, Activations node, Mailbox mailbox, Batcher batcher, Turn turn) {
     this.activation = activation;
     this.node = node;
@@ -137,6 +140,11 @@ final class TurnRunner implements TurnTask {
     return !before;
   }
 
+  /** For the loop. If the worker misses this, its batch says so, and the loop asks again. */
+  void shrinkFiltersTo(long bytesMax) {
+    filterBytesMax = bytesMax;
+  }
+
   /** For the loop: a turn that no longer counts may never end, and must not shut its route. */
   void releaseBody() {
     Bulkhead.Place held = place;
@@ -188,6 +196,11 @@ final class TurnRunner implements TurnTask {
     // Other threads write these, so reading them for each turn would cost cache misses.
     long appliedSections = activation.appliedSections();
     long cacheBytesMax = shrunk ? 0 : node.objectCacheBytesMax();
+    long askedBytes = filterBytesMax;
+    if (askedBytes != Long.MAX_VALUE) {
+      filterBytesMax = Long.MAX_VALUE;
+    }
+    turn.state().limitFilters(Math.min(askedBytes, node.limits().nodeFilterBytes()));
     Refusal noRoom = admission.whyNoRoomForResults();
     long beganAtNanos = clock.nanos();
     nowNanos = beganAtNanos;

@@ -66,6 +66,11 @@ final class ChangeTail {
     return wanted < 0 || wanted > count ? null : changes.bytesFrom(starts[count - (int) wanted]);
   }
 
+  /** The encoder may have twice the room that it uses. */
+  long weightBytes() {
+    return 2L * changes.size() + (long) Integer.BYTES * starts.length;
+  }
+
   private long weightFrom(int first) {
     return starts[count] - starts[first] + (long) OVERHEAD_BYTES * (count - first);
   }

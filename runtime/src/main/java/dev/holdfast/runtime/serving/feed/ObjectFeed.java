@@ -134,6 +134,11 @@ public final class ObjectFeed<V, C> implements Publisher<C> {
     publishedInTurn = 0;
   }
 
+  /** Returns about how much memory it holds of its changes. */
+  public long weightBytes() {
+    return recent.weightBytes() + (tail == null ? 0 : tail.weightBytes());
+  }
+
   /** Returns whether {@link #endBatch} has anything to write. */
   public boolean hasUnrecorded() {
     return recent.hasUnstored();

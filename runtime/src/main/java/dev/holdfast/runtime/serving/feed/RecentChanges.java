@@ -96,6 +96,11 @@ public final class RecentChanges {
     }
   }
 
+  /** Between batches, when it holds no chunk. */
+  long weightBytes() {
+    return (long) latest.size() * CHANGE_BYTES_MAX;
+  }
+
   boolean hasUnstored() {
     return stored < latest.size() || !unstoredChunks.isEmpty();
   }

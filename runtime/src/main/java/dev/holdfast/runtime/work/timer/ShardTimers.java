@@ -4,7 +4,6 @@ import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.object.turn.Instance;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.Clock;
-import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.queue.Lane;
@@ -34,11 +33,9 @@ public final class ShardTimers implements QueueConsumer.Factory {
   private final AtomicInteger fired = new AtomicInteger();
   private final ParkedEvents parked;
   private final long openedAtMillis;
-  private final long youngBytesMax;
 
   /** Makes the timers of a shard that this node begins to serve now. */
-  public ShardTimers(ParkedEvents parked, Clock clock, Limits limits) {
-    youngBytesMax = limits.objectYoungTimerBytes();
+  public ShardTimers(ParkedEvents parked, Clock clock) {
     this.parked = parked;
     openedAtMillis = clock.wallMillis();
   }
@@ -95,10 +92,6 @@ public final class ShardTimers implements QueueConsumer.Factory {
 
   void countDue() {
     fired.incrementAndGet();
-  }
-
-  long youngBytesMax() {
-    return youngBytesMax;
   }
 
   long openedAtMillis() {

@@ -179,7 +179,7 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
     if (young != null) {
       young.onCancelled();
     } else if (++cancelled >= turn.state().busyRows()) {
-      young = lane.keepYoung(turn.state(), shard.youngBytesMax());
+      young = lane.keepYoung(turn.state());
     }
   }
 
