@@ -7,4 +7,6 @@ A stored epoch that is not below the present one is now ignored. Storing `Origin
 
 **A secret that was changed and changed back left a stale view.** Within one epoch, `LastWriter` gave the first build its old stamp again, so a relay's copy passed for fresh.
 A new stamp is now above the stored one. The first test passed on the old code, because an unpublished write also raises the feed's revision. It takes a write that leaves the revision alone.
-By reading, an object that has never been written under a feed stores no stamp, and so is not covered if the second secret also withdraws the feed.
+That left two cases, in which the second secret withdraws the feed and so stores no new stamp: an object that has none, and one that it had stamped last. Both showed in `StaleCopiesTest.andSoItDoesIfTheWatchedBuildHasNeverWritten`.
+From format 12 a stamp counts the changes of build within an epoch too (`Tenures`), so it needs no write to be new. Having the other build store one would have put two cells into every object that a deploy touches.
+It costs three more bytes in a push, and one whole view for an object that its build has yet to write.

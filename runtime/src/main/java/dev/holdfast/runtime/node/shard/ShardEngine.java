@@ -29,6 +29,7 @@ import dev.holdfast.runtime.routing.Sender;
 import dev.holdfast.runtime.serving.feed.LastWriter;
 import dev.holdfast.runtime.serving.feed.Lineage;
 import dev.holdfast.runtime.serving.feed.Subscribers;
+import dev.holdfast.runtime.serving.feed.Tenures;
 import dev.holdfast.runtime.serving.listing.ShardLister;
 import dev.holdfast.runtime.serving.reply.Await;
 import dev.holdfast.runtime.serving.reply.DeferredReplies;
@@ -57,7 +58,7 @@ import java.util.function.Consumer;
 public final class ShardEngine {
   private final AppDefinition application;
   private final Subscribers subscribers;
-  private final long epoch;
+  private final Tenures tenures;
   private final long timelineEpoch;
   private final String timeline;
   private final Origin origin;
@@ -84,7 +85,7 @@ public final class ShardEngine {
   ShardEngine(Ownership ownership, ShardStore store, Head head, Shards node) {
     application = node.application();
     subscribers = node.subscribers();
-    epoch = ownership.epoch();
+    tenures = new Tenures(ownership.epoch(), node.ports().format());
     timelineEpoch = node.timelineEpochOf(ownership.shard());
     origin = Origin.of(head);
     dated = node.backup().open(ownership, head, timelineEpoch);
@@ -104,7 +105,7 @@ public final class ShardEngine {
             this::retryParked);
     parked = new ParkedEvents(objects, head, new AllKeepers());
     keys = new RequestKeys(objects, head, node.keyAges(), node.refusalRoom());
-    replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + epoch);
+    replies = new DeferredReplies(keys, node.replyNotifier(), timeline() + "-" + ownership.epoch());
     sockets =
         new ShardSockets(
             objects,
@@ -263,7 +264,8 @@ public final class ShardEngine {
   }
 
   LastWriter lastWriter(Cell<Long> storedBuild, Cell<Long> storedEpoch) {
-    return new LastWriter(storedBuild, storedEpoch, application.build(), epoch);
+    long build = application.build();
+    return new LastWriter(storedBuild, storedEpoch, build, tenures.of(build));
   }
 
   Lineage lineageOf(Life life, long buildEpoch, Schema changes) {

@@ -18,35 +18,35 @@ public final class LastWriter {
   private final Cell<Long> storedEpoch;
   private final long build;
   private final List<Cell<Long>> marks = new ArrayList<>();
-  private long epoch;
+  private long tenure;
   private boolean hasFeed;
   private boolean upToDate;
 
-  /** {@code build} and {@code epoch} are those of the present owner. */
-  public LastWriter(Cell<Long> storedBuild, Cell<Long> storedEpoch, long build, long epoch) {
+  /** {@code build} and {@code tenure} are the present ones (see {@link Tenures}). */
+  public LastWriter(Cell<Long> storedBuild, Cell<Long> storedEpoch, long build, long tenure) {
     this.storedBuild = storedBuild;
     this.storedEpoch = storedEpoch;
     this.build = build;
-    this.epoch = epoch;
+    this.tenure = tenure;
   }
 
   /**
-   * Notes that the object has a feed, and returns the epoch since which no other build has changed
-   * the object. Until this build has changed it, that is at least the present epoch, or 0 if the
+   * Notes that the object has a feed, and returns the tenure since which no other build has changed
+   * the object. Until this build has changed it, that is at least the present one, or 0 if the
    * object holds nothing that any build could have written.
    */
   public long declareFeed(BooleanSupplier isEmpty) {
     hasFeed = true;
     Optional<Long> last = storedBuild.get();
     if (last.isEmpty() && isEmpty.getAsBoolean()) {
-      epoch = 0;
+      tenure = 0;
     }
     return last.equals(Optional.of(build)) ? storedEpoch.get().orElseThrow() : nextStamp();
   }
 
-  /** A secret can change and change back within one epoch, and no stamp may come round again. */
+  /** No stamp may come round again, even in a format whose tenures are whole epochs. */
   private long nextStamp() {
-    return Math.max(epoch, storedEpoch.get().orElse(-1L) + 1);
+    return Math.max(tenure, storedEpoch.get().orElse(-1L) + 1);
   }
 
   /** Takes a cell that must hold something once this instance has changed the object. */

@@ -9,7 +9,8 @@ import dev.holdfast.replication.wire.Encoder;
  * change applied to a view, only within one lineage.
  *
  * @param build the fingerprint of the owner's code and settings, which turn state into a view
- * @param buildEpoch the epoch since which no other build has changed the object
+ * @param buildEpoch the {@linkplain Tenures tenure} since which no other build has changed the
+ *     object
  * @param lossEpoch the shard's last accepted loss (D4), after which versions are used again
  * @param life how often the object has been deleted
  * @param changes the schema with which the owner encodes changes

@@ -64,6 +64,7 @@ final class Newsroom implements Clock, Network {
   private UnaryOperator<String> layout = words -> words;
   private long build = FIRST_BUILD;
   private long epoch;
+  private Tenures tenures;
   private long lossEpoch;
   private final Cell<Long> storedBuild = new Slot();
   private final Cell<Long> storedEpoch = new Slot();
@@ -89,14 +90,14 @@ final class Newsroom implements Clock, Network {
   /** The new owner has every write, and no memory of the relay or of what was behind the gate. */
   void takeOver() {
     gate.clear();
-    epoch++;
+    tenures = new Tenures(++epoch, () -> Integer.MAX_VALUE);
     owner = node("owner", ownersNetwork);
     discardInstance();
   }
 
   /** As after a handler has thrown, the object is constructed anew at the same owner. */
   void discardInstance() {
-    lastWriter = new LastWriter(storedBuild, storedEpoch, build, epoch);
+    lastWriter = new LastWriter(storedBuild, storedEpoch, build, tenures.of(build));
     var lineage =
         new Lineage(
             build, lastWriter.declareFeed(words::isEmpty), lossEpoch, 0, FIRST_LINEAGE.changes());
@@ -133,6 +134,13 @@ final class Newsroom implements Clock, Network {
     discardInstance();
   }
 
+  /** Leaves the object as a jar does that has never declared a feed. */
+  void forgetStamps() {
+    storedBuild.clear();
+    storedEpoch.clear();
+    discardInstance();
+  }
+
   /** Another relay asks for the view, and is never heard of again. */
   void watchElsewhere() {
     Feeds other = node("other", this);
@@ -150,7 +158,7 @@ final class Newsroom implements Clock, Network {
   /** A turn of a jar that does not declare the feed. */
   void writeWithoutFeed(String word) {
     words += word;
-    new LastWriter(storedBuild, storedEpoch, build, epoch).endTurn(() -> true);
+    new LastWriter(storedBuild, storedEpoch, build, tenures.of(build)).endTurn(() -> true);
   }
 
   void write(String word) {

@@ -323,6 +323,23 @@ class StaleCopiesTest {
     assertThat(firstMessage()).endsWith("'view':'xyza'}");
   }
 
+  @ParameterizedTest(name = "the other build stamped it last: {0}")
+  @ValueSource(booleans = {false, true})
+  void andSoItDoesIfTheWatchedBuildHasNeverWritten(boolean isStamped) {
+    room.changeSecret(2);
+    room.write("x");
+    room.changeSecret(Newsroom.FIRST_BUILD);
+    if (!isStamped) {
+      room.forgetStamps();
+    }
+    watching();
+    room.changeSecret(2);
+    room.writeWithoutFeed("a");
+    room.changeSecret(Newsroom.FIRST_BUILD);
+
+    assertThat(firstMessage()).endsWith("'view':'xa'}");
+  }
+
   @Test
   void aTakeoverBetweenEqualJarsCostsNoView() {
     room.write(LARGE);
