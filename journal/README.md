@@ -72,7 +72,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
 - [Garbage in the hot turn](garbage-in-the-hot-turn.md): why trimming it gained nothing.
-- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md).
+- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md). [One budget for all that objects hold](one-budget-for-objects.md).
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
 - [A second stage for a busy object](a-second-stage.md): what can leave a turn, and why the loop does not encode. [Fetching the next turns' memory together](fetching-ahead.md).

@@ -160,6 +160,25 @@ class ViewReadStoriesTest {
   }
 
   @Test
+  void aReadThatHasWaitedForAViewAndThenRunsAsATurnKeepsItsDeadline() {
+    readInCrowd(door);
+    isolate(door);
+    command("close");
+    Answers answers = send(door, "GET", TILL, 50);
+    scheduler.runFor(seconds(6));
+    cluster.network().healAll();
+    var forwarder = door.node().orElseThrow().shards().forwarder();
+    assertThat(scheduler.runUntil(() -> forwarder.pendingCount() >= 50, seconds(2))).isTrue();
+    isolate(door);
+
+    scheduler.runFor(millis(4_500));
+
+    assertThat(answers).hasSize(50).allMatch(it -> it.status() == 503);
+    scheduler.runFor(seconds(10));
+    assertThat(answers).hasSize(50);
+  }
+
+  @Test
   void aDeposedOwnerDoesNotAnswerFromItsOwnView() {
     assertThat(readInCrowd(owner).by()).isEqualTo("view");
     isolate(owner);

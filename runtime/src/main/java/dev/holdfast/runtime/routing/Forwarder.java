@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -201,6 +202,11 @@ public final class Forwarder {
     return pendingCount + responder.unansweredCount();
   }
 
+  /** Has {@code listener} told whenever an invocation waits for a shard that is not served here. */
+  public void onWanted(IntConsumer listener) {
+    responder.onWanted(listener);
+  }
+
   /** Has {@code listener} told of each node whose frame has come through a gatherer. */
   void onHeardIndirectly(Consumer<NodeId> listener) {
     heardIndirectly = listener;
@@ -291,8 +297,8 @@ public final class Forwarder {
   private boolean hasRoomIn(Route route, Invocation invocation) {
     long leftBytes = limits.nodeWaitingBytes() - pendingBytes;
     return invocation.weightBytes() > Route.LARGE_BYTES
-        ? route.bytes() < leftBytes - limits.nodeWaitingBytes() / 4
-        : route.smallBytes() < leftBytes;
+        ? route.bytesAgainst(invocation.object()) < leftBytes - limits.nodeWaitingBytes() / 4
+        : route.smallBytesAgainst(invocation.object()) < leftBytes;
   }
 
   private void onGap(NodeId node) {

@@ -49,6 +49,10 @@ final class Lines {
     return lines.isEmpty();
   }
 
+  boolean has(ObjectAddress object) {
+    return !lines.isEmpty() && lines.containsKey(object);
+  }
+
   /** Passes an invocation on, or keeps it for a {@link #drain}, and says whether it was kept. */
   boolean offer(PendingInvocation invocation) {
     Line line = lineOf(invocation);

@@ -38,6 +38,8 @@ final class PendingInvocation {
   /** Its client has gone, so it gets no further attempt. */
   boolean cancelled;
 
+  boolean isInLine;
+
   PendingInvocation(Invocation invocation, Consumer<Outcome> done, long startedAtNanos) {
     this.invocation = invocation;
     this.done = done;

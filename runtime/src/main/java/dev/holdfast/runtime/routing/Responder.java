@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /** The owner's end of forwarding: it runs invocations, and says which shards this node serves. */
 final class Responder {
@@ -24,6 +25,8 @@ final class Responder {
   private final Map<Integer, Set<NodeId>> askers = new HashMap<>();
 
   private final Cancellations cancellations = new Cancellations();
+  private final LinkShares linkShares;
+  private IntConsumer wanted = _ -> {};
   private int unanswered;
 
   Responder(Peer self, ShardMap map, Reception reception, Forwarder forwarder, Channels channels) {
@@ -32,6 +35,7 @@ final class Responder {
     this.reception = reception;
     this.forwarder = forwarder;
     this.channels = channels;
+    linkShares = new LinkShares(forwarder::hasRoom);
   }
 
   void onRun(Peer from, ForwardMessage.Run run) {
@@ -40,7 +44,7 @@ final class Responder {
     // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
     if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
       answer.accept(Miss.NOT_OWNER);
-    } else if (!forwarder.hasRoom(from.node())) {
+    } else if (!linkShares.admits(from.node(), run.invocation().object())) {
       answer.accept(new Outcome.Refused(Refusal.LINK_FULL));
     } else {
       Credits credits = run.demand() == 0 ? null : reception.creditsOf(run.invocation().object());
@@ -62,14 +66,22 @@ final class Responder {
 
   void tick(long nowNanos, long deadlineNanos) {
     cancellations.expire(nowNanos, deadlineNanos);
+    linkShares.tick();
   }
 
   void onInquiry(NodeId asker, ForwardMessage.Inquiry inquiry) {
     ForwardMessage.Status status = status(inquiry.shard());
+    if (status.servedEpoch() == 0) {
+      wanted.accept(inquiry.shard());
+    }
     if (status.servedEpoch() == 0 && !asker.equals(self.node())) {
       askers.computeIfAbsent(inquiry.shard(), _ -> new LinkedHashSet<>()).add(asker);
     }
     forwarder.send(asker, status);
+  }
+
+  void onWanted(IntConsumer listener) {
+    wanted = listener;
   }
 
   void onServing(int shard) {
@@ -120,6 +132,9 @@ final class Responder {
                 : 0;
         forwarder.send(
             from.node(), new ForwardMessage.Done(shard, number, share, outcome), canWait);
+        if (!own && outcome instanceof Outcome.Answered(var response)) {
+          linkShares.onSent(from.node(), object, response.body().length);
+        }
       }
     }
   }

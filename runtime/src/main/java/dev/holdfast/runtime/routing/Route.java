@@ -9,6 +9,7 @@ import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimeMetrics.Leg;
 import dev.holdfast.runtime.routing.Outcome.Miss;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -63,6 +64,11 @@ final class Route implements Lines.Way {
 
   private long bytes;
   private long smallBytes;
+
+  // The parts of those that wait in lines.
+  private long linedBytes;
+  private long smallLinedBytes;
+
   private long epoch;
   private long creditedEpoch;
   private long reviewedAtNanos;
@@ -98,6 +104,7 @@ final class Route implements Lines.Way {
   void add(PendingInvocation unfinished) {
     account(unfinished.weightBytes, 1);
     if (lines.offer(unfinished)) {
+      setInLine(unfinished, true);
       forwarder.count(Count.QUEUED_REQUESTS);
       drainSoon();
     }
@@ -174,10 +181,7 @@ final class Route implements Lines.Way {
       heardAtNanos = nowNanos;
     }
     PendingInvocation oldest = oldest();
-    // One that is cancelled has no owner to end it meanwhile, and must not keep its room.
-    while (oldest != null
-        && (nowNanos - oldest.startedAtNanos >= deadlineNanos
-            || (oldest.cancelled && owner == null))) {
+    while (oldest != null && isOver(oldest, nowNanos)) {
       giveUp(oldest);
       oldest = oldest();
     }
@@ -214,22 +218,25 @@ final class Route implements Lines.Way {
     return bytes == 0 && lines.isIdle();
   }
 
-  long bytes() {
-    return bytes;
+  /** Returns what counts against an object's invocations. A line counts only against crowds. */
+  long bytesAgainst(ObjectAddress object) {
+    return bytes - (lines.has(object) ? 0 : linedBytes);
   }
 
-  /** Returns the part of {@link #bytes} that is not in large invocations. */
-  long smallBytes() {
-    return smallBytes;
+  /** Returns the part of that which is not in large invocations. */
+  long smallBytesAgainst(ObjectAddress object) {
+    return smallBytes - (lines.has(object) ? 0 : smallLinedBytes);
   }
 
   @Override
   public void pass(PendingInvocation unfinished) {
+    setInLine(unfinished, false);
     unsent.add(unfinished);
   }
 
   @Override
   public void finish(PendingInvocation unfinished, Outcome outcome) {
+    setInLine(unfinished, false);
     account(-unfinished.weightBytes, -1);
     unfinished.done.accept(outcome);
   }
@@ -293,13 +300,16 @@ final class Route implements Lines.Way {
     forwarder.inquireSoon(this);
   }
 
-  /** One that a line kept may be overdue, though those that were sent before it are not. */
+  /** One that a line kept may be overdue, though those that it now waits behind are not. */
   private void reviewLateAttempts(long nowNanos) {
     reviewedAtNanos = nowNanos;
+    var over = new ArrayList<PendingInvocation>();
+    unsent.removeIf(it -> isOver(it, nowNanos) && over.add(it));
+    over.forEach(it -> end(it, Miss.UNKNOWN, 0));
     var late = new LinkedHashMap<ObjectAddress, Integer>();
     for (PendingInvocation unfinished : List.copyOf(sent.values())) {
       ObjectAddress object = unfinished.object;
-      if (nowNanos - unfinished.startedAtNanos >= deadlineNanos) {
+      if (isOver(unfinished, nowNanos)) {
         giveUp(unfinished);
       } else if (!unfinished.urgent
           && (late.containsKey(object) || nowNanos - unfinished.attemptedAtNanos >= LATE_NANOS)) {
@@ -311,6 +321,12 @@ final class Route implements Lines.Way {
       late.computeIfPresent(unfinished.object, (_, count) -> count + (unfinished.urgent ? 0 : 1));
     }
     late.forEach((object, underWay) -> lines.onLate(object, underWay, nowNanos));
+  }
+
+  /** One that is cancelled has no owner to end it meanwhile, and must not keep its room. */
+  private boolean isOver(PendingInvocation unfinished, long nowNanos) {
+    return nowNanos - unfinished.startedAtNanos >= deadlineNanos
+        || (unfinished.cancelled && owner == null);
   }
 
   private void giveUp(PendingInvocation overdue) {
@@ -367,6 +383,15 @@ final class Route implements Lines.Way {
       forwarder.repeatedRefusals().add(unfinished.request(), refusal, nowNanos);
     } else {
       finish(unfinished, unfinished.refusal(reason));
+    }
+  }
+
+  private void setInLine(PendingInvocation unfinished, boolean isInLine) {
+    if (unfinished.isInLine != isInLine) {
+      unfinished.isInLine = isInLine;
+      int change = isInLine ? unfinished.weightBytes : -unfinished.weightBytes;
+      linedBytes += change;
+      smallLinedBytes += unfinished.weightBytes > LARGE_BYTES ? 0 : change;
     }
   }
 

@@ -509,6 +509,7 @@ public final class Rig implements Clock {
   public final class Site implements Network {
     public final Peer self;
     public final Shards shards;
+    public boolean hasFullLinks;
     private final ShardMap map = new ShardMap(shardCount);
     private final Ingress ingress;
 
@@ -591,7 +592,7 @@ public final class Rig implements Clock {
 
     @Override
     public boolean hasRoom(NodeId to) {
-      return true;
+      return !hasFullLinks;
     }
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.serving.feed;
 
 import dev.holdfast.runtime.admission.Budget;
 import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
@@ -9,8 +10,10 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.RuntimeMetrics.Count;
 import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,10 @@ public final class ViewReads {
   private final Budget waitingRoom;
   private final Map<Topic, Interest> interests = new LinkedHashMap<>();
   private final Map<Topic, Interest> crowds = new LinkedHashMap<>();
+
+  /** The reads that have waited for a view, and then run as turns. They keep their deadlines. */
+  private final Set<Read> delayed = new LinkedHashSet<>();
+
   private long sweepAtNanos;
   private long viewBytes;
   private int waitingReads;
@@ -112,6 +119,11 @@ public final class ViewReads {
     }
     if (sweeps) {
       sweepAtNanos = now + SWEEP_NANOS;
+      long overdueNanos = overdueNanos();
+      delayed.stream()
+          .filter(it -> it.cameAtNanos - overdueNanos < 0)
+          .toList()
+          .forEach(Read::giveUp);
       interests.values().removeIf(it -> it.readers == null && it.inHand == 0);
       for (Interest interest : interests.values()) {
         interest.overlaps = interest.readers == null ? 0 : interest.overlaps;
@@ -163,6 +175,7 @@ public final class ViewReads {
     private @Nullable Budget room; // while it waits for a view
     private @Nullable Runnable cancelTurn;
     private boolean isCancelled;
+    private boolean isAnswered;
 
     private Read(
         Topic topic,
@@ -197,6 +210,9 @@ public final class ViewReads {
     }
 
     void runAsTurn() {
+      if (room != null && ports.clock().nanos() - cameAtNanos >= SWEEP_NANOS) {
+        delayed.add(this);
+      }
       stopWaiting();
       cancelTurn = owners.apply(request, this);
       if (isCancelled) {
@@ -215,6 +231,13 @@ public final class ViewReads {
 
     @Override
     public void accept(Response response) {
+      if (isAnswered) {
+        return;
+      }
+      isAnswered = true;
+      if (!delayed.isEmpty()) {
+        delayed.remove(this);
+      }
       stopWaiting();
       if (--interest.inHand == 0 && interest.overlaps == 0 && interest.readers == null) {
         interests.remove(topic);
@@ -228,6 +251,11 @@ public final class ViewReads {
       if (cancelTurn != null) {
         cancelTurn.run();
       }
+    }
+
+    private void giveUp() {
+      run();
+      refuse(Problems.UNAVAILABLE);
     }
 
     private void stopWaiting() {
