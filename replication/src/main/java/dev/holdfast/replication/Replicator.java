@@ -261,6 +261,14 @@ public final class Replicator {
     return replica != null && replica.handOver(successor);
   }
 
+  /** A request is waiting for a shard that this node does not serve. */
+  public void onWanted(int shard) {
+    Replica replica = replicas.get(shard);
+    if (replica != null) {
+      replica.hurry();
+    }
+  }
+
   /**
    * Has the balancer take any shard to be at least this busy, for a time or until this run ends.
    */

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Probe ──► Replicate    the member's log reaches the entries that the owner has kept
  * Probe ──► Delegated    it does not, and may get a snapshot from another follower
  * Probe ──► Snapshot     it does not, and that has come to nothing
- * any   ──► Probe        an append was rejected, the entries are gone, the snapshot has ended,
- *                        or the member has restarted
+ * Probe ──► Queued       it does not, and many other snapshots are on their way to its node
+ * any   ──► Probe        an append was rejected, the entries are gone, the snapshot has ended or
+ *                        has its turn, or the member has restarted
  * </pre>
  */
 final class FollowerProgress {
@@ -56,10 +57,15 @@ final class FollowerProgress {
   private long excusedUntil;
   private long recordSentAt;
 
+  /** When it last had a turn in the {@link SnapshotQueue}, or was being seeded. */
+  private long seededAt;
+
   private sealed interface State {}
 
   /** The owner has asked where the member's log stands, and sends nothing else until it knows. */
   private record Probe(long askedAt) implements State {}
+
+  private record Queued() implements State {}
 
   private record Replicate(AppendStream stream) implements State {}
 
@@ -172,6 +178,7 @@ final class FollowerProgress {
   void tick() {
     observeRecency();
     if (seeding != null) {
+      seededAt = host.now();
       review(seeding);
     }
     if (contact != null && (contact.isLeftBehind || contact.setbacks > 0) && isCloseBehind()) {
@@ -184,6 +191,7 @@ final class FollowerProgress {
           probe();
         }
       }
+      case Queued _ -> {}
       case Replicate(var stream) -> tick(stream);
       case Snapshot(var sender) -> sender.repeatOverdue();
       case Delegated(var snapshot) -> {
@@ -194,8 +202,37 @@ final class FollowerProgress {
     }
   }
 
-  /** Whether the member is owed nothing, or can be given nothing until it is heard from again. */
+  boolean isQueued() {
+    return state instanceof Queued;
+  }
+
+  /** Somebody is waiting for the shard. */
+  void hurry() {
+    if (isQueued()) {
+      host.snapshotQueue.hurry(node, this);
+    }
+  }
+
+  /** The member may have changed while it was queued, so it is asked again. */
+  void onTurn() {
+    seededAt = host.now();
+    if (host.liveness.isUp(node)) {
+      replica.stir();
+    }
+    probe();
+  }
+
+  /** A turn lasts until a new disk has its seat, so that the coordinator sets the pace too. */
+  boolean hasUsedItsTurn() {
+    return (seeding == null && state instanceof Replicate && !isNewcomer())
+        || host.hasPassed(LATE_SILENCES * host.settings.silenceNanos(), seededAt);
+  }
+
+  /** Whether the member is owed nothing, or can be given nothing until some event. */
   boolean isAtRest() {
+    if (isQueued()) {
+      return true;
+    }
     if (seeding != null || (contact != null && (contact.isLeftBehind || contact.setbacks > 0))) {
       return false;
     }
@@ -237,7 +274,7 @@ final class FollowerProgress {
 
   void ship(long round) {
     switch (state) {
-      case Probe _, Delegated _ -> {}
+      case Probe _, Queued _, Delegated _ -> {}
       case Replicate(var stream) when stream.hasLostItsPlace() -> probe();
       case Replicate(var stream) -> stream.ship(round);
       case Snapshot(var sender) -> sender.advance();
@@ -265,6 +302,7 @@ final class FollowerProgress {
     state = next;
     switch (previous) {
       case Probe _, Delegated _ -> {}
+      case Queued _ -> host.snapshotQueue.leave(node, this);
       case Replicate(var stream) -> stream.closeArchive();
       case Snapshot(var sender) -> sender.stop();
     }
@@ -313,11 +351,20 @@ final class FollowerProgress {
       observeRecency();
       become(new Replicate(new AppendStream(replica, node, contact, this::isShardWaiting)));
       replica.flushSoon();
+    } else if (!mayBeginSnapshot()) {
+      become(new Queued());
     } else if (!contact.hasTriedDonor) {
       delegate(contact);
     } else {
       beginSnapshot(contact);
     }
+  }
+
+  /** Moves are few, and a member that has been seeded once keeps its entries pinned. */
+  private boolean mayBeginSnapshot() {
+    return seeding != null
+        || !replica.record().electors().contains(node)
+        || host.snapshotQueue.enter(node, this, !replica.isServing());
   }
 
   private void delegate(Contact to) {
@@ -356,6 +403,7 @@ final class FollowerProgress {
 
   private void beginSeeding(Contact to) {
     endSeeding();
+    seededAt = host.now();
     seeding = new Seeding(replica, node, to.setbacks);
   }
 

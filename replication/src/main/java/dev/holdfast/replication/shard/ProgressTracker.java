@@ -179,6 +179,15 @@ final class ProgressTracker {
     return !isBusy;
   }
 
+  /** Whether some member waits for a snapshot, and no other needs anything. */
+  boolean onlyAwaitsTurns() {
+    return isAtRest() && byNode.values().stream().anyMatch(FollowerProgress::isQueued);
+  }
+
+  void hurry() {
+    byNode.values().forEach(FollowerProgress::hurry);
+  }
+
   void onWake() {
     byNode.values().forEach(FollowerProgress::observeRecency);
   }

@@ -103,6 +103,13 @@ public final class Replica {
     return role instanceof Owner owner && owner.handOver(successor);
   }
 
+  /** Somebody is waiting for the shard, so its snapshots go before those of others. */
+  public void hurry() {
+    if (role instanceof Owner owner) {
+      owner.hurry();
+    }
+  }
+
   /** Says, for the operator's sake, what the node made of its disk. */
   public void reportStart() {
     switch (copy.trust()) {

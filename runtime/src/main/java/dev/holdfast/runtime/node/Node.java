@@ -106,6 +106,7 @@ public final class Node {
             limits);
     clerks = new Clerks(replicator.map());
     reachability = new Reachability(replicator, shards.forwarder(), runtimePorts.clock());
+    shards.forwarder().onWanted(replicator::onWanted);
     ingress = new Ingress(shards.forwarder(), shards.replyWaiters(), runtimePorts);
     viewReads = new ViewReads(application, runtimePorts, limits, feeds, ingress::submit);
   }
