@@ -1,24 +1,25 @@
 package dev.holdfast.cli.operate;
 
-import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.folder.TemporaryFolder;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.Format1Backup;
 import dev.holdfast.server.backup.History;
 import dev.holdfast.server.backup.Multiplication;
 import java.io.IOException;
-import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup whose values have their schemas: the one that was named, or a temporary conversion of
  * it.
  */
-record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoCloseable {
+record ReadableBackup(BackupFolder folder, @Nullable TemporaryFolder scratch)
+    implements AutoCloseable {
 
   static ReadableBackup of(BackupSource source, ApplicationOptions application)
       throws IOException, InterruptedException {
     BackupFolder named = source.snapshot().orElse(null);
     if (named != null && !named.manifest().needsConverting()) {
-      return new ReadableBackup(named, /* isTemporary= */ false);
+      return new ReadableBackup(named, null);
     }
     if (named != null) {
       return temporary(copy -> Format1Backup.convert(named, application.declarations(), copy));
@@ -31,7 +32,7 @@ record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoC
   /** Returns the same backup in so many shards, which must be a multiple of its own. */
   ReadableBackup in(int shards) throws IOException, InterruptedException {
     return shards == folder.manifest().shards().size()
-        ? new ReadableBackup(folder, /* isTemporary= */ false)
+        ? new ReadableBackup(folder, null)
         : temporary(copy -> Multiplication.write(folder, shards, copy));
   }
 
@@ -41,10 +42,8 @@ record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoC
 
   private static ReadableBackup temporary(Conversion conversion)
       throws IOException, InterruptedException {
-    var copy =
-        new ReadableBackup(
-            new BackupFolder(Files.createTempDirectory("holdfast-backup-")),
-            /* isTemporary= */ true);
+    var scratch = TemporaryFolder.forCommand();
+    var copy = new ReadableBackup(new BackupFolder(scratch.path().resolve("backup")), scratch);
     try {
       conversion.writeTo(copy.folder);
       return copy;
@@ -56,8 +55,8 @@ record ReadableBackup(BackupFolder folder, boolean isTemporary) implements AutoC
 
   @Override
   public void close() throws IOException {
-    if (isTemporary) {
-      Folders.deleteTree(folder.path());
+    if (scratch != null) {
+      scratch.close();
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,6 +47,10 @@ final class Restore {
   private final Map<Integer, BackupFolder.Verified> verified = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> chunksSaved = new ConcurrentHashMap<>();
   private final AtomicInteger timeOuts = new AtomicInteger();
+
+  /** These are passed over for the rest of a round. The next survey finds their successors. */
+  private final Set<Roll.Entry> silent = ConcurrentHashMap.newKeySet();
+
   private final Map<String, Long> conversionSteps = new HashMap<>();
   private int atOnce = AT_ONCE_MAX;
   private volatile long movedAtNanos;
@@ -144,9 +149,18 @@ final class Restore {
                 .formatted(left, lastFailure));
       }
       // In the order of shards, which mixes the nodes.
+      var tried = new AtomicInteger();
+      silent.clear();
       Together.each(
-          survey.sealed.entrySet(), atOnce, it -> load(cluster, it.getKey(), it.getValue()));
-      narrowIfCrowded(survey.sealed.size());
+          survey.sealed.entrySet(),
+          atOnce,
+          it -> {
+            if (!silent.contains(it.getValue())) {
+              tried.incrementAndGet();
+              load(cluster, it.getKey(), it.getValue());
+            }
+          });
+      narrowIfCrowded(tried.get());
       Thread.sleep(PAUSE);
     }
   }
@@ -211,10 +225,22 @@ final class Restore {
       throw damage;
     } catch (IOException failure) {
       falseStarts.merge(shard, first == 0 && sent.get() > 0 ? 1 : 0, Integer::sum);
+      note(failure);
       if (nanos.getAsLong() - askedAtNanos.get() > TIMED_OUT.toNanos()) {
         timeOuts.incrementAndGet();
+        noteIfSilent(owner);
       }
-      note(failure);
+    }
+  }
+
+  /** A slow link still carries a small question. */
+  private void noteIfSilent(Roll.Entry node) throws InterruptedException {
+    try {
+      if (!silent.contains(node)) {
+        admin.askAt(node, "GET", "/restore");
+      }
+    } catch (IOException _) {
+      silent.add(node);
     }
   }
 

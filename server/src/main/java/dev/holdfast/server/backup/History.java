@@ -1,11 +1,9 @@
 package dev.holdfast.server.backup;
 
-import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.folder.TemporaryFolder;
 import dev.holdfast.host.thread.Together;
 import dev.holdfast.replication.cluster.ShardMap;
-import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
-import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.read.Archive;
 import dev.holdfast.runtime.backup.read.Moment;
 import dev.holdfast.runtime.backup.read.Moments;
@@ -22,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -30,10 +27,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's continuous backup, opened by a command. It needs no running cluster. */
@@ -53,16 +48,10 @@ public final class History implements AutoCloseable {
     T of(Moment moment, ScratchStore store) throws IOException, InterruptedException;
   }
 
-  private static final class NoBackupException extends IOException {
-    NoBackupException(String why) {
-      super(why);
-    }
-  }
-
-  private History(Location location, OpenBucket bucket, Marker marker) {
-    this.location = location;
-    this.bucket = bucket;
-    archive = new Archive(bucket, marker, new Zstandard(), threads);
+  private History(ClusterFolder folder) {
+    location = folder.name();
+    bucket = folder.bucket();
+    archive = new Archive(bucket, folder.marker(), new Zstandard(), threads);
   }
 
   /** Returns whether a place holds what {@code holdfast backup} writes, or began to. */
@@ -78,7 +67,7 @@ public final class History implements AutoCloseable {
 
   /** The same, but of several clusters it takes the one that a backup's id names. */
   public static History open(Location location, String backupId) throws IOException {
-    return open(location, backupId, location.open(), UnaryOperator.identity());
+    return new History(ClusterFolder.find(location, backupId, Location::open));
   }
 
   /** The same for a reader that waits: for a bucket that is away, and for the first upload. */
@@ -86,31 +75,14 @@ public final class History implements AutoCloseable {
       throws IOException, InterruptedException {
     for (boolean hasTold = false; ; hasTold = true) {
       try {
-        return open(location, "", location.open(), it -> new PatientBucket(it, notes));
-      } catch (NoBackupException none) {
+        return new History(
+            ClusterFolder.find(location, "", it -> new PatientBucket(it.open(), notes)));
+      } catch (ClusterFolder.NoBackupException none) {
         if (!hasTold) {
           notes.accept("Waiting, since " + none.getMessage() + ".");
         }
         Thread.sleep(PAUSE);
       }
-    }
-  }
-
-  private static History open(
-      Location location, String backupId, OpenBucket opened, UnaryOperator<OpenBucket> wrapper)
-      throws IOException {
-    OpenBucket bucket = wrapper.apply(opened);
-    try {
-      Optional<Marker> marker = markerOf(location, bucket);
-      if (marker.isPresent()) {
-        return new History(location, bucket, marker.get());
-      }
-      String cluster = onlyClusterIn(location, bucket, backupId);
-      bucket.close();
-      return open(location.resolve(cluster), backupId, location.open(cluster), wrapper);
-    } catch (IOException | RuntimeException failure) {
-      bucket.close();
-      throw failure;
     }
   }
 
@@ -168,10 +140,9 @@ public final class History implements AutoCloseable {
   /** Makes the shards that {@code moments} looks at, in the temporary folder, and reads them. */
   public <T> T read(Moments moments, @Nullable Instant at, Reading<T> reading)
       throws IOException, InterruptedException {
-    Path scratch = Files.createTempDirectory("holdfast-fold-");
-    try {
+    try (var scratch = TemporaryFolder.forCommand()) {
       for (Moment moment = find(moments, at); ; ) {
-        try (var store = new ScratchStore(scratch.resolve("store"))) {
+        try (var store = new ScratchStore(scratch.path().resolve("store"))) {
           requireReadable(moment);
           moment.fold(store::apply);
           return reading.of(moment, store);
@@ -179,8 +150,6 @@ public final class History implements AutoCloseable {
           moment = moments.without(damage, moment);
         }
       }
-    } finally {
-      Folders.deleteTree(scratch);
     }
   }
 
@@ -192,40 +161,6 @@ public final class History implements AutoCloseable {
 
   private static Moment find(Moments moments, @Nullable Instant at) throws IOException {
     return at == null ? moments.newest(System.currentTimeMillis()) : moments.at(at.toEpochMilli());
-  }
-
-  private static Optional<Marker> markerOf(Location location, Bucket bucket) throws IOException {
-    try {
-      return Marker.of(bucket);
-    } catch (DamagedFileException damage) {
-      throw new IOException(location + "/" + damage.getMessage(), damage);
-    }
-  }
-
-  private static String onlyClusterIn(Location location, Bucket bucket, String backupId)
-      throws IOException {
-    var clusters = new ArrayList<String>();
-    for (String folder : bucket.folders("")) {
-      if (bucket.get(folder + "/" + Marker.NAME, 0, 1) != null) {
-        clusters.add(folder);
-      }
-    }
-    List<String> named = clusters.stream().filter(it -> backupId.startsWith(it + "@")).toList();
-    if (clusters.isEmpty()) {
-      throw new NoBackupException(
-          "%s holds no backup: it has no backup.json, and no file called %s is in it or in any of its folders"
-              .formatted(location, Marker.NAME));
-    } else if (clusters.size() > 1 && named.isEmpty()) {
-      throw new IOException(
-          clusters.stream()
-              .map(it -> "\n  " + location.resolve(it))
-              .collect(
-                  Collectors.joining(
-                      "",
-                      location + " holds the backups of several clusters. Name one of them:",
-                      "")));
-    }
-    return (named.isEmpty() ? clusters : named).getFirst();
   }
 
   private static List<Manifest.Shard> writeShards(

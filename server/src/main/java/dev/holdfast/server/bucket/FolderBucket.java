@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -13,6 +14,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -66,6 +68,8 @@ final class FolderBucket implements OpenBucket {
     } catch (NoSuchFileException _) {
       requireGiven();
       return null;
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     }
   }
 
@@ -78,20 +82,28 @@ final class FolderBucket implements OpenBucket {
 
   @Override
   public List<String> folders(String folder) throws IOException {
-    return childrenOf(root.resolve(folder)).stream()
-        .filter(it -> Files.isDirectory(root.resolve(folder).resolve(it)))
-        .toList();
+    var folders = new ArrayList<String>();
+    for (String child : childrenOf(root.resolve(folder))) {
+      if (isFolder(root.resolve(folder).resolve(child))) {
+        folders.add(child);
+      }
+    }
+    return folders;
   }
 
   @Override
   public void delete(List<String> names) throws IOException {
     var folders = new LinkedHashSet<Path>();
-    for (String name : names) {
-      Files.deleteIfExists(root.resolve(name));
-      folders.add(root.resolve(name).getParent());
-    }
-    for (Path folder : folders) {
-      deleteWhileEmpty(folder);
+    try {
+      for (String name : names) {
+        Files.deleteIfExists(root.resolve(name));
+        folders.add(root.resolve(name).getParent());
+      }
+      for (Path folder : folders) {
+        deleteWhileEmpty(folder);
+      }
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     }
   }
 
@@ -113,8 +125,11 @@ final class FolderBucket implements OpenBucket {
       Folders.sync(draft);
       publisher.publish(draft);
       Folders.sync(folder);
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     } finally {
-      Files.deleteIfExists(draft);
+      // Whatever keeps it from being deleted has failed the write too, and says more there.
+      var _ = draft.toFile().delete();
     }
   }
 
@@ -127,7 +142,7 @@ final class FolderBucket implements OpenBucket {
             .filter(it -> it.compareTo(after) > 0 || after.startsWith(it + "/"))
             .toList();
     for (int i = 0; i < children.size() && names.size() < PAGE; i++) {
-      if (Files.isDirectory(root.resolve(children.get(i)))) {
+      if (isFolder(root.resolve(children.get(i)))) {
         walk(children.get(i) + "/", after, names);
       } else {
         names.add(children.get(i));
@@ -141,6 +156,8 @@ final class FolderBucket implements OpenBucket {
     } catch (NoSuchFileException _) {
       requireGiven();
       return List.of();
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     }
@@ -164,9 +181,36 @@ final class FolderBucket implements OpenBucket {
     }
   }
 
-  private void requireGiven() throws IOException {
-    if (!Files.isDirectory(given)) {
-      throw new IOException("there is no folder " + given);
+  /**
+   * {@link Files#isDirectory} says no for any error, which would hide all that lies below. What has
+   * been deleted since it was listed counts as an empty folder.
+   */
+  private boolean isFolder(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException _) {
+      requireGiven();
+      return true;
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     }
+  }
+
+  private void requireGiven() throws IOException {
+    try {
+      if (Files.readAttributes(given, BasicFileAttributes.class).isDirectory()) {
+        return;
+      }
+    } catch (NoSuchFileException _) {
+      // It is reported below.
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
+    }
+    throw new IOException("there is no folder " + given);
+  }
+
+  /** The JDK's message is only the path. */
+  private static AccessDeniedException explained(AccessDeniedException denial) {
+    return new AccessDeniedException(denial.getFile(), denial.getOtherFile(), "Permission denied");
   }
 }

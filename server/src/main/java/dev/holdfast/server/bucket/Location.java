@@ -2,6 +2,7 @@ package dev.holdfast.server.bucket;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +23,14 @@ public sealed interface Location {
 
   /** Returns a place within this one. */
   Location resolve(String folder);
+
+  /** Returns the place that this one lies in, if this one has that name there. */
+  default Optional<Location> without(String folder) {
+    String text = toString();
+    return text.endsWith("/" + folder)
+        ? Optional.of(parse(text.substring(0, text.length() - folder.length())))
+        : Optional.empty();
+  }
 
   /** It sends no request yet. */
   OpenBucket open();

@@ -4,8 +4,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,28 +16,36 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * A prefix in S3, or in a store that speaks its protocol. Credentials, the region and any other
  * endpoint come from where the AWS SDK looks for them, such as {@code AWS_ENDPOINT_URL}.
  */
 final class S3Bucket implements OpenBucket {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SILENCE_MAX = Duration.ofSeconds(10);
   private static final int PRECONDITION_FAILED = 412;
   private static final int BEYOND_THE_END = 416;
+  private static final int NOT_IMPLEMENTED = 501;
 
   private final Location.S3 location;
   private final String bucket;
   private final String prefix;
   private final UnaryOperator<S3ClientBuilder> configuration;
+  private @Nullable SdkHttpClient http;
   private @Nullable S3Client client;
+  private boolean isClosed;
 
   private interface Request<T> {
     T sendBy(S3Client client) throws IOException;
@@ -49,24 +60,28 @@ final class S3Bucket implements OpenBucket {
 
   @Override
   public void put(String name, byte[] bytes) throws IOException {
-    var _ = send(s3 -> s3.putObject(it -> it.bucket(bucket).key(prefix + name), bodyOf(bytes)));
+    var _ = send(s3 -> s3.putObject(putOf(name, bytes).build(), bodyOf(bytes)));
   }
 
   @Override
   public void putIfAbsent(String name, byte[] bytes) throws IOException {
-    var _ =
+    int status =
         send(s3 -> {
           try {
-            s3.putObject(
-                it -> it.bucket(bucket).key(prefix + name).ifNoneMatch("*"), bodyOf(bytes));
-            return true;
+            return s3.putObject(putOf(name, bytes).ifNoneMatch("*").build(), bodyOf(bytes))
+                .sdkHttpResponse()
+                .statusCode();
           } catch (S3Exception refusal) {
-            if (refusal.statusCode() != PRECONDITION_FAILED) {
+            if (!List.of(PRECONDITION_FAILED, NOT_IMPLEMENTED).contains(refusal.statusCode())) {
               throw refusal;
             }
-            return false;
+            return refusal.statusCode();
           }
         });
+    if (status == NOT_IMPLEMENTED && get(name, 0, 1) == null) {
+      // This store has no conditions. Nodes that race will agree at their next look.
+      put(name, bytes);
+    }
   }
 
   @Override
@@ -75,9 +90,13 @@ final class S3Bucket implements OpenBucket {
     return this.<Optional<byte[]>>send(
             s3 -> {
               try {
-                return Optional.of(
-                    s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range))
-                        .asByteArrayUnsafe());
+                var answer =
+                    s3.getObjectAsBytes(it -> it.bucket(bucket).key(prefix + name).range(range));
+                if (answer.asByteArrayUnsafe().length == 0
+                    && answer.response().contentLength() == null) {
+                  throw new IOException(location + ": the answer for " + name + " is cut short");
+                }
+                return Optional.of(answer.asByteArrayUnsafe());
               } catch (NoSuchKeyException _) {
                 return Optional.empty();
               } catch (S3Exception refusal) {
@@ -92,29 +111,23 @@ final class S3Bucket implements OpenBucket {
 
   @Override
   public List<String> list(String folder, String after) throws IOException {
-    return send(s3 ->
-        s3
-            .listObjectsV2Paginator(it ->
-                it.bucket(bucket)
-                    .prefix(prefix + folder + "/")
-                    .startAfter(after.isEmpty() ? null : prefix + after))
-            .contents()
-            .stream()
-            .limit(PAGE)
-            .map(it -> it.key().substring(prefix.length()))
-            .toList());
+    return listing(
+        ListObjectsV2Request.builder()
+            .prefix(prefix + folder + "/")
+            .startAfter(after.isEmpty() ? null : prefix + after),
+        PAGE,
+        page -> page.contents().stream().map(it -> it.key().substring(prefix.length())));
   }
 
   @Override
   public List<String> folders(String folder) throws IOException {
     String within = folder.isEmpty() ? prefix : prefix + folder + "/";
-    return send(s3 ->
-        s3
-            .listObjectsV2Paginator(it -> it.bucket(bucket).prefix(within).delimiter("/"))
-            .commonPrefixes()
-            .stream()
-            .map(it -> it.prefix().substring(within.length(), it.prefix().length() - 1))
-            .toList());
+    return listing(
+        ListObjectsV2Request.builder().prefix(within).delimiter("/"),
+        Integer.MAX_VALUE,
+        page ->
+            page.commonPrefixes().stream()
+                .map(it -> it.prefix().substring(within.length(), it.prefix().length() - 1)));
   }
 
   @Override
@@ -131,9 +144,45 @@ final class S3Bucket implements OpenBucket {
 
   @Override
   public synchronized void close() {
+    isClosed = true;
     if (client != null) {
       client.close();
     }
+    if (http != null) {
+      http.close();
+    }
+  }
+
+  /**
+   * Only a page that says so is the last. The SDK takes any 200 for a listing, so a cut answer or a
+   * proxy's page would pass for an empty one.
+   */
+  private List<String> listing(
+      ListObjectsV2Request.Builder request,
+      int namesMax,
+      Function<ListObjectsV2Response, Stream<String>> namesOf)
+      throws IOException {
+    var names = new ArrayList<String>();
+    while (names.size() < namesMax) {
+      ListObjectsV2Response page = send(s3 -> s3.listObjectsV2(request.bucket(bucket).build()));
+      namesOf.apply(page).limit(namesMax - names.size()).forEach(names::add);
+      if (Objects.equals(page.isTruncated(), false)) {
+        break;
+      }
+      if (Objects.requireNonNullElse(page.nextContinuationToken(), "").isEmpty()) {
+        throw new IOException(location + ": the store's answer is not a whole listing");
+      }
+      request.continuationToken(page.nextContinuationToken());
+    }
+    return names;
+  }
+
+  /** Object Lock needs a checksum, and this is the one that every store knows. */
+  private PutObjectRequest.Builder putOf(String name, byte[] bytes) {
+    return PutObjectRequest.builder()
+        .bucket(bucket)
+        .key(prefix + name)
+        .contentMD5(Md5Utils.md5AsBase64(bytes));
   }
 
   private static RequestBody bodyOf(byte[] bytes) {
@@ -150,9 +199,16 @@ final class S3Bucket implements OpenBucket {
   }
 
   /** The SDK may look for a region over the network, so it is not built on a node's loop. */
-  private synchronized S3Client client() {
+  private synchronized S3Client client() throws IOException {
+    if (isClosed) {
+      throw new IOException(location + " has been closed");
+    }
+    if (http == null) {
+      http = new WatchedHttpClient(SILENCE_MAX);
+    }
     if (client == null) {
-      // Stores of one's own seldom have a host name for each bucket, or Amazon's newest checksums.
+      // Stores of one's own seldom have a host name for each bucket, Amazon's newest checksums,
+      // or its coding of bodies in chunks.
       boolean isElsewhere =
           Stream.of("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
               .anyMatch(System.getenv()::containsKey);
@@ -161,11 +217,9 @@ final class S3Bucket implements OpenBucket {
               .forcePathStyle(isElsewhere)
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-              .overrideConfiguration(it -> it.apiCallTimeout(TIMEOUT.multipliedBy(6)))
-              .httpClientBuilder(
-                  UrlConnectionHttpClient.builder()
-                      .connectionTimeout(TIMEOUT)
-                      .socketTimeout(TIMEOUT));
+              .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+              .addPlugin(LegacyMd5Plugin.create())
+              .httpClient(http);
       client = configuration.apply(builder).build();
     }
     return client;

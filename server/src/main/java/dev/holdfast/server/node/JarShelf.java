@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.JarReport;
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.folder.TemporaryFolder;
 import dev.holdfast.server.link.JarLoans;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -22,29 +23,38 @@ public record Marker(int layout, String cluster, int shards, long id) {
   /** The only one so far. */
   public static final int LAYOUT = 1;
 
-  private static final Pattern FORM =
-      Pattern.compile("layout (\\d{1,9})\ncluster (\\S+)\nshards (\\d{1,9})\nid ([0-9a-f]{16})\n");
-
-  /** Reads a folder's marker, if it has one. */
+  /** Reads a folder's marker, if it has one. An operator may have typed it. */
   public static Optional<Marker> of(Bucket bucket) throws IOException {
     byte[] bytes = bucket.get(NAME, 0, 1024);
     if (bytes == null) {
       return Optional.empty();
     }
-    Matcher text = FORM.matcher(new String(bytes, UTF_8));
-    if (!text.matches()) {
-      throw new DamagedFileException(NAME, "is damaged, or is of a later release");
+    String text = new String(bytes, UTF_8).replace("\uFEFF", "");
+    if (text.contains("\0")) {
+      throw new DamagedFileException(NAME, "is damaged, or its lines are not saved as UTF-8");
     }
-    var marker =
-        new Marker(
-            Integer.parseInt(text.group(1)),
-            text.group(2),
-            Integer.parseInt(text.group(3)),
-            HexFormat.fromHexDigitsToLong(text.group(4)));
-    if (marker.layout != LAYOUT) {
+    List<String> lines = text.lines().map(String::strip).filter(it -> !it.isEmpty()).toList();
+    int layout = Integer.parseInt(valueOf(lines, "layout", "\\d{1,9}", "a number"));
+    if (layout != LAYOUT) {
       throw new DamagedFileException(NAME, "is of a later release");
     }
-    return Optional.of(marker);
+    return Optional.of(
+        new Marker(
+            layout,
+            valueOf(lines, "cluster", "\\S+", "the folder's name"),
+            Integer.parseInt(valueOf(lines, "shards", "[1-9]\\d{0,8}", "their number")),
+            HexFormat.fromHexDigitsToLong(valueOf(lines, "id", "\\p{XDigit}{16}", "16 digits"))));
+  }
+
+  private static String valueOf(List<String> lines, String name, String form, String meaning)
+      throws DamagedFileException {
+    Pattern pattern = Pattern.compile(name + "\\h+(" + form + ")");
+    List<Matcher> found = lines.stream().map(pattern::matcher).filter(Matcher::matches).toList();
+    if (found.size() != 1) {
+      throw new DamagedFileException(
+          NAME, "is damaged: it needs one line that has \"" + name + "\", and then " + meaning);
+    }
+    return found.getFirst().group(1);
   }
 
   /** Returns the folder's marker, which becomes this one if it has none. */
