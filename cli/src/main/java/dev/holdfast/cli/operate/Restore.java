@@ -27,7 +27,7 @@ import java.util.function.LongSupplier;
  * first, whoever has its addresses later.
  */
 final class Restore {
-  private static final int AT_ONCE_MAX = 16;
+  static final int AT_ONCE_MAX = 16;
   private static final Duration PAUSE = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -227,14 +227,14 @@ final class Restore {
       falseStarts.merge(shard, first == 0 && sent.get() > 0 ? 1 : 0, Integer::sum);
       note(failure);
       if (nanos.getAsLong() - askedAtNanos.get() > TIMED_OUT.toNanos()) {
-        timeOuts.incrementAndGet();
-        noteIfSilent(owner);
+        noteTimeOutAt(owner);
       }
     }
   }
 
-  /** A slow link still carries a small question. */
-  private void noteIfSilent(Roll.Entry node) throws InterruptedException {
+  /** A link that is too slow for chunks still carries a small question. */
+  private void noteTimeOutAt(Roll.Entry node) throws InterruptedException {
+    timeOuts.incrementAndGet();
     try {
       if (!silent.contains(node)) {
         admin.askAt(node, "GET", "/restore");

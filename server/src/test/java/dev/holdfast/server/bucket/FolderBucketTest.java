@@ -33,6 +33,15 @@ class FolderBucketTest extends BucketContract {
   }
 
   @Test
+  void aFolderThatCannotBeLookedAtIsNotLeftOutOfAListing() throws IOException {
+    Path run = Files.createDirectories(folder.resolve("cluster/log")).resolve("run");
+    Files.createSymbolicLink(run, run);
+
+    assertThatThrownBy(() -> bucket().folders("log")).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> bucket().list("log", "")).isInstanceOf(IOException.class);
+  }
+
+  @Test
   void whatACrashLeftIsNotListedAndGoesWithItsFolder() throws IOException {
     bucket().put("log/run/1/a", new byte[1]);
     Files.write(folder.resolve("cluster/log/run/1/b.draft"), new byte[1]);
