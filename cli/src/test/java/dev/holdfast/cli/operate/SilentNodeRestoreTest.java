@@ -85,7 +85,8 @@ class SilentNodeRestoreTest {
   private ClusterHealth health() {
     List<ClusterHealth.Node> all =
         nodes.stream()
-            .map(it -> new ClusterHealth.Node(it.name(), true, true, "default", "m", "active", 1, 1, 0))
+            .map(it ->
+                new ClusterHealth.Node(it.name(), true, true, "default", "m", "active", 1, 1, 0))
             .toList();
     return new ClusterHealth(all, true, SHARDS, 0, 0, List.of(), List.of(), List.of());
   }
