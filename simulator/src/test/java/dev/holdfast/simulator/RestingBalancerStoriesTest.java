@@ -28,7 +28,7 @@ class RestingBalancerStoriesTest extends Stories {
     givenTheShow();
     for (int left = 1 + random.nextInt(2); left > 0; left--) {
       int shard = random.nextInt(shards);
-      long rate = 2_000 + random.nextInt(8_000);
+      long rate = 2_000L + random.nextInt(8_000);
       a.node().orElseThrow().post(node -> node.replicator().expect(shard, rate, seconds(3_600)));
     }
     pass(2 * settings.repairGraceNanos());

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Scratch;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -104,7 +105,7 @@ public final class Outbox<T extends Outbox.Item> {
   private int readyBacklogInHand;
 
   /** What this turn has added, and may hand over itself. */
-  private final ArrayList<T> added = new ArrayList<>();
+  private final List<T> added = new ArrayList<>();
 
   /** The row of the first of those, if it is unlisted and has yet to be handed over. */
   private @Nullable Row unlistedRow;

@@ -22,7 +22,7 @@ final class Floors {
   private final KeyHash hash;
 
   /** The keys whose removal in the present turn is to raise their map's floor. */
-  private final ArrayList<Key> chosen = new ArrayList<>();
+  private final List<Key> chosen = new ArrayList<>();
 
   /** The prefix of each map that has a floor, or had one in a turn that was undone. */
   private final List<Key> floored = new ArrayList<>();

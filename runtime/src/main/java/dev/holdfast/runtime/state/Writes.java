@@ -24,7 +24,7 @@ final class Writes {
   private final TurnRows rows = new TurnRows();
 
   /** The writes that only the log gets. */
-  private final ArrayList<LoggedRows> logged = new ArrayList<>(0);
+  private final List<LoggedRows> logged = new ArrayList<>(0);
 
   private int loggedBytes;
 

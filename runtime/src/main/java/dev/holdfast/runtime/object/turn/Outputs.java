@@ -6,12 +6,12 @@ import java.util.List;
 
 /** What a turn or a batch has emitted: single outputs, and one list for each {@link Sink}. */
 final class Outputs {
-  private final ArrayList<Output> singles = new ArrayList<>(4);
+  private final List<Output> singles = new ArrayList<>(4);
   private final List<Lot<?>> lots = new ArrayList<>(0);
   private long weightBytes;
   private boolean mayRevealReads;
 
-  private record Lot<T>(Sink<T> sink, ArrayList<T> items) {
+  private record Lot<T>(Sink<T> sink, List<T> items) {
     void moveTo(Outputs other) {
       if (!items.isEmpty()) {
         moveAll(items, other.itemsFor(sink));
@@ -107,7 +107,7 @@ final class Outputs {
   }
 
   /** {@code addAll} would copy the list first. */
-  private static <T> void moveAll(ArrayList<T> from, List<T> to) {
+  private static <T> void moveAll(List<T> from, List<T> to) {
     for (int i = 0; i < from.size(); i++) {
       to.add(from.get(i));
     }
