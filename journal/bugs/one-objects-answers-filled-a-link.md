@@ -10,6 +10,8 @@
 
 **The same mistake elsewhere.** At the entry node, a crowd that waited in its line used up its shard's room, and the shard's other objects got `node_full`. A line now counts only against objects that have one.
 
+At first sockets' inputs had the reserve too, and a story showed handshakes running that could not be answered. Their output goes in streams, so they still need room in the link itself. They are repeated, and no client sees that refusal.
+
 **Cost.** A link that takes nothing is given about a dozen more large answers, or 2 MB of small ones, before all are refused. A quiet object's answers still wait behind the large ones on the link.
 
 **Tests.** `SharedRoomTest`.

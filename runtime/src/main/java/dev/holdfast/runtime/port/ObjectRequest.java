@@ -33,6 +33,9 @@ public record ObjectRequest(
   /** The method of a request for a page of ids, whose type is the target. No route has it. */
   public static final String LIST = "LIST";
 
+  /** The method of a request that carries a session's inputs. No route has it. */
+  public static final String SOCKET = "SOCKET";
+
   /** A request as it is before anybody has asked who is calling. */
   public ObjectRequest(
       ObjectAddress object,

@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.admission.Credits;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.routing.Outcome.Miss;
 import java.util.HashMap;
@@ -44,7 +45,7 @@ final class Responder {
     // An epoch has one run of one owner, whose channel has seen any earlier copy of this frame.
     if (run.epoch() == 0 || run.epoch() != reception.servedEpoch(run.shard())) {
       answer.accept(Miss.NOT_OWNER);
-    } else if (!linkShares.admits(from.node(), run.invocation().object())) {
+    } else if (!hasRoomToAnswer(from.node(), run.invocation())) {
       answer.accept(new Outcome.Refused(Refusal.LINK_FULL));
     } else {
       Credits credits = run.demand() == 0 ? null : reception.creditsOf(run.invocation().object());
@@ -90,6 +91,14 @@ final class Responder {
       waiting.forEach(node -> forwarder.send(node, status(shard)));
     }
     forwarder.send(self.node(), status(shard));
+  }
+
+  /** What sockets are sent goes in streams, which wait for the link itself to have room (S4). */
+  private boolean hasRoomToAnswer(NodeId node, Invocation invocation) {
+    return invocation instanceof Invocation.Request(var request)
+            && request.method().equals(ObjectRequest.SOCKET)
+        ? forwarder.hasRoom(node)
+        : linkShares.admits(node, invocation.object());
   }
 
   private ForwardMessage.Status status(int shard) {

@@ -193,7 +193,7 @@ public final class ShardEngine {
       shardLister.ask(request, done);
       return;
     }
-    if (request.method().equals(ShardSockets.METHOD)) {
+    if (request.method().equals(ObjectRequest.SOCKET)) {
       sockets.receive(request, done);
       return;
     }

@@ -48,6 +48,6 @@ record InputBatch(
     node.write(out);
     out.number(birth).number(attachment).number(delivered).number(acknowledged).number(first);
     byte[] body = out.list(inputs, Input::write).toBytes();
-    return new ObjectRequest(object, ShardSockets.METHOD, "/", body, KEY, false);
+    return new ObjectRequest(object, ObjectRequest.SOCKET, "/", body, KEY, false);
   }
 }

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The owner's end of the sockets of one shard's objects, for one ownership. */
 public final class ShardSockets {
-  /** The method of a request that carries a session's inputs. No route has it. */
-  public static final String METHOD = "SOCKET";
-
   private final ObjectHost host;
   private final SocketSessions node;
   private final String timeline;
@@ -82,7 +79,7 @@ public final class ShardSockets {
     }
   }
 
-  /** For the loop: takes a request whose method is {@link #METHOD}. */
+  /** For the loop: takes a request whose method is {@link ObjectRequest#SOCKET}. */
   public void receive(ObjectRequest request, Sender done) {
     InputBatch batch = InputBatch.of(request);
     ObjectAddress object = request.object();
