@@ -287,7 +287,7 @@ final class Attempts {
     }
     underWay.add(attempt);
     attempt.call.caller().addUnderWay(1);
-    attempt.slot.kind().onAttempt(ranAtNanos);
+    attempt.slot.kind().onAttempt();
     permits.take();
     StoredCall call = attempt.call.stored();
     transport.send(

@@ -21,9 +21,6 @@ final class KindQueues {
   /** One that was answered within this time is not, however many of its calls are refused. */
   private static final long SILENCE_UNTIL_DOWN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A service whose calls hang is choked, and not down, until it has been silent for this long. */
-  private static final long CHOKED_NANOS_MAX = TimeUnit.SECONDS.toNanos(30);
-
   /** Each call backs off, but a backlog of them would still be a flood. */
   private static final int RATE_WHILE_DOWN = 50;
 
@@ -69,8 +66,6 @@ final class KindQueues {
   private long answeredAtNanos;
   private long reviewedAtNanos;
   private boolean unanswered;
-  private long busySinceNanos;
-  private boolean lastFailedAtOnce;
 
   /** If not, the service may be back, and the calls made since then are no part of its outage. */
   private boolean hasFailedSinceReview;
@@ -103,10 +98,7 @@ final class KindQueues {
     return null;
   }
 
-  void onAttempt(long nowNanos) {
-    if (inFlight() == 1 && !unanswered) {
-      busySinceNanos = nowNanos;
-    }
+  void onAttempt() {
     if (isDown()) {
       permitsWhileDown.take();
     }
@@ -126,7 +118,6 @@ final class KindQueues {
 
   void onFailure(long startedAtNanos, long nowNanos) {
     failuresInARow++;
-    lastFailedAtOnce = nowNanos - startedAtNanos < SILENCE_UNTIL_DOWN_NANOS + answerNanos;
     hasFailedSinceReview |= startedAtNanos - reviewedAtNanos >= 0;
     unanswered = nowNanos - answeredAtNanos >= SILENCE_UNTIL_DOWN_NANOS;
   }
@@ -172,12 +163,7 @@ final class KindQueues {
       boolean hasFewConnections,
       long nowNanos) {
     boolean isPaced = isAnswering(nowNanos) && (hasFewConnections || pacing.hasTimedCallers());
-    if (isChoked(nowNanos) && pacing.hasTimedCallers()) {
-      isPaced = true;
-      pacing.review(Pacing.NO_QUEUE, capacity, false);
-    } else {
-      pacing.review(isPaced ? answerNanos : 0, capacity, hasFewConnections);
-    }
+    pacing.review(isPaced ? answerNanos : 0, capacity, hasFewConnections);
     long intervalNanos =
         isDown() && hasFailedSinceReview
             ? REVIEW_NANOS_WHILE_DOWN
@@ -197,18 +183,6 @@ final class KindQueues {
   /** To refuse requests would not bring back a service that is down. */
   boolean isAnswering(long nowNanos) {
     return !unanswered && nowNanos - answeredAtNanos < SILENCE_UNTIL_DOWN_NANOS + answerNanos;
-  }
-
-  /**
-   * Whether its calls hang, though it answered lately. Its pace is then unknown, and a call that
-   * cannot leave at once would likely miss its time-out.
-   */
-  private boolean isChoked(long nowNanos) {
-    return answerNanos > 0
-        && !isAnswering(nowNanos)
-        && !(unanswered && lastFailedAtOnce)
-        && nowNanos - busySinceNanos >= SILENCE_UNTIL_DOWN_NANOS
-        && nowNanos - answeredAtNanos < CHOKED_NANOS_MAX;
   }
 
   private boolean isCrowded(long nowNanos) {

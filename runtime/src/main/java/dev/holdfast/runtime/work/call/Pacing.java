@@ -11,9 +11,6 @@ import java.util.stream.Stream;
  * long. For the calls' thread only.
  */
 final class Pacing {
-  /** The time for an answer that leaves no caller any room to queue. */
-  static final long NO_QUEUE = Long.MAX_VALUE;
-
   /** For calls whose time-out is unknown or distant, where connections are few. */
   private static final long WAIT_MILLIS = 500;
 
