@@ -1,14 +1,18 @@
-# A deploy puts open calls in doubt
+# A deploy put open calls in doubt
 
-**Open.**
+**Found by** seed 170106427, and then 170108947, 170109022, 170123192, 170146102 and 145353447. Each broke `HOLDS_EXPIRE_ON_TIME`: a hold stayed held past its time, once by 16 s, with no cause of doubt that the contract knows.
 
-**How it showed.** Seed 170106427 breaks `HOLDS_EXPIRE_ON_TIME`: a hold that its provider never decided stayed held for 16 s past its time, with no cause of doubt that the judge knows. Nothing was lost.
-Seeds 170108947 and 170109022 fail in the same way. Those are three of 13,000.
+**Cause.** At a switch of jars, [a turn of the old one that has run for a second is given up](../deploying-a-jar.md). The object was then treated as if it had a new owner, so all of its open calls were in doubt.
+But nothing had been missed: the calls' thread lives on, and has every outcome.
 
-**Cause.** At a switch of jars, [a turn of the old one that has run for a second is given up](../deploying-a-jar.md). The answers in that object's mailbox go with it, so all of its open calls are put in doubt, and their timers wait for the service.
-Without that rule all three pass.
+**Fix.** The next activation takes over (`FormerAttempts`). Answers, doubts and pauses that lay in the old mailbox are passed to the new one, and attempts that are under way report there.
+Its timers wait until the old news has come, and then allow for those attempts as for their own. The recount of doubts after a give-up is gone.
 
-In the seed, the show stood still for 370 ms during an attempt at that charge, which Larkfield's contract counts as a cause. The judge knows only the stalls of a whole node.
-But a call that had no attempt under way is put in doubt too, and the contract does not allow for that. So we did not teach the judge to excuse it.
+A stall had the same fault in small: it put attempts in doubt that were only waiting for a connection. Now only those that have left are.
 
-**The cure that we would try** doubts only the calls that were handed over, or passes their answers to the next instance.
+**Weighed, and not built.** To write rows of doubt for the attempts that had left. A hold whose provider was merely silent would still stay held, and the judge would need a new excuse.
+
+**Cost.** The next activation still sends every open call again, beside any attempt that is under way. It stays in memory until those have ended. Cancelling such a call says that it may have taken effect.
+
+**Tests.** `GivenUpTurnsTest`, `StallsTest.aCallThatOnlyWaitedForAConnectionIsInNoDoubt`, and the six seeds.
+Two tests had pinned the old rule. `HungAtADeployTest` now wants those holds to expire on time, and `CallsInDoubtTest` breaks an attempt while the turn is stuck.

@@ -86,7 +86,7 @@ public interface CallTransport {
       @Nullable Trace trace,
       Room room,
       @Nullable Head head,
-      BooleanSupplier isWanted) {
+      Leave isWanted) {
     /** A {@code POST} of JSON that is never withdrawn. */
     public Attempt(
         Destination destination,
@@ -101,6 +101,14 @@ public interface CallTransport {
     /** Returns the HTTP method. */
     public String method() {
       return head == null ? "POST" : head.method;
+    }
+  }
+
+  /** A6: decides whether a request may leave now. Any thread may ask. */
+  interface Leave extends BooleanSupplier {
+    /** Must be asked before the last byte of a request that has waited since it was begun. */
+    default boolean mayFinish() {
+      return true;
     }
   }
 
@@ -125,7 +133,10 @@ public interface CallTransport {
      */
     default void setAnswering(boolean hasBegun) {}
 
-    /** Says that the request is being written, and how any thread may have it time out at once. */
+    /**
+     * Says that the request is being written, and how any thread may have it time out at once.
+     * Until this is said, no stall puts its call in doubt.
+     */
     default void onSent(Runnable cutOff) {}
   }
 

@@ -303,7 +303,7 @@ public final class ObjectQueues implements InternalEventSource {
   @Override
   public boolean isPinned() {
     for (Open it : open) {
-      if (it.link.share.heldBytes() > 0) {
+      if (it.link.share.heldBytes() > 0 || it.consumer.awaitsNews()) {
         return true;
       }
     }

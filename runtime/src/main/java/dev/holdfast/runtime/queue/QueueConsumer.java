@@ -53,4 +53,9 @@ public interface QueueConsumer {
 
   /** Makes its last changes in a turn. */
   default void beforeCommit() {}
+
+  /** Returns whether its activation must stay in memory, even with nothing handed over. */
+  default boolean awaitsNews() {
+    return false;
+  }
 }

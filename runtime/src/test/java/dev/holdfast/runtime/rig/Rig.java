@@ -122,6 +122,9 @@ public final class Rig implements Clock {
 
   public boolean hasAnswerFiles = true;
 
+  /** If not, new attempts wait in the transport, as for a connection. */
+  public boolean writesCalls = true;
+
   /** While it is set, the calls' thread stands still, and its tasks wait here. */
   private @Nullable List<Runnable> stalledCallTasks;
 
@@ -644,6 +647,9 @@ public final class Rig implements Clock {
     @Override
     public void send(Attempt attempt, Consumer<Outcome> done) {
       unflushedCalls++;
+      if (writesCalls) {
+        attempt.room().onSent(() -> {});
+      }
       service.accept(new Call(attempt, end -> tasks.add(() -> done.accept(end))));
     }
 

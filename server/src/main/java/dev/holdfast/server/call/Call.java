@@ -229,6 +229,10 @@ final class Call {
     return outcome == null;
   }
 
+  boolean hasEnded() {
+    return outcome != null;
+  }
+
   /** Ends a call that no connection has carried, for a reason that is not the service's. */
   void withdraw(String reason) {
     fail(Failure.WITHDRAWN, reason);

@@ -7,6 +7,7 @@ import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.Trace;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -39,6 +40,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
   private final long openedAtNanos;
   private @Nullable Call call;
   private boolean reusable = true;
+  private boolean isWriting;
   private boolean heard;
   private boolean retired;
   private boolean closeNotified;
@@ -98,9 +100,25 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
             + "\r\n\r\n";
     ByteBuf request = channel.alloc().ioBuffer(head.length() + attempt.body().length);
     request.writeBytes(head.getBytes(ISO_8859_1));
+    byte[] body = attempt.body();
+    isWriting = true;
+    if (body.length <= LastBytes.WHOLE_BYTES_MAX) {
+      writeEnd(request.writeBytes(body));
+    } else {
+      ByteBuf last = Unpooled.wrappedBuffer(body, body.length - 1, 1);
+      var rest = channel.write(request.writeBytes(body, 0, body.length - 1));
+      rest.addListener(written -> reusable &= written.isSuccess());
+      new LastBytes(channel, () -> {}).hold(next, rest, () -> true, () -> writeEnd(last));
+    }
+  }
+
+  private void writeEnd(ByteBuf bytes) {
     channel
-        .write(request.writeBytes(attempt.body()))
-        .addListener(written -> reusable &= written.isSuccess());
+        .write(bytes)
+        .addListener(written -> {
+          isWriting = false;
+          reusable &= written.isSuccess();
+        });
   }
 
   private long nanos() {
@@ -158,7 +176,9 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
   public void channelReadComplete(ChannelHandlerContext context) {
     if (call != null && call.wasAnswered()) {
       call = null;
-      if (hasRoom()) {
+      if (isWriting) {
+        abort(); // The next request would wait behind the rest of this one.
+      } else if (hasRoom()) {
         onRoom.accept(this);
       } else {
         CallSockets.closeGently(channel);

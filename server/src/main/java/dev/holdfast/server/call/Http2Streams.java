@@ -3,8 +3,10 @@ package dev.holdfast.server.call;
 import dev.holdfast.api.Headers;
 import dev.holdfast.runtime.port.CallTransport.Attempt;
 import dev.holdfast.runtime.port.Trace;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -34,8 +36,7 @@ final class Http2Streams {
 
   /**
    * Netty visits every open stream each time the channel becomes writable again. At its usual 64
-   * KiB a backlog of calls would slow their sending, and so grow. Their bodies are in memory
-   * anyway.
+   * KiB each large body would cost that. The bodies are in memory anyway.
    */
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(4 << 20, 8 << 20);
@@ -101,17 +102,44 @@ final class Http2Streams {
     return streams.local().incrementAndGetNextStreamId();
   }
 
-  void send(int id, Call call) {
-    var body = Unpooled.wrappedBuffer(call.attempt().body());
-    codec
-        .encoder()
-        .writeHeaders(codecContext, id, headers(call), 0, false, channel.newPromise())
-        .addListener(written -> {
-          if (!written.isSuccess()) {
-            call.fail(written.cause());
-          }
-        });
-    codec.encoder().writeData(codecContext, id, body, 0, true, channel.newPromise());
+  /** A6: returns whether Netty would hand a request to the kernel at once, or at least begin to. */
+  boolean isClear() {
+    return windowOf(streams.connectionStream()) > 0
+        && channel.bytesBeforeUnwritable() >= UNSENT_BYTES.high();
+  }
+
+  /** Returns the write of its headers. */
+  ChannelFuture send(int id, Call call, LastBytes lastBytes) {
+    ChannelFuture head =
+        codec
+            .encoder()
+            .writeHeaders(codecContext, id, headers(call), 0, false, channel.newPromise());
+    byte[] body = call.attempt().body();
+    int last = body.length - 1;
+    if (body.length == 0 || (body.length <= LastBytes.WHOLE_BYTES_MAX && takes(id, body.length))) {
+      write(id, Unpooled.wrappedBuffer(body), true);
+    } else {
+      lastBytes.hold(
+          call,
+          last == 0 ? head : write(id, Unpooled.wrappedBuffer(body, 0, last), false),
+          () -> isClear() && takes(id, 1),
+          () -> write(id, Unpooled.wrappedBuffer(body, last, 1), true));
+    }
+    return head;
+  }
+
+  private ChannelFuture write(int id, ByteBuf data, boolean ends) {
+    return codec.encoder().writeData(codecContext, id, data, 0, ends, channel.newPromise());
+  }
+
+  private boolean takes(int id, int bytes) {
+    Http2Stream stream = streams.stream(id);
+    return stream != null
+        && Math.min(windowOf(stream), windowOf(streams.connectionStream())) >= bytes;
+  }
+
+  private int windowOf(Http2Stream stream) {
+    return streams.remote().flowController().windowSize(stream);
   }
 
   boolean isSending(int id) {

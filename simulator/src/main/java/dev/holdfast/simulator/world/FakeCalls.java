@@ -62,6 +62,7 @@ final class FakeCalls implements CallTransport {
   public void send(Attempt attempt, Consumer<Outcome> done) {
     var flight = new Flight(attempt.idempotencyKey(), now(), machine.clockErrorMillis());
     unreported.add(flight);
+    attempt.room().onSent(() -> {});
     cluster.outside.send(
         attempt,
         outcome -> {

@@ -30,7 +30,7 @@ final class Answer implements Event, Output {
   private final AnswerBudget.Share room;
   private final AnswerHandoff handoff;
   private @Nullable UnusableBody unusable;
-  private boolean hasHadTurn;
+  private boolean isCounted;
 
   /** The call that an answer is to. */
   private sealed interface Subject {
@@ -84,6 +84,12 @@ final class Answer implements Event, Output {
   /** Says why its body is only a stand-in, if it is. */
   Answer because(@Nullable UnusableBody why) {
     unusable = why;
+    return this;
+  }
+
+  /** Says that no attempt has brought it, so its caller's window does not expect it. */
+  Answer unasked() {
+    isCounted = true;
     return this;
   }
 
@@ -178,6 +184,9 @@ final class Answer implements Event, Output {
   /** G4: no turn of this activation's will count, so the next one gets the answer. */
   @Override
   public void abandoned() {
+    if (subject instanceof OwnAttempt own && own.call.caller().passToHeir(this)) {
+      return;
+    }
     room.release();
     Encoder call = new Encoder().text(subject.lane()).raw(subject.number().toKey().bytes());
     handoff.add(new Invocation.Answer(subject.caller(), label().write(call).toBytes(), body));
@@ -190,12 +199,12 @@ final class Answer implements Event, Output {
 
   private void ifUnanswered(Turn turn, BiConsumer<CallLane, PendingCall> action) {
     PendingCall attempt = subject instanceof OwnAttempt own ? own.call : null;
-    if (attempt != null && !hasHadTurn) {
-      hasHadTurn = true;
+    if (attempt != null && !isCounted) {
+      isCounted = true;
       attempt.caller().window().onHandled();
     }
     CallLane lane =
-        attempt != null ? attempt.caller().consumer() : CallLane.of(turn, subject.lane());
+        attempt != null ? attempt.caller().laneIn(turn) : CallLane.of(turn, subject.lane());
     PendingCall call =
         attempt != null && lane.awaits(attempt)
             ? attempt
@@ -254,8 +263,10 @@ final class Answer implements Event, Output {
   }
 
   private void leaveOpen(CallLane lane, PendingCall call, Trouble trouble) {
+    if (subject instanceof OwnAttempt own) {
+      lane.doubt(own.call, Doubt.UNHANDLED);
+    }
     if (isTo(call)) {
-      lane.doubt(call, Doubt.UNHANDLED);
       lane.retryLater(call, trouble);
     }
   }

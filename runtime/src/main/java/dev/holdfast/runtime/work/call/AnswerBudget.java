@@ -64,7 +64,7 @@ final class AnswerBudget {
     private int heldBytes;
     private int refusedBytes;
     private volatile boolean isAnswering;
-    private volatile Runnable cutOff = () -> {};
+    private volatile @Nullable Runnable cutOff;
 
     private Share(ObjectAddress caller, @Nullable CallTransport files) {
       this.caller = caller;
@@ -93,7 +93,15 @@ final class AnswerBudget {
 
     /** For any thread: has its attempt time out now, unless that has ended. */
     void cutOff() {
-      cutOff.run();
+      Runnable action = cutOff;
+      if (action != null) {
+        action.run();
+      }
+    }
+
+    /** For any thread: returns whether its request has begun to be written. */
+    boolean hasLeft() {
+      return cutOff != null;
     }
 
     boolean isAnswering() {

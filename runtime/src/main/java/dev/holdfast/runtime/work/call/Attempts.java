@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,12 +88,15 @@ final class Attempts {
     }
   }
 
-  private final class UnderWay implements BooleanSupplier {
+  private final class UnderWay implements CallTransport.Leave {
     final Slots.Slot slot;
     final PendingCall call;
     final AnswerBudget.Share room;
     final long startedAtNanos = ranAtNanos;
     private boolean isDoubted;
+
+    /** Who hears of it: its caller, or that one's heir. */
+    Caller recipient;
 
     /** It was not written, only because that would have passed the rate. */
     volatile boolean isEarly;
@@ -103,6 +104,7 @@ final class Attempts {
     UnderWay(Slots.Slot slot) {
       this.slot = slot;
       call = slot.call();
+      recipient = call.caller();
       boolean hasDeadline = call.stored().deadlineMillis() != CallOptions.NO_DEADLINE;
       room = answers.shareFor(call.caller().address(), hasDeadline ? transport : null);
     }
@@ -110,7 +112,7 @@ final class Attempts {
     /** For any thread: decides whether its request leaves now. */
     @Override
     public boolean getAsBoolean() {
-      if (!isWanted()) {
+      if (!mayFinish() || clock.wallMillis() >= call.stored().deadlineMillis()) {
         return false;
       }
       isEarly = !wireRate.tryTake();
@@ -120,11 +122,9 @@ final class Attempts {
       return !isEarly;
     }
 
-    private boolean isWanted() {
-      long nowMillis = clock.wallMillis();
-      return call.isAwaited()
-          && nowMillis < call.stored().deadlineMillis()
-          && call.caller().isConfirmed();
+    @Override
+    public boolean mayFinish() {
+      return call.isAwaited() && call.caller().isConfirmed();
     }
 
     void doubt(Doubt cause) {
@@ -135,7 +135,7 @@ final class Attempts {
       if (!isDoubted) {
         isDoubted = true;
         logDoubt(reason);
-        tellLane(call, lane -> lane.doubt(call, cause));
+        tell(recipient, new Doubted(call, cause));
       }
     }
   }
@@ -198,6 +198,26 @@ final class Attempts {
     questions.add(new Question(caller, wish, askedAtNanos));
   }
 
+  /** A2: has the attempts of a lane's former activations report to its present one. */
+  void adopt(Caller heir) {
+    for (UnderWay attempt : underWay) {
+      if (heir.succeeds(attempt.recipient)) {
+        attempt.recipient = heir;
+        heir.addUnderWay(1);
+        heir.addAdopted(1);
+      }
+    }
+    reportIfAdoptedHaveEnded(heir);
+    postNews();
+    heir.postAfterOldNews((SystemEvent) _ -> heir.consumer().former().onOldNews());
+  }
+
+  private void reportIfAdoptedHaveEnded(Caller heir) {
+    if (!heir.hasAdopted()) {
+      tell(heir, (SystemEvent) _ -> heir.consumer().former().onAllEnded());
+    }
+  }
+
   void tick() {
     filed.removeIf(this::tryDeliver);
     lagAtTickNanos = transport.unreadNanos(destination);
@@ -236,10 +256,14 @@ final class Attempts {
     if (!questions.isEmpty()) {
       answerQuestions();
     }
-    withNews.forEach(Caller::post);
-    withNews.clear();
+    postNews();
     inFlight = underWay.size() + filed.size();
     isBusy = !underWay.isEmpty() || !filed.isEmpty() || slots.hasWaiting();
+  }
+
+  private void postNews() {
+    withNews.forEach(Caller::post);
+    withNews.clear();
   }
 
   private void startAll() {
@@ -276,7 +300,7 @@ final class Attempts {
     if (ranAtMillis >= attempt.call.stored().deadlineMillis()) {
       slots.giveBack(attempt.slot);
       byte[] result = trouble.answer().length > 0 ? trouble.answer() : CallResults.EXPIRED;
-      tell(attempt.call.caller(), Answer.to(attempt.call, result, attempt.room, handoff));
+      tell(attempt.recipient, Answer.to(attempt.call, result, attempt.room, handoff).unasked());
       return;
     }
     int expectedBytes = trouble.expectedBytes();
@@ -311,7 +335,7 @@ final class Attempts {
       transport.thread().execute(this::settle);
     }
     underWay.remove(attempt);
-    attempt.call.caller().addUnderWay(-1);
+    attempt.recipient.addUnderWay(-1);
     slots.giveBack(attempt.slot);
     switch (outcome) {
       case CallTransport.Answered(int status, _, Headers headers) when !isAnswer(status) ->
@@ -355,6 +379,10 @@ final class Attempts {
         onFailure(attempt, reason, kind != CallTransport.Failure.UNSENT, 0);
       }
     }
+    if (attempt.recipient != attempt.call.caller()) {
+      attempt.recipient.addAdopted(-1);
+      reportIfAdoptedHaveEnded(attempt.recipient);
+    }
   }
 
   private boolean isAnswer(int status) {
@@ -389,7 +417,7 @@ final class Attempts {
     if (fits) {
       countInWindow(attempt);
       tell(
-          attempt.call.caller(),
+          attempt.recipient,
           Answer.to(attempt.call, body, attempt.room, handoff).because(unusable));
     }
     return fits;
@@ -464,7 +492,7 @@ final class Attempts {
     if (notBeforeMillis == 0) {
       retryLater(attempt.call, trouble);
     } else {
-      tell(attempt.call.caller(), new Postponement(attempt.call, trouble, handoff));
+      tell(attempt.recipient, new Postponement(attempt.call, trouble, handoff));
     }
   }
 
@@ -483,7 +511,7 @@ final class Attempts {
     for (UnderWay attempt : underWay) {
       if (attempt.room.isAnswering()) {
         unfinished
-            .computeIfAbsent(attempt.call.caller(), _ -> new ArrayList<>())
+            .computeIfAbsent(attempt.recipient, _ -> new ArrayList<>())
             .add(new UnfinishedAnswers.Attempt(attempt.call, attempt.room::cutOff));
       }
     }
@@ -506,7 +534,7 @@ final class Attempts {
         Instant until = Instant.ofEpochMilli(stall.untilMillis());
         logDoubt(Doubt.STALLED.words() + ", for " + stall.lastedMillis() + " ms until " + until);
       }
-      underWay.forEach(attempt -> attempt.doubt(Doubt.STALLED));
+      underWay.stream().filter(it -> it.room.hasLeft()).forEach(it -> it.doubt(Doubt.STALLED));
     }
   }
 
@@ -515,11 +543,7 @@ final class Attempts {
   }
 
   private void retryLater(PendingCall call, Trouble trouble) {
-    tellLane(call, lane -> lane.retryLater(call, trouble));
-  }
-
-  private void tellLane(PendingCall call, Consumer<CallLane> news) {
-    tell(call.caller(), (SystemEvent) _ -> news.accept(call.caller().consumer()));
+    tell(call.caller(), (SystemEvent) _ -> call.caller().consumer().retryLater(call, trouble));
   }
 
   private void tell(Caller caller, Event event) {

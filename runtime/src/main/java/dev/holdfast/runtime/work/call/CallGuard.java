@@ -31,7 +31,9 @@ final class CallGuard implements Guarded {
   @Override
   public boolean hasHeardThrough(long millis, boolean awaitsTransit) {
     Watermark watermark = awaitsTransit ? written : arrived;
-    return !outbox.hasHandedOver() || watermark.covers(millis, turn.wallMillis());
+    boolean mayHaveNews = outbox.hasHandedOver() || calls.former().mayBeUnderWay();
+    return !calls.former().awaitsOldNews()
+        && (!mayHaveNews || watermark.covers(millis, turn.wallMillis()));
   }
 
   @Override
@@ -60,7 +62,8 @@ final class CallGuard implements Guarded {
 
   @Override
   public boolean mayBeUnderWay(ItemNumber call) {
-    return outbox.handedOver(call) != null;
+    FormerAttempts former = calls.former();
+    return outbox.handedOver(call) != null || (former.mayBeUnderWay() && former.mayHaveTried(call));
   }
 
   @Override

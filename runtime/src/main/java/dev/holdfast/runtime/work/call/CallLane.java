@@ -4,7 +4,7 @@ import dev.holdfast.api.Call;
 import dev.holdfast.api.Cancellation;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.runtime.object.turn.Event;
-import dev.holdfast.runtime.object.turn.OwnerConfirmation;
+import dev.holdfast.runtime.object.turn.ObjectHost;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.queue.CallId;
 import dev.holdfast.runtime.queue.Guarded;
@@ -49,6 +49,7 @@ final class CallLane implements QueueConsumer {
   private final Schedule schedule;
   private final Doubts doubts;
   private final CallRows rows;
+  private final FormerAttempts former;
   private final CallGuard guard;
   private final UrgentCalls urgent = new UrgentCalls();
   private final LiveBacklog live = new LiveBacklog();
@@ -80,20 +81,24 @@ final class CallLane implements QueueConsumer {
       Lane lane,
       SendBudget sendBudget,
       @Nullable Dispatcher dispatcher,
-      OwnerConfirmation ownerConfirmation) {
+      ObjectHost host) {
     this.queues = queues;
     this.lane = lane;
     this.sendBudget = sendBudget;
     this.dispatcher = dispatcher;
     turn = queues.turn();
-    caller = new Caller(queues, this, lane.name(), sendBudget, ownerConfirmation);
+    caller = new Caller(queues, this, lane.name(), sendBudget, host);
     outbox = new Outbox<>(queues, lane, sendBudget, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     twins = new ParkedTwins(lane);
     room = new CallRoom(lane, caller, outbox, turn.wallMillis());
-    doubts = new Doubts(queues.queueSet(), lane, queues.abandonedThrough(), queues.latestNumber());
+    doubts = new Doubts(queues.queueSet(), lane, queues.latestNumber());
     rows = new CallRows(turn, lane, caller, outbox);
     guard = new CallGuard(turn, this, caller, outbox, doubts);
+    former = new FormerAttempts(queues.abandonedThrough());
+    if (dispatcher != null && !lane.isEmpty()) {
+      former.adopt(dispatcher, caller);
+    }
   }
 
   /** Returns the lane of this name, of the object whose turn it is. */
@@ -108,8 +113,8 @@ final class CallLane implements QueueConsumer {
     guard.observeClock(nowMillis);
     if (!lane.isEmpty() && isRetired() != (lane.get(Lane.Figure.RETIRED) != 0)) {
       return (SystemEvent) _ -> noteRetirement();
-    } else if (!lane.isEmpty() && doubts.needsRecount()) {
-      return (SystemEvent) _ -> doubts.recount();
+    } else if (former.awaitsOldNews()) {
+      return null;
     } else if (!twins.areGone()) {
       return (SystemEvent) _ -> twins.endSome(turn, this);
     } else if (urgent.dueMillis() <= nowMillis && outbox.hasRoomInReserve()) {
@@ -143,6 +148,8 @@ final class CallLane implements QueueConsumer {
   public long dueMillis(long nowMillis) {
     if (dispatcher == null) {
       return lane.dueMillisWithout(sendBudget);
+    } else if (former.awaitsOldNews()) {
+      return Lane.NEVER;
     } else if (holdsBackWrites(nowMillis)) {
       return nowMillis + 1;
     }
@@ -173,6 +180,15 @@ final class CallLane implements QueueConsumer {
   @Override
   public Guarded guarded() {
     return guard;
+  }
+
+  @Override
+  public boolean awaitsNews() {
+    return former.mayBeUnderWay();
+  }
+
+  FormerAttempts former() {
+    return former;
   }
 
   CallRows rows() {
@@ -225,7 +241,7 @@ final class CallLane implements QueueConsumer {
 
   /** Returns whether the lane is waiting for the outcome of just this attempt. */
   boolean awaits(PendingCall attempt) {
-    return attempt.isHandedOver();
+    return attempt.caller() == caller && attempt.isHandedOver();
   }
 
   /** Ends a call by running its handler, unless its caller has been deleted since. */
@@ -259,7 +275,9 @@ final class CallLane implements QueueConsumer {
 
   /** Returns whether the service may have acted on any attempt before the present one. */
   boolean mayHaveRunBefore(PendingCall call) {
-    return doubts.contain(call) || Trouble.of(call.entry()).mayHaveRun();
+    return former.mayHaveTried(call.number())
+        || doubts.contain(call)
+        || Trouble.of(call.entry()).mayHaveRun();
   }
 
   boolean isInDoubt(PendingCall call) {
@@ -279,9 +297,14 @@ final class CallLane implements QueueConsumer {
   }
 
   void doubt(PendingCall attempt, Doubt cause) {
-    if (awaits(attempt)) {
-      doubts.add(attempt, cause);
+    PendingCall call = awaits(attempt) ? attempt : ofFormerAttempt(attempt);
+    if (call != null) {
+      doubts.add(call, cause);
     }
+  }
+
+  private @Nullable PendingCall ofFormerAttempt(PendingCall attempt) {
+    return attempt.caller() == caller ? null : rows.find(attempt.number());
   }
 
   /** Has a call whose attempt has failed leave memory, and come back after a back-off. */
@@ -292,12 +315,14 @@ final class CallLane implements QueueConsumer {
   }
 
   /**
-   * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits the present
-   * one, so the call must be in doubt, as one that has changed hands is.
+   * Keeps to a wait that the service asked of an earlier attempt. No timer then awaits a present
+   * one, so that is withdrawn only if the call is in doubt, as one that has changed hands is.
    */
   void putOff(ItemNumber number, long series, long notBeforeMillis) {
     PendingCall call = rows.findUnanswered(number);
-    if (call == null || call.stored().series() != series || !doubts.contain(call)) {
+    if (call == null
+        || call.stored().series() != series
+        || (awaits(call) && !doubts.contain(call))) {
       return;
     }
     long nowMillis = turn.wallMillis();
@@ -308,7 +333,8 @@ final class CallLane implements QueueConsumer {
               .after(Postponement.REASON, before.expectedBytes())
               .afterAttempt(true, notBeforeMillis)
               .asOf(nowMillis);
-      supersede(call, trouble);
+      backOff(call, trouble);
+      turn.emit(call::withdraw);
     }
   }
 
@@ -321,13 +347,13 @@ final class CallLane implements QueueConsumer {
 
   /**
    * Puts an expiry off, and returns true, while an attempt that this lane does not await may still
-   * bring the answer. Only an inherited call has such attempts, and none began after its deadline.
+   * bring the answer. None of those began after the call's deadline.
    */
   boolean waitsOutOtherAttempts(PendingCall call) {
     long timeOutMillis = dispatcher().destination().timeout().toMillis();
     long leftMillis =
         call.stored().deadlineMillis() + timeOutMillis + PASSING_ON_MILLIS - turn.wallMillis();
-    boolean waits = leftMillis > 0 && doubts.isInherited(call.number());
+    boolean waits = leftMillis > 0 && former.mayHaveTried(call.number());
     if (waits) {
       rows.rest(call, leftMillis);
     }

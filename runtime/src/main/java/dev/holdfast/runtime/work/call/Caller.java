@@ -1,7 +1,8 @@
 package dev.holdfast.runtime.work.call;
 
 import dev.holdfast.runtime.object.turn.Event;
-import dev.holdfast.runtime.object.turn.OwnerConfirmation;
+import dev.holdfast.runtime.object.turn.ObjectHost;
+import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.ObjectQueues;
@@ -21,10 +22,14 @@ final class Caller {
   private final String lane;
   private final LaneName name;
   private final SendBudget sendBudget;
-  private final OwnerConfirmation ownerConfirmation;
+  private final ObjectHost host;
   private final BacklogWindow window = new BacklogWindow();
   private List<Event> unposted = new ArrayList<>();
   private int underWay;
+
+  /** The part of those attempts that a former activation began. */
+  private int adopted;
+
   private final AtomicInteger backlogUnderWay = new AtomicInteger();
 
   /** How many more calls its object may make. It is behind once this is negative. */
@@ -36,12 +41,8 @@ final class Caller {
   private volatile long timeOutMillis = Lane.NEVER;
 
   Caller(
-      ObjectQueues queues,
-      CallLane consumer,
-      String lane,
-      SendBudget sendBudget,
-      OwnerConfirmation ownerConfirmation) {
-    this.ownerConfirmation = ownerConfirmation;
+      ObjectQueues queues, CallLane consumer, String lane, SendBudget sendBudget, ObjectHost host) {
+    this.host = host;
     this.consumer = consumer;
     this.queues = queues;
     this.lane = lane;
@@ -53,6 +54,37 @@ final class Caller {
   /** For the turn of an event that was {@linkplain #post posted} here. */
   CallLane consumer() {
     return consumer;
+  }
+
+  /** For a turn that has news of its calls: returns its lane, or else that of its heir. */
+  CallLane laneIn(Turn turn) {
+    return turn == queues.turn() ? consumer : CallLane.of(turn, lane);
+  }
+
+  /** Returns whether the other is the same lane in an earlier activation of this ownership. */
+  boolean succeeds(Caller other) {
+    return other != this
+        && other.host == host
+        && other.isGone()
+        && other.address.equals(address)
+        && other.lane.equals(lane);
+  }
+
+  /**
+   * For the loop: gives news to the object's next activation. Returns false if the ownership has
+   * ended, and so has none.
+   */
+  boolean passToHeir(Event news) {
+    boolean hasHeir = !host.isFenced();
+    if (hasHeir) {
+      host.deliver(address, news);
+    }
+    return hasHeir;
+  }
+
+  /** Posts an event behind all that former activations have been sent, and so must pass on. */
+  void postAfterOldNews(Event event) {
+    host.ports().loop().execute(() -> queues.mailboxSender().post(event));
   }
 
   ObjectAddress address() {
@@ -82,7 +114,7 @@ final class Caller {
 
   /** A6, for any thread: returns whether a majority has just confirmed that this node owns it. */
   boolean isConfirmed() {
-    return ownerConfirmation.isConfirmed();
+    return host.ownerConfirmation().isConfirmed();
   }
 
   boolean hasAttemptsUnderWay() {
@@ -91,6 +123,14 @@ final class Caller {
 
   void addUnderWay(int change) {
     underWay += change;
+  }
+
+  boolean hasAdopted() {
+    return adopted > 0;
+  }
+
+  void addAdopted(int change) {
+    adopted += change;
   }
 
   /** For any thread. */

@@ -102,6 +102,11 @@ final class Dispatcher implements Sink<PendingCall> {
     post(() -> attempts.askForWatermark(caller, wish, nowNanos));
   }
 
+  /** A2: has the attempts of a lane's former activations report to its present one. */
+  void adopt(Caller heir) {
+    post(() -> attempts.adopt(heir));
+  }
+
   /** Reports that the turn which got a call's answer could not read it. */
   void reportUnreadable(PendingCall call, @Nullable String why) {
     post(() -> attempts.onUnreadable(call, why));

@@ -21,7 +21,7 @@ final class Doubts {
   private final QueueSet queueSet;
   private final Lane lane;
   private final Index rows;
-  private final ItemNumber inheritedThrough;
+  private final long ownership;
 
   /** No open call below this is of the present life. */
   private Key lifeFrom = Index.START;
@@ -42,18 +42,17 @@ final class Doubts {
     static final First NONE = new First(Lane.NEVER, ItemNumber.NONE);
   }
 
-  Doubts(QueueSet queueSet, Lane lane, ItemNumber inheritedThrough, ItemNumber latest) {
+  Doubts(QueueSet queueSet, Lane lane, ItemNumber latest) {
     this.queueSet = queueSet;
     this.lane = lane;
-    this.inheritedThrough = inheritedThrough;
+    ownership = latest.ownership();
     rows = lane.table(Lane.Table.DOUBTS);
     rowsThrough = rows.isEmpty() ? ItemNumber.NONE : latest;
   }
 
   /** Returns why an open call is in doubt, or null if it is not. */
-  static @Nullable Doubt of(
-      Lane lane, ItemNumber number, StoredCall call, ItemNumber inheritedThrough) {
-    if (!number.isAfter(inheritedThrough)) {
+  static @Nullable Doubt of(Lane lane, ItemNumber number, StoredCall call, long ownership) {
+    if (isInherited(number, ownership)) {
       return Doubt.INHERITED;
     }
     byte[] cause = lane.table(Lane.Table.DOUBTS).get(keyOf(number, call));
@@ -61,7 +60,11 @@ final class Doubts {
   }
 
   boolean isInherited(ItemNumber number) {
-    return !number.isAfter(inheritedThrough);
+    return isInherited(number, ownership);
+  }
+
+  private static boolean isInherited(ItemNumber number, long ownership) {
+    return !number.isAfter(new ItemNumber(ownership, 0));
   }
 
   boolean isEmpty() {
@@ -75,15 +78,6 @@ final class Doubts {
 
   boolean contain(PendingCall call) {
     return isInherited(call.number()) || hasRow(call);
-  }
-
-  /** E5: returns whether the lane's count is from before the object was last given up. */
-  boolean needsRecount() {
-    return lane.get(Lane.Figure.DOUBTED_THROUGH) != inheritedThrough.count();
-  }
-
-  void recount() {
-    addUndoubted(0);
   }
 
   void onMade() {
@@ -115,7 +109,6 @@ final class Doubts {
       addUndoubted(-1);
       return false;
     }
-    recount();
     forgetFirst();
     return true;
   }
@@ -189,12 +182,11 @@ final class Doubts {
   }
 
   private long undoubted() {
-    return needsRecount() ? 0 : lane.get(Lane.Figure.UNDOUBTED);
+    return lane.get(Lane.Figure.UNDOUBTED);
   }
 
   private void addUndoubted(int change) {
     lane.set(Lane.Figure.UNDOUBTED, undoubted() + change);
-    lane.set(Lane.Figure.DOUBTED_THROUGH, inheritedThrough.count());
   }
 
   /** The latest life comes first. */

@@ -33,7 +33,7 @@ record Postponement(PendingCall call, Trouble trouble, AnswerHandoff handoff)
 
   @Override
   public void run(Turn turn) {
-    CallLane lane = call.caller().consumer();
+    CallLane lane = call.caller().laneIn(turn);
     if (lane.awaits(call)) {
       lane.retryLater(call, trouble);
     } else {
@@ -43,6 +43,9 @@ record Postponement(PendingCall call, Trouble trouble, AnswerHandoff handoff)
 
   @Override
   public void abandoned() {
+    if (call.caller().passToHeir(this)) {
+      return;
+    }
     Encoder out = new Encoder().text(MARK).text(call.caller().lane());
     call.number().encode(out);
     out.number(call.stored().series()).number(trouble.notBeforeMillis());

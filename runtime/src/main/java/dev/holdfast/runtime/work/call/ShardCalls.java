@@ -142,11 +142,7 @@ public final class ShardCalls implements QueueConsumer.Factory {
   @Override
   public QueueConsumer open(ObjectQueues object, Lane lane, SendBudget sendBudget) {
     return new CallLane(
-        object,
-        lane,
-        sendBudget,
-        node.dispatcherOf(sendBudget.destination()),
-        host.ownerConfirmation());
+        object, lane, sendBudget, node.dispatcherOf(sendBudget.destination()), host);
   }
 
   /** Keeps the ownership confirmed, and looks for objects whose calls cannot end by themselves. */
@@ -197,7 +193,7 @@ public final class ShardCalls implements QueueConsumer.Factory {
 
   /** On a worker: lists some of the calls of each kind that are failing or in doubt. */
   public List<TroubledCall> troubled(ShardStore store) {
-    var found = new TroubledCallScan(host.ports().clock().wallMillis());
+    var found = new TroubledCallScan(queues.ownership(), host.ports().clock().wallMillis());
     WakeRows.forEach(
         store,
         queues.ownership(),
@@ -206,7 +202,7 @@ public final class ShardCalls implements QueueConsumer.Factory {
             SendBudget sendBudget =
                 lane.kind() == Lane.Kind.CALLS ? sendBudgetOf(object, lane) : null;
             if (sendBudget != null && sendBudget.status() != SendBudget.Status.RETIRED) {
-              found.add(object, lane, sendBudget, queues.abandonedThrough(object));
+              found.add(object, lane, sendBudget);
             }
           }
         });

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class TroubledCallScan {
   private static final int LISTED_PER_KIND_MAX = 100;
 
+  private final long ownership;
   private final long nowMillis;
   private final Map<SendBudget, Kind> kinds = new LinkedHashMap<>();
 
@@ -35,11 +36,12 @@ final class TroubledCallScan {
     }
   }
 
-  TroubledCallScan(long nowMillis) {
+  TroubledCallScan(long ownership, long nowMillis) {
+    this.ownership = ownership;
     this.nowMillis = nowMillis;
   }
 
-  void add(ObjectAddress object, Lane lane, SendBudget sendBudget, ItemNumber inheritedThrough) {
+  void add(ObjectAddress object, Lane lane, SendBudget sendBudget) {
     Kind kind =
         kinds.computeIfAbsent(sendBudget, _ -> new Kind(new ArrayList<>(), new ArrayList<>()));
     List<TroubledCall> mostWanted = lane.inDoubt() > 0 ? kind.inDoubt : kind.failing;
@@ -47,7 +49,7 @@ final class TroubledCallScan {
       return;
     }
     for (Key key : candidatesOf(lane)) {
-      TroubledCall call = describe(object, lane, sendBudget, key, inheritedThrough);
+      TroubledCall call = describe(object, lane, sendBudget, key);
       if (call != null) {
         (call.doubt().isEmpty() ? kind.failing : kind.inDoubt).add(call);
       }
@@ -84,11 +86,7 @@ final class TroubledCallScan {
 
   /** Returns null for a call that is in no trouble, or is parked, or has just ended. */
   private @Nullable TroubledCall describe(
-      ObjectAddress object,
-      Lane lane,
-      SendBudget sendBudget,
-      Key key,
-      ItemNumber inheritedThrough) {
+      ObjectAddress object, Lane lane, SendBudget sendBudget, Key key) {
     Schedule.Entry entry = new Schedule(lane).find(key);
     byte[] value = lane.table(entry == null ? Lane.Table.READY : Lane.Table.ASIDE).get(key);
     if (value == null || (entry != null && entry.isParked())) {
@@ -96,7 +94,7 @@ final class TroubledCallScan {
     }
     StoredCall call = StoredCall.decode(value);
     ItemNumber number = ItemNumber.read(new Decoder(key.bytes()));
-    Doubt doubt = Doubts.of(lane, number, call, inheritedThrough);
+    Doubt doubt = Doubts.of(lane, number, call, ownership);
     if (entry == null && doubt == null) {
       return null;
     }

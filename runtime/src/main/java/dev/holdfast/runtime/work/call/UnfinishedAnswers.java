@@ -33,7 +33,7 @@ final class UnfinishedAnswers {
     for (Attempt attempt : attempts) {
       Seen before = underWay(attempt.call.number());
       long firstMillis = before == null ? byMillis : Math.min(before.firstMillis, byMillis);
-      now.put(attempt.call.number(), new Seen(attempt, firstMillis));
+      now.putIfAbsent(attempt.call.number(), new Seen(attempt, firstMillis));
     }
     seen = now;
     lookedAtMillis = fromMillis;
@@ -69,6 +69,8 @@ final class UnfinishedAnswers {
 
   private @Nullable Seen underWay(ItemNumber number) {
     Seen it = seen.get(number);
-    return it != null && it.attempt.call.isHandedOver() ? it : null;
+    return it != null && (it.attempt.call.isHandedOver() || it.attempt.call.caller().isGone())
+        ? it
+        : null;
   }
 }

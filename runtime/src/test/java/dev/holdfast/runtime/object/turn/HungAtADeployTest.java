@@ -60,11 +60,13 @@ class HungAtADeployTest {
   }
 
   @Test
-  void aChargeThatWasUnderWayIsInDoubt() {
+  void holdsWhoseChargesGetNoAnswerExpireOnTime() {
     hangThroughADeploy(() -> {});
-    rig.passMillis(8_000);
-
+    rig.passMillis(2_800);
     assertThat(expired).isEmpty();
+
+    rig.passMillis(200);
+    assertThat(expired).containsExactlyInAnyOrderElementsOf(holds());
   }
 
   @Test

@@ -40,7 +40,7 @@ class CallsInDoubtTest {
     UNREADABLE_ANSWER,
     NO_ROOM_FOR_THE_ANSWER,
     UNFINISHED_ANSWER,
-    TURN_GIVEN_UP,
+    BROKEN_WHILE_A_TURN_IS_STUCK,
     HANDLER_THREW
   }
 
@@ -519,10 +519,11 @@ class CallsInDoubtTest {
         endFirstAttempt(Failure.BROKEN);
       }
       case UNFINISHED_ANSWER -> rig.calls.getFirst().attempt().room().setAnswering(true);
-      case TURN_GIVEN_UP -> {
+      case BROKEN_WHILE_A_TURN_IS_STUCK -> {
         rig.turn(
             "x",
             _ -> {
+              rig.calls.getFirst().done().accept(new Failed(Failure.BROKEN, "reset"));
               rig.engine().objects().quarantine().suspend(new ObjectAddress("thing", "x"));
               rig.passMillis(1500);
             });

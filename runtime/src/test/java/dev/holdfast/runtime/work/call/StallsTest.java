@@ -50,6 +50,17 @@ class StallsTest {
   }
 
   @Test
+  void aCallThatOnlyWaitedForAConnectionIsInNoDoubt() {
+    rig.writesCalls = false;
+    rig.turn(
+        "y", thing -> thing.timers.set("unsent", STALL, List.of(thing.calls.start("/", "charge"))));
+    rig.leap(STALL);
+    rig.passMillis(100);
+
+    assertThat(lines).containsExactly("unsent");
+  }
+
+  @Test
   void theLogNamesTheCauseOfDoubtOnceForAllCalls() {
     hold("another", 2000);
     var log = (Logger) LoggerFactory.getLogger(Attempts.class);
