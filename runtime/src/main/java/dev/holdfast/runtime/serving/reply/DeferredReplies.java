@@ -81,6 +81,11 @@ public final class DeferredReplies {
     return true;
   }
 
+  /** Within a turn that has just kept an {@link Interim} under a key: its reply lives as long. */
+  public static void keepAsLongAs(Response interim, Turn turn, RequestKeys keys) {
+    keys.renew(turn, requestFor(turn, Interim.idOf(interim)));
+  }
+
   /** Returns the event for an entry node's {@link Await}. */
   public ExternalEvent eventOf(ObjectRequest await, Sender done) {
     return new AwaitEvent(Await.of(await), this, notifier, done);

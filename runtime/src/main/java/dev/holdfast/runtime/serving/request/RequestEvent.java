@@ -19,6 +19,7 @@ import dev.holdfast.runtime.routing.Outcome;
 import dev.holdfast.runtime.routing.Sender;
 import dev.holdfast.runtime.serving.feed.ObjectFeed;
 import dev.holdfast.runtime.serving.feed.ReadSource;
+import dev.holdfast.runtime.serving.reply.DeferredReplies;
 import dev.holdfast.runtime.serving.reply.Interim;
 import dev.holdfast.runtime.state.Key;
 import java.util.Arrays;
@@ -243,9 +244,15 @@ public final class RequestEvent implements InvocationEvent {
   private boolean keep(Turn turn, KeyedRequest key, Response response) {
     if (turn.state().hasWrites()) {
       keys.remember(turn, key, response);
+    } else if (!request.mayHaveDuplicates()) {
       return true;
+    } else if (!keys.tryToRememberRefusal(turn, key, response)) {
+      return false;
     }
-    return !request.mayHaveDuplicates() || keys.tryToRememberRefusal(turn, key, response);
+    if (Interim.is(response)) {
+      DeferredReplies.keepAsLongAs(response, turn, keys);
+    }
+    return true;
   }
 
   private void refuse(Turn turn) {

@@ -180,7 +180,16 @@ public final class RequestKeys {
     }
   }
 
-  /** The same for a turn that has changed nothing, unless there is no room for its answer. */
+  /** Within a turn: has an anonymous key's answer, if it has one, live as long as a new one. */
+  public void renew(Turn turn, KeyedRequest request) {
+    boolean isNew = turn.state().get(request.rowUnder(generation.livePrefixes.getFirst())) != null;
+    Response kept = isNew ? null : find(turn, request);
+    if (kept != null) {
+      remember(turn, request, kept);
+    }
+  }
+
+  /** Remembers the answer of a turn that has changed nothing, unless there is no room for it. */
   boolean tryToRememberRefusal(Turn turn, KeyedRequest request, Response response) {
     String holder = request.request().caller();
     if (holder == null) {
