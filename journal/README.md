@@ -152,7 +152,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Hosts with no time to spare](hosts-with-no-time-to-spare.md): what fills a small host in a sale, and each cure.
 - [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
 - [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
-- [Idle shards](idle-shards.md): no tick, burst or heartbeat walks them, and what many shards still cost.
+- [Idle shards](idle-shards.md): no tick, burst or heartbeat walks them, and what many shards still cost. [Healing many shards](healing-many-shards.md).
 - [Growing without splits](growing-without-splits.md): why online splits are given up, and how a restore multiplies the count.
 
 ## Speed, and too much load

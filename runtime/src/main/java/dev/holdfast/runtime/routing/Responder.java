@@ -95,10 +95,10 @@ final class Responder {
 
   /** What sockets are sent goes in streams, which wait for the link itself to have room (S4). */
   private boolean hasRoomToAnswer(NodeId node, Invocation invocation) {
-    return invocation instanceof Invocation.Request(var request)
-            && request.method().equals(ObjectRequest.SOCKET)
-        ? forwarder.hasRoom(node)
-        : linkShares.admits(node, invocation.object());
+    boolean isOfSockets =
+        invocation instanceof Invocation.Request(var request)
+            && request.method().equals(ObjectRequest.SOCKET);
+    return isOfSockets ? forwarder.hasRoom(node) : linkShares.admits(node, invocation.object());
   }
 
   private ForwardMessage.Status status(int shard) {
