@@ -1,5 +1,6 @@
 package dev.holdfast.cli;
 
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -9,7 +10,8 @@ final class UsageErrors {
 
   static String withoutSettings(ParameterException failure) {
     String message = String.valueOf(failure.getMessage());
-    if (failure.getCommandLine().getCommandSpec().findOption("--set") == null) {
+    CommandSpec command = failure.getCommandLine().getCommandSpec();
+    if (command.findOption("--set") == null && !command.name().equals("changes")) {
       return message;
     }
     if (failure instanceof UnmatchedArgumentException stray && !stray.getUnmatched().isEmpty()) {

@@ -55,5 +55,6 @@ public final class PlainValues {
         .toList();
   }
 
-  private record Pair(@Nullable Object key, @Nullable Object value) {}
+  /** An entry of a map whose keys are not text. */
+  public record Pair(@Nullable Object key, @Nullable Object value) {}
 }

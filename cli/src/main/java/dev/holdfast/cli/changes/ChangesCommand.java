@@ -1,6 +1,5 @@
 package dev.holdfast.cli.changes;
 
-import dev.holdfast.runtime.backup.read.Cursor;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.server.backup.ChangeSink;
 import dev.holdfast.server.backup.ChangeStream;
@@ -8,7 +7,6 @@ import dev.holdfast.server.backup.History;
 import dev.holdfast.server.bucket.Location;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +30,6 @@ import picocli.CommandLine.Parameters;
           + " follows."
     })
 public final class ChangesCommand implements Callable<Integer> {
-  private static final Duration PAUSE = Duration.ofSeconds(1);
-
   @Parameters(paramLabel = "TYPE", description = "Such as show.")
   String type;
 
@@ -71,8 +67,10 @@ public final class ChangesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ObjectAddress.requireName(type);
-    if (History.isSnapshot(backup)) {
+    if (!ObjectAddress.isName(type)) {
+      // It is not quoted, since it may be a URL that has lost its --to.
+      throw new IllegalArgumentException("TYPE must be " + ObjectAddress.NAME_RULE);
+    } else if (History.isSnapshot(backup)) {
       throw new IllegalArgumentException(backup + " is a backup of one moment, and has no changes");
     }
     if (database == null) {
@@ -82,18 +80,13 @@ public final class ChangesCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "with --to, the database keeps the cursor: leave --cursor out");
     }
-    try (var sink = new PostgresSink(database, type, ChangesCommand::note)) {
-      for (String told = ""; ; Thread.sleep(PAUSE)) {
+    try (var sink = new PostgresSink(database, type, follows, ChangesCommand::note)) {
+      while (true) {
         try {
           run(sink);
           return 0;
-        } catch (PostgresSink.AwayException away) {
-          if (!follows) {
-            throw away;
-          } else if (!told.equals(away.getMessage())) {
-            told = String.valueOf(away.getMessage());
-            note("Waiting for " + told);
-          }
+        } catch (PostgresSink.MovedException moved) {
+          note("Going on from the database's cursor, since " + moved.getMessage() + ".");
           isAfresh &= !sink.hasCommitted();
         }
       }
@@ -105,8 +98,8 @@ public final class ChangesCommand implements Callable<Integer> {
   }
 
   private void run(ChangeSink sink) throws IOException, InterruptedException {
-    Optional<String> saved = sink.resume();
+    Optional<ChangeSink.Saved> saved = sink.resume();
     new ChangeStream(backup, type, sink, new ChangeStream.Options(follows, ChangesCommand::note))
-        .run(isAfresh ? Optional.empty() : saved.map(Cursor::parse));
+        .run(isAfresh ? Optional.empty() : saved);
   }
 }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class LineSink implements ChangeSink {
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** Marks the cursor of a state of which only a part may have been printed. */
+  private static final String BEGUN = "begun ";
+
   private final PrintStream out;
   private final @Nullable Path cursorFile;
   private final String type;
@@ -46,7 +49,7 @@ final class LineSink implements ChangeSink {
   }
 
   @Override
-  public Optional<String> resume() throws IOException {
+  public Optional<Saved> resume() throws IOException {
     if (cursorFile == null) {
       return Optional.empty();
     } else if (!Files.isDirectory(cursorFile.resolveSibling(""))) {
@@ -59,11 +62,16 @@ final class LineSink implements ChangeSink {
     if (!text.startsWith(type + " ")) {
       throw new IllegalArgumentException(cursorFile + " is no cursor of the type " + type);
     }
-    return Optional.of(text.substring(type.length()));
+    String cursor = text.substring(type.length() + 1);
+    return Optional.of(
+        cursor.startsWith(BEGUN)
+            ? new Saved(cursor.substring(BEGUN.length()), "the last run ended within its state")
+            : new Saved(cursor, ""));
   }
 
   @Override
-  public void restart(String why) {
+  public void restart(String why, Cursor state) throws IOException {
+    save(BEGUN + state.toText());
     if (hadCursor || !why.isEmpty()) {
       add(new Restart(why.isEmpty() ? "--afresh was given" : why));
     }
@@ -88,8 +96,12 @@ final class LineSink implements ChangeSink {
   @Override
   public void commit(Cursor cursor) throws IOException {
     flush();
+    save(cursor.toText());
+  }
+
+  private void save(String cursor) throws IOException {
     if (cursorFile != null) {
-      byte[] text = (type + " " + cursor.toText() + "\n").getBytes(UTF_8);
+      byte[] text = (type + " " + cursor + "\n").getBytes(UTF_8);
       Folders.publish(
           Objects.requireNonNull(cursorFile.getParent()),
           cursorFile.getFileName().toString(),

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
@@ -16,16 +17,16 @@ import java.nio.file.Path;
 /**
  * Output that may have to be taken back. It waits in a private file, which ends with the process.
  */
-final class Spool implements AutoCloseable {
+public final class Spool implements AutoCloseable {
   private final Path path;
   private final FileChannel file;
 
-  Spool() throws IOException {
-    path = Files.createTempFile("holdfast-export-", "");
+  public Spool() throws IOException {
+    path = Files.createTempFile("holdfast-spool-", "");
     file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
   }
 
-  synchronized void add(byte[] bytes) throws IOException {
+  public synchronized void add(byte[] bytes) throws IOException {
     try {
       Channels.newOutputStream(file).write(bytes);
     } catch (ClosedChannelException interrupted) {
@@ -43,7 +44,12 @@ final class Spool implements AutoCloseable {
   }
 
   void copyTo(OutputStream out) throws IOException {
-    Channels.newInputStream(file.position(0)).transferTo(out);
+    read().transferTo(out);
+  }
+
+  /** Returns all that has been added. Add nothing after this. */
+  public InputStream read() throws IOException {
+    return Channels.newInputStream(file.position(0));
   }
 
   @Override

@@ -126,7 +126,64 @@ class ChangesIT {
       assertThat(
               database.query(
                   "select key || (value->>'label') from holdfast.shelf_maps where id = 'odd'"))
-          .containsExactly("a\\u0000bc\ufffdd");
+          .containsExactly("a\\u0000bc\\u0000d");
+    }
+  }
+
+  @Test
+  void aRunThatEndsWithinItsStateIsFollowedByARestart() throws Exception {
+    String cursor = "--cursor=" + folder.resolve("cursor");
+    try (var cluster = start("a")) {
+      for (String[] flags : List.of(new String[] {cursor}, new String[] {cursor, "--afresh"})) {
+        stir(cluster);
+        var printed = new ByteArrayOutputStream();
+        var failing =
+            new PrintStream(printed, true, UTF_8) {
+              @Override
+              public boolean checkError() {
+                return true;
+              }
+            };
+        assertThatThrownBy(() -> run(failing, "shelf", flags)).hasMessageContaining("stdout");
+        List<String> lines = printed.toString(UTF_8).lines().toList();
+        apply(lines.subList(0, 2));
+
+        stir(cluster);
+        lines = changes(cursor);
+        assertThat(lines.getFirst()).startsWith("{\"restart\":");
+        apply(lines);
+        assertThat(applied).isEqualTo(exportOf(cluster));
+      }
+    }
+  }
+
+  @Test
+  void aMistypedTypeIsRefusedWithTheTypesThatThereAre() throws Exception {
+    try (var cluster = start("a")) {
+      stir(cluster);
+      assertThatThrownBy(() -> run(System.out, "shelves"))
+          .hasMessageContaining("the type shelves. Its types are [shelf]");
+    }
+  }
+
+  @Test
+  void tablesOfAnEarlierReleaseAreFilledAgainOnce() throws Exception {
+    Assumptions.assumeTrue(Postgres.isInstalled(), "see .ci/run");
+    try (var database = new Postgres();
+        var cluster = start("a")) {
+      stir(cluster);
+      changes("--to", database.url());
+      String stale = "insert into holdfast.shelf_maps values ('gone', 'jars', 'k', '1')";
+      database.query(
+          stale
+              + "; drop table holdfast.leases"
+              + "; update holdfast.cursors set cursor = regexp_replace(cursor, '.*:', '')");
+      changes("--to", database.url());
+      assertThat(tablesOf(database)).isEqualTo(exportOf(cluster));
+
+      database.query(stale);
+      changes("--to", database.url());
+      assertThat(tablesOf(database)).containsKey(List.of("gone", "jars", "k"));
     }
   }
 
@@ -165,14 +222,19 @@ class ChangesIT {
   }
 
   private List<String> changes(String... flags) throws IOException {
-    PrintStream usual = System.out;
     var printed = new ByteArrayOutputStream();
+    run(new PrintStream(printed, true, UTF_8), "shelf", flags);
+    return printed.toString(UTF_8).lines().toList();
+  }
+
+  private void run(PrintStream out, String type, String... flags) throws IOException {
+    PrintStream usual = System.out;
     var complaint = new StringWriter();
-    System.setOut(new PrintStream(printed, true, UTF_8));
+    System.setOut(out);
     try {
       Stream<String> command =
           Stream.concat(
-              Stream.of("changes", "shelf", "--backup", place().toString()), Stream.of(flags));
+              Stream.of("changes", type, "--backup", place().toString()), Stream.of(flags));
       if (Commands.commandLine()
               .setErr(new PrintWriter(complaint, true))
               .execute(command.toArray(String[]::new))
@@ -182,7 +244,6 @@ class ChangesIT {
     } finally {
       System.setOut(usual);
     }
-    return printed.toString(UTF_8).lines().toList();
   }
 
   private void apply(List<String> lines) {
@@ -194,11 +255,12 @@ class ChangesIT {
   }
 
   private static Map<List<String>, JsonNode> tablesOf(Postgres database) throws SQLException {
-    return applyTo(
-        new HashMap<>(),
+    List<String> rows =
         database.query(
             "select to_jsonb(t) from holdfast.shelf_cells t union all select to_jsonb(t) from"
-                + " holdfast.shelf_maps t"));
+                + " holdfast.shelf_maps t");
+    // One of the pantry's words looks like an escape, and so has its backslash escaped.
+    return applyTo(new HashMap<>(), rows.stream().map(it -> it.replace("u005c", "")).toList());
   }
 
   private static Map<List<String>, JsonNode> applyTo(

@@ -8,16 +8,22 @@ import java.util.Optional;
 /** Where a change stream goes. What it is given counts only once it has been committed. */
 public interface ChangeSink {
   /**
-   * Returns the text of the cursor of the last commit, and drops all that it has been given since.
+   * Where a sink stands.
+   *
+   * @param cursor as text
+   * @param flaw if it is not empty, why the sink may not have the state of that cursor
    */
-  Optional<String> resume() throws IOException;
+  record Saved(String cursor, String flaw) {}
+
+  /** Returns what the last commit saved, and drops all that it has been given since. */
+  Optional<Saved> resume() throws IOException, InterruptedException;
 
   /**
-   * All changes so far are void, and the whole present state follows.
+   * All changes so far are void, and the whole state of a cursor follows.
    *
    * @param why is empty if there was no cursor
    */
-  void restart(String why) throws IOException;
+  void restart(String why, Cursor state) throws IOException;
 
   /**
    * It throws {@link UncheckedIOException} if it fails.
@@ -27,5 +33,5 @@ public interface ChangeSink {
   void accept(Change change, long millis);
 
   /** Saves the changes so far, with the cursor from which to go on. */
-  void commit(Cursor cursor) throws IOException;
+  void commit(Cursor cursor) throws IOException, InterruptedException;
 }

@@ -13,6 +13,8 @@ import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.node.inspect.ChangeDecoder;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.ShardStore;
+import dev.holdfast.runtime.upgrade.Declaration;
+import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.bucket.Location;
 import dev.holdfast.server.store.ScratchStore;
 import java.io.IOException;
@@ -21,7 +23,10 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Gives a sink the changes of one type, from a continuous backup. Wherever it cannot go on from its
@@ -31,8 +36,11 @@ public final class ChangeStream {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration MOMENT_PAUSE = Duration.ofSeconds(2);
 
-  /** While nothing changes, the cursor is saved only so often, to keep it within the retention. */
-  private static final long QUIET_MILLIS = 5_000;
+  /**
+   * While nothing changes, the cursor is saved only so often. That keeps it within the retention,
+   * and shows a reader that stands by that this one lives.
+   */
+  private static final Duration QUIET = Duration.ofSeconds(5);
 
   /** A running cluster's backup moves on at least twice in this time. */
   private static final Duration STANDSTILL = Duration.ofSeconds(12);
@@ -45,6 +53,7 @@ public final class ChangeStream {
   private long[] stamps = {};
   private boolean hasChanges;
   private long reachedMillis;
+  private long committedAtNanos = System.nanoTime();
 
   /**
    * How a stream runs.
@@ -62,8 +71,8 @@ public final class ChangeStream {
   }
 
   /** Goes on from a cursor, if there is one. Unless it follows, it returns at the newest moment. */
-  public void run(Optional<Cursor> saved) throws IOException, InterruptedException {
-    Optional<Cursor> cursor = saved;
+  public void run(Optional<ChangeSink.Saved> saved) throws IOException, InterruptedException {
+    Optional<ChangeSink.Saved> cursor = saved;
     String why = "";
     while (true) {
       try (var history = open()) {
@@ -87,11 +96,14 @@ public final class ChangeStream {
         : History.open(location);
   }
 
-  private Tail resume(History history, Cursor cursor) throws IOException {
+  private Tail resume(History history, ChangeSink.Saved saved) throws IOException {
+    Cursor cursor = Cursor.parse(saved.cursor());
     Marker marker = history.archive().marker();
     requireSameCluster(marker, cursor);
     if (marker.id() != cursor.backup()) {
       throw new BrokenTailException("the backup has been emptied");
+    } else if (!saved.flaw().isEmpty()) {
+      throw new BrokenTailException(saved.flaw());
     }
     reachedMillis = cursor.millis();
     try {
@@ -112,11 +124,20 @@ public final class ChangeStream {
   }
 
   private Tail begin(History history, String why) throws IOException, InterruptedException {
+    long beganAtNanos = System.nanoTime();
     for (String told = ""; ; Thread.sleep(MOMENT_PAUSE)) {
       try {
-        // To begin again before the break would only meet it again.
-        if (Moments.of(history.archive()).newest(System.currentTimeMillis()).millis()
-            > reachedMillis) {
+        Moment newest = Moments.of(history.archive()).newest(System.currentTimeMillis());
+        history.requireReadable(newest);
+        SortedSet<String> types = typesOf(newest);
+        if (!types.isEmpty() && !types.contains(type)) {
+          // The deploy that brings it may not be in the backup yet.
+          if (!options.follows || System.nanoTime() - beganAtNanos > STANDSTILL.toNanos()) {
+            throw new IOException(
+                "no jar of this cluster has had the type %s. Its types are %s"
+                    .formatted(type, types));
+          }
+        } else if (newest.millis() > reachedMillis) { // An earlier one would meet the break again.
           return history.read(
               Moments.of(history.archive()),
               null,
@@ -138,8 +159,18 @@ public final class ChangeStream {
     }
   }
 
-  private Tail giveState(Moment moment, ScratchStore store, String why) throws IOException {
-    sink.restart(why);
+  private static SortedSet<String> typesOf(Moment moment) {
+    return moment.schemas().stream()
+        .flatMap(it -> SchemaHistory.decode(it).declarations().stream())
+        .filter(it -> it.kind() == Declaration.Kind.TYPE)
+        .map(Declaration::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Tail giveState(Moment moment, ScratchStore store, String why)
+      throws IOException, InterruptedException {
+    Tail tail = moment.tail();
+    sink.restart(why, tail.cursor());
     StoreReader rows = store.reader();
     for (int shard : moment.recipes().keySet()) {
       ChangeDecoder decoder = decoders.get(shard);
@@ -158,7 +189,6 @@ public final class ChangeStream {
             : new IOException(failure.getCause());
       }
     }
-    Tail tail = moment.tail();
     commit(tail.cursor());
     return tail;
   }
@@ -172,7 +202,9 @@ public final class ChangeStream {
       Cursor before = tail.cursor();
       tail.advance((shard, _, entries) -> entries.forEach(it -> give(shard, it)));
       if (hasChanges
-          || tail.cursor().millis() - reachedMillis >= (options.follows ? QUIET_MILLIS : 1)) {
+          || (options.follows
+              ? System.nanoTime() - committedAtNanos >= QUIET.toNanos()
+              : tail.cursor().millis() > reachedMillis)) {
         commit(tail.cursor());
       }
       if (tail.cursor().millis() != before.millis()) {
@@ -206,8 +238,9 @@ public final class ChangeStream {
             });
   }
 
-  private void commit(Cursor cursor) throws IOException {
+  private void commit(Cursor cursor) throws IOException, InterruptedException {
     sink.commit(cursor);
+    committedAtNanos = System.nanoTime();
     hasChanges = false;
     reachedMillis = cursor.millis();
   }
