@@ -62,10 +62,15 @@ public record LogFile(LogName name, Header header, List<Block> blocks) {
       return offset == other.offset && file.equals(other.file);
     }
 
-    /** Returns the entries of each span in turn. */
-    public List<List<byte[]>> read(Bucket bucket, Compression compression) throws IOException {
+    /** Returns its bytes as they lie in the file. */
+    public byte[] fetch(Bucket bucket) throws IOException {
+      return Sealed.fetch(bucket, file.toString(), offset, length);
+    }
+
+    /** Returns the entries of each span in turn, from what {@link #fetch} gave. */
+    public List<List<byte[]>> open(byte[] sealed, Compression compression) throws IOException {
       String name = file.toString();
-      var in = new Decoder(Sealed.open(name, bucket.get(name, offset, length), compression));
+      var in = new Decoder(Sealed.open(name, sealed, compression));
       var all = new ArrayList<List<byte[]>>();
       while (in.hasMore()) {
         all.add(in.list(Decoder::bytes));

@@ -28,10 +28,13 @@ public final class Sealed {
     return out.putInt(packed.length).putInt(plain.length).put(packed).array();
   }
 
-  /** Reads and checks a file that is one sealed run of bytes. */
-  public static byte[] read(Bucket bucket, String name, Compression compression)
-      throws IOException {
-    return open(name, bucket.get(name, 0, BYTES_MAX), compression);
+  /** Reads a file that is one sealed run of bytes, to be {@linkplain #open opened}. */
+  public static byte[] fetch(Bucket bucket, String name) throws IOException {
+    return fetch(bucket, name, 0, BYTES_MAX);
+  }
+
+  static byte[] fetch(Bucket bucket, String name, long offset, int length) throws IOException {
+    return requireFound(name, bucket.get(name, offset, length));
   }
 
   /** Returns the length of the sealed bytes with which {@code start} begins. */
@@ -43,11 +46,10 @@ public final class Sealed {
     return PREFIX_BYTES + length;
   }
 
-  static byte[] open(String name, byte @Nullable [] bytes, Compression compression)
+  /** Checks and expands what was read of a file, which is null if that is missing. */
+  public static byte[] open(String name, byte @Nullable [] found, Compression compression)
       throws DamagedFileException {
-    if (bytes == null) {
-      throw new DamagedFileException(name, "is missing");
-    }
+    byte[] bytes = requireFound(name, found);
     int length = lengthOf(name, bytes);
     if (length > bytes.length) {
       throw new DamagedFileException(name, "is damaged: it ends too soon");
@@ -59,6 +61,14 @@ public final class Sealed {
       throw new DamagedFileException(name, "is damaged: its checksum is wrong");
     }
     return compression.expand(packed, plainBytes);
+  }
+
+  private static byte[] requireFound(String name, byte @Nullable [] bytes)
+      throws DamagedFileException {
+    if (bytes == null) {
+      throw new DamagedFileException(name, "is missing");
+    }
+    return bytes;
   }
 
   private static int checksumOf(String name, int plainBytes, byte[] packed) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.function.ToLongFunction;
 
 /**
  * One cluster's continuous backup, opened for reading.
@@ -18,6 +19,9 @@ import java.util.concurrent.FutureTask;
  * @param threads runs reads ahead of their use. It may run them inline.
  */
 public record Archive(Bucket bucket, Marker marker, Compression compression, Executor threads) {
+  /** So much is read ahead of its use, or else one item. */
+  static final int AHEAD_BYTES = 24 << 20;
+
   /** Reads one thing from the bucket. */
   public interface Read<T, R> {
     /** Returns what was read for an item. */
@@ -33,14 +37,27 @@ public record Archive(Bucket bucket, Marker marker, Compression compression, Exe
   /** Reads for up to {@code ahead} items at once, and uses the results in order. */
   public <T, R> void readAll(List<T> items, int ahead, Read<T, R> read, Use<T, R> use)
       throws IOException {
+    readAll(items, ahead, _ -> 0, read, use);
+  }
+
+  /** The same for results that may be large. {@code bytes} says how large, before they are read. */
+  public <T, R> void readAll(
+      List<T> items, int ahead, ToLongFunction<T> bytes, Read<T, R> read, Use<T, R> use)
+      throws IOException {
     var underWay = new ArrayDeque<FutureTask<R>>();
+    long heldBytes = 0;
     for (int used = 0; used < items.size(); used++) {
       while (underWay.size() < ahead && used + underWay.size() < items.size()) {
         T item = items.get(used + underWay.size());
+        if (!underWay.isEmpty() && heldBytes + bytes.applyAsLong(item) > AHEAD_BYTES) {
+          break;
+        }
+        heldBytes += bytes.applyAsLong(item);
         underWay.add(new FutureTask<>(() -> read.of(item)));
         threads.execute(underWay.getLast());
       }
       use.accept(items.get(used), resultOf(underWay.remove()));
+      heldBytes -= bytes.applyAsLong(items.get(used));
     }
   }
 

@@ -38,7 +38,7 @@ public final class Moment {
     void apply(int shard, List<byte[]> changes) throws IOException;
   }
 
-  private record Part(int shard, String name) {}
+  private record Part(int shard, String name, long averageBytes) {}
 
   Moment(Archive archive, Catalog catalog, long millis, List<Integer> shards) {
     this.archive = archive;
@@ -119,14 +119,18 @@ public final class Moment {
     recipes.forEach((shard, recipe) -> {
       Base base = recipe.footing().base();
       for (int part = 0; part < base.parts(); part++) {
-        parts.add(new Part(shard, base.nameOf(archive.marker(), shard, part)));
+        parts.add(
+            new Part(
+                shard, base.nameOf(archive.marker(), shard, part), base.bytes() / base.parts()));
       }
     });
     archive.readAll(
         parts,
         READS_AHEAD,
-        part -> Sealed.read(archive.bucket(), part.name, archive.compression()),
-        (part, puts) -> fold.apply(part.shard, List.of(puts)));
+        Part::averageBytes,
+        part -> Sealed.fetch(archive.bucket(), part.name),
+        (part, sealed) ->
+            fold.apply(part.shard, List.of(Sealed.open(part.name, sealed, archive.compression()))));
   }
 
   /** A jar that came later must not keep the one before it from running on the restored data. */

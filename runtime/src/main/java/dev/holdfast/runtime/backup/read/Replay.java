@@ -67,8 +67,11 @@ public final class Replay {
     archive.readAll(
         steps(),
         READS_AHEAD,
-        step -> step.block.read(archive.bucket(), archive.compression()),
-        (step, spans) -> {
+        step -> step.block.length(),
+        step -> step.block.fetch(archive.bucket()),
+        (step, sealed) -> {
+          // Only the block in use is expanded, since a header does not say how large that makes it.
+          List<List<byte[]>> spans = step.block.open(sealed, archive.compression());
           for (Piece piece : step.pieces) {
             give(piece.span(), spans.get(piece.index()), sink);
           }

@@ -1,24 +1,25 @@
 package dev.holdfast.runtime.node.inspect;
 
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.node.inspect.Descriptions.Description;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
-import java.nio.ByteBuffer;
+import dev.holdfast.runtime.state.SchemaTable;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one shard's entries into the changes of one type's cells and maps. Of each object it
- * remembers only the rows that describe the others, which most objects share.
+ * remembers only the code of its {@linkplain Descriptions description}.
  *
  * <p>Within an entry, a value may come before its schema, and its object may be deleted and made
  * again. So only each row's last write counts. Values are read with the schemas that the entry
@@ -26,13 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangeDecoder {
   private final String type;
-  private final Map<String, Description> objects = new HashMap<>();
-  private final Map<SortedMap<Key, ByteBuffer>, Description> descriptions;
+  private final Map<String, byte[]> objects = new HashMap<>();
+  private final Descriptions descriptions;
   private final Description blank;
   private final Map<ObjectAddress, Touched> touched = new LinkedHashMap<>();
-
-  /** An object's schemas and the marks of its feeds, with a decoder that has seen them. */
-  private record Description(SortedMap<Key, ByteBuffer> rows, StateDecoder decoder) {}
 
   /** What the present entry has done to one object. */
   private static final class Touched {
@@ -45,15 +43,15 @@ public final class ChangeDecoder {
     }
   }
 
-  private ChangeDecoder(String type, Map<SortedMap<Key, ByteBuffer>, Description> descriptions) {
+  private ChangeDecoder(String type, Descriptions descriptions) {
     this.type = type;
     this.descriptions = descriptions;
-    blank = describe(new TreeMap<>());
+    blank = descriptions.of(List.of(), new TreeSet<>());
   }
 
   /** Returns one for each shard. They share memory, so one thread uses all. */
   public static List<ChangeDecoder> of(String type, int shards) {
-    var shared = new HashMap<SortedMap<Key, ByteBuffer>, Description>();
+    var shared = new Descriptions(type);
     return Stream.generate(() -> new ChangeDecoder(type, shared)).limit(shards).toList();
   }
 
@@ -104,7 +102,7 @@ public final class ChangeDecoder {
     boolean isDescriptive = StateDecoder.describesOthers(key);
     // A feed that begins and ends within one turn leaves no mark, but only its revision's removal.
     boolean mayBeOfAFeed = StateDecoder.mayBeARevision(key);
-    if (mayBeOfAFeed && value == null && !done.before.rows.containsKey(key)) {
+    if (mayBeOfAFeed && value == null && !done.before.marks.contains(key)) {
       done.rows.remove(key);
     } else if (!isDescriptive) {
       done.rows.put(key, Optional.ofNullable(value));
@@ -112,13 +110,13 @@ public final class ChangeDecoder {
     if (!isDescriptive && !mayBeOfAFeed) {
       return;
     }
-    if (value == null) {
-      redescribe(object, rows -> rows.remove(key));
-    } else {
-      ByteBuffer row = ByteBuffer.wrap(key.equals(Layout.SCHEMAS) ? value : new byte[0]);
-      if (!row.equals(descriptionOf(object).rows.get(key))) {
-        redescribe(object, rows -> rows.put(key, row));
-      }
+    Description now = descriptionOf(object);
+    if (key.equals(Layout.SCHEMAS)) {
+      describe(object, value == null ? List.of() : SchemaTable.decode(value), now.marks);
+    } else if (value == null) {
+      remark(object, marks -> marks.remove(key));
+    } else if (!now.marks.contains(key)) {
+      remark(object, marks -> marks.add(key));
     }
   }
 
@@ -132,27 +130,24 @@ public final class ChangeDecoder {
   }
 
   private Description descriptionOf(ObjectAddress object) {
-    return objects.getOrDefault(object.id(), blank);
+    byte[] code = objects.get(object.id());
+    return code == null ? blank : descriptions.of(code);
   }
 
-  private void redescribe(ObjectAddress object, Consumer<SortedMap<Key, ByteBuffer>> edit) {
-    var rows = new TreeMap<>(descriptionOf(object).rows);
-    edit.accept(rows);
-    objects.compute(object.id(), (_, _) -> rows.isEmpty() ? null : describe(rows));
+  private void remark(ObjectAddress object, Consumer<SortedSet<Key>> edit) {
+    Description now = descriptionOf(object);
+    var marks = new TreeSet<>(now.marks);
+    edit.accept(marks);
+    describe(object, now.schemas, marks);
   }
 
-  private Description describe(SortedMap<Key, ByteBuffer> rows) {
-    return descriptions.computeIfAbsent(
-        rows,
-        _ -> {
-          var decoder = new StateDecoder(new ObjectAddress(type, "any"));
-          rows.forEach((key, row) -> {
-            var bytes = new byte[row.remaining()];
-            row.get(0, bytes);
-            var _ = decoder.decode(key, bytes);
-          });
-          return new Description(rows, decoder);
-        });
+  private void describe(
+      ObjectAddress object, List<SchemaTable.Entry> schemas, SortedSet<Key> marks) {
+    if (schemas.isEmpty() && marks.isEmpty()) {
+      objects.remove(object.id());
+    } else {
+      objects.put(object.id(), descriptions.of(schemas, marks).code);
+    }
   }
 
   private final class Visitor implements Changes.Visitor {
@@ -180,7 +175,7 @@ public final class ChangeDecoder {
         Touched done = touch(object);
         done.isDeleted = true;
         done.rows.clear();
-        redescribe(object, rows -> rows.keySet().removeIf(key -> key.startsWith(prefix)));
+        remark(object, marks -> marks.removeIf(key -> key.startsWith(prefix)));
       }
     }
   }

@@ -35,7 +35,11 @@ final class StateDecoder {
   }
 
   void useSchemas(byte[] row) {
-    schemas = SchemaTable.decode(row);
+    useSchemas(SchemaTable.decode(row));
+  }
+
+  void useSchemas(List<SchemaTable.Entry> entries) {
+    schemas = entries;
   }
 
   /** Returns whether a row is the schemas, or shows that the object has a feed. */
