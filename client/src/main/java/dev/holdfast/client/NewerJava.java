@@ -38,7 +38,9 @@ final class NewerJava {
 
   /** Whether a collection or a map has an order that its type promises. */
   static boolean isSequenced(Object value) {
-    return SEQUENCED.stream().anyMatch(it -> it.isInstance(value));
+    return SEQUENCED.stream().anyMatch(it -> it.isInstance(value))
+        || value.getClass().getNestHost()
+            == LinkedHashMap.class; // Its views have no such type on 17.
   }
 
   /** On 17, idle connections close only once the client has been collected. */

@@ -45,7 +45,7 @@ public record Route<Q, A>(String method, String path, Class<Q> bodyType, Class<A
         segments.add(segment);
       } else if (used++ < parameters.length) {
         segments.add(segmentOf(parameters[used - 1]));
-        id = parameters[0].toString();
+        id = StableNumbers.textOf(parameters[0]);
       }
     }
     if (used != parameters.length) {
@@ -60,7 +60,7 @@ public record Route<Q, A>(String method, String path, Class<Q> bodyType, Class<A
   }
 
   static String encode(Object value) {
-    String text = value.toString();
+    String text = StableNumbers.textOf(value);
     if (!UTF_8.newEncoder().canEncode(text)) {
       throw new IllegalArgumentException("half a surrogate pair cannot be sent in " + text);
     }

@@ -80,7 +80,7 @@ class ReleaseIT {
   }
 
   /** Where the machine has no Java 17, only the compiler checks that the client keeps to it. */
-  private static Path oldestJava() throws IOException {
+  static Path oldestJava() throws IOException {
     Path jvms = Path.of("/usr/lib/jvm");
     try (Stream<Path> homes = Files.isDirectory(jvms) ? Files.list(jvms) : Stream.empty()) {
       return homes
