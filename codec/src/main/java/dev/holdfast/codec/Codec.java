@@ -21,6 +21,7 @@ public final class Codec<V> {
     // A class that is first initialized as a handler's stack overflows stays unusable.
     Immutability.initialize();
     Lookups.initialize();
+    Containers.initialize();
     Accessors.initialize();
   }
 
@@ -154,6 +155,11 @@ public final class Codec<V> {
   @SuppressWarnings("unchecked") // The type was derived from V.
   public V decodeToShow(Schema stored, Decoder in) {
     return (V) (stored.equals(schema) ? read(type, in) : Trees.toJava(type, tree(stored, in)));
+  }
+
+  /** Runs {@code decoding}, whose values then have lists and maps that may be changed. */
+  public static <T> T changeable(Supplier<T> decoding) {
+    return Containers.changeable(decoding);
   }
 
   /**

@@ -7,13 +7,14 @@ import dev.holdfast.codec.ValueType.OptionalOf;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a tree, which is a value as it was read with a stored schema. */
@@ -67,7 +68,11 @@ final class Trees {
       ValueType type, Object value, BiFunction<ValueType, Object, Object> convert) {
     return switch (type) {
       case ListOf list ->
-          ((List<?>) value).stream().map(each -> convert.apply(list.element(), each)).toList();
+          Containers.list(
+              ((List<?>) value)
+                  .stream()
+                      .map(each -> convert.apply(list.element(), each))
+                      .collect(Collectors.toCollection(ArrayList::new)));
       case OptionalOf optional ->
           ((Optional<?>) value).map(each -> convert.apply(optional.element(), each));
       case MapOf map -> {
@@ -79,9 +84,7 @@ final class Trees {
           throw new SchemaConflictException(
               "two keys of a stored map are equal as this jar reads them");
         }
-        yield value instanceof LooseMap loose
-            ? new LooseMap(converted, loose.mark())
-            : Collections.unmodifiableMap(converted);
+        yield Containers.map(converted, Containers.markOf(value));
       }
       default -> value;
     };

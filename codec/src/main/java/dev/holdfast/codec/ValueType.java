@@ -4,7 +4,6 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +48,7 @@ sealed interface ValueType
       while (list.size() < size) {
         list.add(element.read(in, depth));
       }
-      return Collections.unmodifiableList(list);
+      return Containers.list(list);
     }
 
     @Override
@@ -106,7 +105,7 @@ sealed interface ValueType
           throw new MalformedException("a stored map has one key twice");
         }
       }
-      return mark != null ? new LooseMap(map, mark) : Collections.unmodifiableMap(map);
+      return Containers.map(map, mark);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.serving.feed;
 
 import dev.holdfast.api.Feed;
+import dev.holdfast.codec.Codec;
 import java.util.List;
 import java.util.Optional;
 
@@ -88,7 +89,7 @@ final class FoldedCopy {
   private void fold(Push push, long through, long atNanos) {
     if (push.from() <= version && through > version) {
       // The view may keep a change and alter it in a later fold, so the history decodes its own.
-      encoding.changes(push, version, through).forEach(copy::apply);
+      Codec.changeable(() -> encoding.changes(push, version, through)).forEach(copy::apply);
       history.add(push, version, through, atNanos, historyBytesMax);
       version = through;
     }

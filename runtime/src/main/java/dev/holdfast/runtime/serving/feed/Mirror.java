@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.serving.feed;
 
+import dev.holdfast.codec.Codec;
 import dev.holdfast.runtime.guard.ApplicationException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -410,7 +411,7 @@ final class Mirror {
   }
 
   private FoldedCopy decode(View view) {
-    Encoding.Decoded decoded = encoding.copyOf(view.bytes);
+    Encoding.Decoded decoded = Codec.changeable(() -> encoding.copyOf(view.bytes));
     decodedBytes = decoded.viewBytes();
     return new FoldedCopy(encoding, decoded.copy(), view.stamp, view.version, view.bytes.length);
   }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Feed;
 import dev.holdfast.codec.Codec;
+import dev.holdfast.codec.Header;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.port.TimeLimit;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class MirrorTest {
@@ -62,6 +65,40 @@ class MirrorTest {
     assertThat(watch.next(0).bytes())
         .asString(StandardCharsets.UTF_8)
         .isEqualTo("{\"from\":0,\"version\":2,\"changes\":[[1],[2]]}");
+  }
+
+  record Board(List<List<String>> lines, Map<String, Integer> counts, Map<String, Integer> names) {
+    Board with(Board change) {
+      change.lines.getFirst().add("!");
+      lines.getFirst().clear();
+      lines.addAll(change.lines);
+      change.counts.forEach((word, count) -> counts.merge(word, count, Integer::sum));
+      change.counts.forEach((word, count) -> names.merge(word, count, Integer::sum));
+      return this;
+    }
+  }
+
+  @Test
+  void aFoldMayChangeTheListsAndMapsOfItsViewAndOfItsChange() {
+    var boards = Codec.of(Board.class);
+    var names = new TreeMap<String, Integer>(String.CASE_INSENSITIVE_ORDER.reversed());
+    names.putAll(Map.of("ANN", 1, "Bob", 1));
+    givenACopyOf(
+        Feed.json("words", Board.class, Board.class, Board::with),
+        new Board(List.of(), Map.of(), Map.of()));
+    var stamp = new Stamp(new Lineage(0, 0, 0, 0, boards.schema()), 0);
+    var view = new Board(List.of(List.of("old")), Map.of("ann", 1), names);
+    byte[] encoded = boards.encode(view, Header.INLINE, Integer.MAX_VALUE);
+    mirror.offerView(stamp, Newsroom.FIRST_BUILD, 0, encoded, 0, List.of(), 0);
+    var change = new Board(List.of(List.of("new")), Map.of("ann", 2), Map.of());
+    byte[] changes =
+        new Encoder().bytes(boards.encode(change, new ChangeHeader(boards.schema()))).toBytes();
+
+    mirror.offerChanges(new Push(TOPIC, stamp, 0, 1, changes), 0);
+
+    assertThat(new Watch(mirror, 0).next(0).bytes())
+        .asString(StandardCharsets.UTF_8)
+        .contains("[[],[\"new\",\"!\"]]", "{\"ann\":3}", "{\"Bob\":1,\"ANN\":3}");
   }
 
   @Test
