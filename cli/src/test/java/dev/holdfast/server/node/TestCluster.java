@@ -209,6 +209,10 @@ final class TestCluster implements AutoCloseable {
             return WebSocket.Listener.super.onText(socket, text, last);
           }
         };
+    return open(path, listener);
+  }
+
+  WebSocket open(String path, WebSocket.Listener listener) {
     var address = URI.create("ws://127.0.0.1:" + (basePort + 3 * (NODES - 1)) + path);
     return client.newWebSocketBuilder().buildAsync(address, listener).join();
   }

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -61,6 +62,7 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
   private final int watchersMax;
   private final SocketBudget clients;
   private final AtomicInteger waiting = new AtomicInteger();
+  private final AtomicBoolean hasSentAllAway = new AtomicBoolean();
   private final AtomicInteger dealt = new AtomicInteger();
   private final BiConsumer<Routed.ToFeed, Joiner> relay;
   private final List<Pusher> pushers;
@@ -129,12 +131,21 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
     if (rechecker != null) {
       rechecker.close();
     }
-    // A thread that is told to stop closes its channels before it runs the tasks that wait.
-    var open = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-    open.addAll(tenants.all());
-    open.forEach(it -> Revocable.end(it, WebSocketCloseStatus.ENDPOINT_UNAVAILABLE));
-    open.newCloseFuture().awaitUninterruptibly(1, TimeUnit.SECONDS);
+    sendAllAway();
     pushers.forEach(Pusher::close);
+  }
+
+  /**
+   * Closes every WebSocket with 1001, and waits a second for that, once. A thread that is told to
+   * stop would close its channels before it ran the tasks that wait.
+   */
+  public void sendAllAway() {
+    if (!hasSentAllAway.getAndSet(true)) {
+      var open = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+      open.addAll(tenants.all());
+      open.forEach(it -> Revocable.end(it, WebSocketCloseStatus.ENDPOINT_UNAVAILABLE));
+      open.newCloseFuture().awaitUninterruptibly(1, TimeUnit.SECONDS);
+    }
   }
 
   /** Or Netty would log a warning for each client that hangs up while it waits to be admitted. */

@@ -59,8 +59,12 @@ public final class SocketServer implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    threads.forEach(SocketThread::close);
+  public void close() {
+    watchers
+        .sendAllAway(); // Those have the places of both kinds, and these threads must still run.
+    synchronized (this) {
+      threads.forEach(SocketThread::close);
+    }
   }
 
   private void take(
