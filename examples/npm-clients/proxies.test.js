@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
+import { Agent, createServer, get } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { WebSocket } from "ws";
@@ -125,4 +125,37 @@ describe("behind a proxy", { skip: missing && `${missing.name} is not installed`
       }
     });
   }
+
+  // Of nginx's default of 512 connections, the clients take 200, and their requests to a paused node as many.
+  test("nginx keeps room for its clients after each node in turn has paused", async (t) => {
+    const [nginx] = proxies;
+    const clients = 200;
+    const held = [];
+    let paused = -1;
+    const standIns = [0, 1, 2].map((n) => createServer({ keepAliveTimeout: 0 }, (_, response) => (n === paused ? held.push(response) : response.end())));
+    await Promise.all(standIns.map((it) => once(it.listen(0, "127.0.0.1"), "listening")));
+    const agent = new Agent({ keepAlive: true });
+    t.after(() => (agent.destroy(), standIns.forEach((it) => (it.close(), it.closeAllConnections()))));
+    nginx.process.kill();
+    await once(nginx.process, "exit");
+    const urls = standIns.map((it) => `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (it.address()).port}`);
+    await start(nginx, cluster.sparePorts[0], urls.map((url) => ({ http: url, admin: url })));
+
+    const failures = [];
+    const ask = () => new Promise((resolve) => get(`http://${nginx.address}/`, { agent }, (it) => it.resume().on("end", () => resolve(it.statusCode))).on("error", resolve));
+    for (const n of [0, 1, 2]) {
+      paused = n;
+      const crowd = Array.from({ length: clients }, async () => {
+        while (paused === n && failures.length === 0) {
+          const status = await ask();
+          if (status !== 200) failures.push(status);
+        }
+      });
+      await until("all wait for the paused node", () => held.length === clients || failures.length > 0);
+      paused = -1;
+      held.splice(0).forEach((it) => it.end());
+      await Promise.all(crowd);
+      assert.deepEqual(failures, []);
+    }
+  });
 });
