@@ -95,8 +95,8 @@ export declare class Holdfast {
     #private;
     constructor(options?: Options);
     /**
-     * The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. If that
-     * proves too far off for a `keyTime`, the change ends in `NotRun`. Send it anew, with a new key and time.
+     * The cluster's time in milliseconds since 1970, going by its last answer. Before any, or once this machine's clock
+     * has been set, it is a guess. If that proves too far off for a `keyTime`, the change ends in `NotRun`. Send it anew, with a new key and time.
      */
     now(): number;
     get<A>(path: string, options?: CallOptions): Promise<A>;

@@ -125,6 +125,8 @@ const DATED_KEY = /^hf-(\d{1,15})-[\da-f]{32}$/;
 /** Nodes refuse a key whose time is further ahead of theirs, or further behind. */
 const KEY_AHEAD_MILLIS_MAX = 5 * 60_000;
 const KEY_AGE_MILLIS_MAX = 50 * 60_000;
+/** Once this machine's clock has been set by more, the cluster's time is asked for again. */
+const CLOCK_STEP_MILLIS_MAX = 60_000;
 const GUESSES_MAX = 1_000;
 const DECIMAL = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$/;
 /** A double keeps every number that has fewer digits, and a shorter exponent. */
@@ -146,13 +148,16 @@ export class Holdfast {
   /** Those that gave no answer at all when they were last tried, however long ago. */
   readonly #silent = new Set<string>();
   /** How far the cluster's clock was ahead of this machine's, at the last answer. */
-  #offsetMillis: number | undefined;
-  /** The latest times that `now` gave before any answer, and with which nothing has been sent. */
-  readonly #guesses = new Set<number>();
+  #offsetMillis = 0;
+  /** The `clockSetting` at that answer. */
+  #offsetSetting: number | undefined;
+  /** The latest times that `now` has guessed, and with which nothing has been sent. Each has the offset that it used. */
+  readonly #guesses = new Map<number, number>();
   #cluster: string | undefined;
   /** All watches share one greeting. */
   #isLearning = false;
-  readonly #greeted = new Set<string>();
+  /** The `clockSetting` at each address's greeting. */
+  readonly #greeted = new Map<string, number>();
 
   constructor(options: Options = {}) {
     this.#options = options;
@@ -162,13 +167,13 @@ export class Holdfast {
   }
 
   /**
-   * The cluster's time in milliseconds since 1970, going by its last answer. Before any, it is `Date.now()`. If that
-   * proves too far off for a `keyTime`, the change ends in `NotRun`. Send it anew, with a new key and time.
+   * The cluster's time in milliseconds since 1970, going by its last answer. Before any, or once this machine's clock
+   * has been set, it is a guess. If that proves too far off for a `keyTime`, the change ends in `NotRun`. Send it anew, with a new key and time.
    */
   now(): number {
-    const time = Date.now();
-    if (this.#offsetMillis !== undefined) return time + this.#offsetMillis;
-    const [oldest] = this.#guesses.add(time);
+    const time = Date.now() + this.#offsetMillis;
+    if (isStillSetAs(this.#offsetSetting)) return time;
+    const [oldest] = this.#guesses.set(time, this.#offsetMillis).keys();
     if (this.#guesses.size > GUESSES_MAX) this.#guesses.delete(oldest);
     return time;
   }
@@ -223,7 +228,7 @@ export class Holdfast {
           node = this.#nodeAfter(failures);
           await Handshakes.of(node)?.turn(over);
         } while (node !== this.#nodeAfter(failures) && hasTime());
-        if (hasTime() && !this.#greeted.has(node) && (await this.#greet(node, headers, timeoutMillis, over)) === "stripped" && writes) {
+        if (hasTime() && !isStillSetAs(this.#greeted.get(node)) && (await this.#greet(node, headers, timeoutMillis, over)) === "stripped" && writes) {
           throw new Error(`Holdfast-Key-Time does not reach the node at ${node}, so a repeat could run twice. Have the proxy pass it on.`);
         }
         if (!hasTime()) break;
@@ -256,6 +261,8 @@ export class Holdfast {
           // A proxy answers some requests itself, as with a challenge or a page that asks for a login.
           throw new Error(`${node} answered ${status}, but not as a node does, with Holdfast-Success`);
         }
+        // Nodes do not disguise a read's redirect as a 200, which a cache might keep for others.
+        if (response.type === "opaqueredirect" && !writes) throw (outcome = new UnreadableAnswer(status, response.headers, text));
 
         const refusal = new Refused(status, problemIn(text));
         cause = outcome = refusal;
@@ -299,8 +306,9 @@ export class Holdfast {
    * time, with which a late repeat would pass for a young one.
    */
   #isWrongGuess(keyTime: number): boolean {
-    const offset = this.#offsetMillis ?? 0;
-    return this.#guesses.has(keyTime) && (offset > KEY_AGE_MILLIS_MAX || keyTime - (Date.now() + offset) > KEY_AHEAD_MILLIS_MAX);
+    const guessed = this.#guesses.get(keyTime);
+    const offset = this.#offsetMillis;
+    return guessed !== undefined && (offset - guessed > KEY_AGE_MILLIS_MAX || keyTime - (Date.now() + offset) > KEY_AHEAD_MILLIS_MAX);
   }
 
   /**
@@ -314,7 +322,7 @@ export class Holdfast {
     this.#cluster ??= answered.get("Holdfast-Answered-By") ?? undefined;
     const isNode = answered.has("Holdfast-Time");
     // A proxy that does not pass this path on is not asked again either.
-    if (isNode ? status === 412 : status < 500 && status !== 429) this.#greeted.add(node);
+    if (isNode ? status === 412 : status < 500 && status !== 429) this.#greeted.set(node, clockSetting());
     return isNode && (status === 401 || status === 404) ? "stripped" : "answered";
   }
 
@@ -323,14 +331,15 @@ export class Holdfast {
     const [response, text] = await within(timeoutMillis, over, async (signal) => {
       // A redirect that was followed would turn a change into a GET, and pass off that one's answer.
       const head = await (this.#options.fetch ?? fetch)(new URL(node + path), { ...request, cache: "no-store", redirect: "manual", signal });
-      return [head, await head.text()] as const;
+      // Firefox ends a body with an error of its own, which does not say that time ran out.
+      return [head, await head.text().catch((error) => Promise.reject(signal.reason ?? error))] as const;
     }).catch((error) => {
       this.#silent.add(node);
       throw error;
     });
     this.#silent.delete(node);
     const nodesTime = Number(response.headers.get("Holdfast-Time") ?? NaN);
-    if (Number.isSafeInteger(nodesTime)) this.#offsetMillis = nodesTime - Date.now();
+    if (Number.isSafeInteger(nodesTime)) [this.#offsetMillis, this.#offsetSetting] = [nodesTime - Date.now(), clockSetting()];
     return [response, text] as const;
   }
 
@@ -528,6 +537,15 @@ class Handshakes {
 export function newKey(): string {
   const bytes = crypto.getRandomValues(new Uint8Array(16));
   return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/** Returns what changes only if this machine's clock is set, or the machine sleeps. */
+function clockSetting(): number {
+  return Date.now() - performance.now();
+}
+
+function isStillSetAs(setting: number | undefined): boolean {
+  return setting !== undefined && Math.abs(clockSetting() - setting) <= CLOCK_STEP_MILLIS_MAX;
 }
 
 /** Returns an address in the form to which a path is appended. */

@@ -575,3 +575,43 @@ test("a watch names its cluster when it connects again", async (t) => {
 
   assert.equal(urls[1], "ws://node/w?heartbeat=true&holdfast-cluster=ours");
 });
+
+test("the time-out doubles for a slow body too, whatever error ends it", async () => {
+  let attempts = 0;
+  const fetch = async (_, { signal }) => {
+    const text = () =>
+      new Promise((resolve, reject) => {
+        const timer = setTimeout(resolve, 2500, "7");
+        signal.onabort = () => (clearTimeout(timer), reject(new DOMException("As in Firefox.", "AbortError")));
+      });
+    attempts++;
+    return Object.assign(new Response(null, { headers: SUCCESS }), { text });
+  };
+
+  assert.equal(await clientOf({ url: "http://node" }, { fetch }).get("/a"), 7);
+  assert.ok(attempts > 1);
+});
+
+test("a redirect that a browser hides is no refusal of a read", async () => {
+  const fetch = async () => Object.defineProperty(Response.error(), "type", { value: "opaqueredirect" });
+
+  await assert.rejects(clientOf({ url: "http://node" }, { fetch }).get("/a"), { name: "UnreadableAnswer", status: 0 });
+});
+
+test("a change has the cluster's time after this machine's clock was put right", async (t) => {
+  const time = Date.UTC(2027, 0, 1);
+  const now = t.mock.method(Date, "now", () => time + 3_600_000);
+  const keyTimes = [];
+  const fetch = async ({ pathname }, { headers }) => {
+    if (pathname !== GREETING) keyTimes.push(Number(headers.get("Holdfast-Key-Time")));
+    return new Response(null, { status: pathname === GREETING ? 412 : 200, headers: { ...SUCCESS, "Holdfast-Time": time } });
+  };
+  const client = new Holdfast({ nodes: ["http://node"], fetch });
+  await client.post("/a", {});
+
+  now.mock.mockImplementation(() => time);
+  await assert.rejects(client.post("/a", {}, { keyTime: client.now() }), NotRun);
+  await client.post("/a", {});
+
+  assert.deepEqual(keyTimes, [time, time]);
+});

@@ -54,6 +54,7 @@ class Shop {
   async #fetch({ pathname }, { method, headers, body }) {
     const last = this.holds.at(-1);
     if (pathname === "/.holdfast/greeting") return this.#answer(412, { code: "key_expired" });
+    if (pathname.includes("/holds/") && !last) return this.#answer(404, { code: "not_found", detail: "No such hold." });
     if (method === "GET") return this.#answer(200, pathname.includes("/seats/") ? { hold: last?.state === "held" ? last.hold : null } : { ...last });
     const [key, keyTime] = [headers.get("Idempotency-Key"), headers.get("Holdfast-Key-Time") ?? this.#time];
     if (keyTime < this.#time - 50 * MINUTE) return this.#answer(412, { code: "key_expired" });
@@ -131,3 +132,22 @@ test("a hold that is still held long after its time is followed until it is paid
   await orders.refresh(orders.openBySeat.get(7));
   assert.equal(orders.all[0].state, "paid");
 });
+
+for (const [kept, state] of [[[], "lost"], [[{ state: "expired", version: 2 }], "expired"]]) {
+  test(`a paid seat is shown as ${state} once a restore has taken it`, async (t) => {
+    const shop = new Shop(t);
+    const before = await shop.load();
+    before.buy(7);
+    await stateAfter(before, "holding");
+    Object.assign(shop.holds[0], { state: "paid", version: 9 });
+    await before.refresh(before.all[0]);
+
+    shop.holds = kept;
+    const orders = await shop.load();
+    assert.equal(orders.all[0].state, "paid");
+    await orders.refresh(orders.all[0]);
+
+    assert.equal(orders.all[0].state, state);
+    assert.equal(orders.openBySeat.size, 0);
+  });
+}

@@ -12,12 +12,18 @@ import java.util.function.Consumer;
 /**
  * The first request to each address. It names a key's time that is long past, which a node refuses
  * before it asks who is calling. The refusal has the cluster's time and id, and shows that {@code
- * Holdfast-Key-Time} gets through.
+ * Holdfast-Key-Time} gets through. It is sent again once this machine's clock has been set, since the
+ * next key would have a wrong time.
  */
 final class Greetings {
+  private static final long CLOCK_STEP_MILLIS_MAX = 60_000;
+
   private final Wire wire;
+  private final ClusterClock clock;
   private final Consumer<HttpResponse<?>> learner;
-  private final Map<URI, CompletableFuture<Outcome>> byNode = new ConcurrentHashMap<>();
+  private final Map<URI, Greeting> byNode = new ConcurrentHashMap<>();
+
+  private record Greeting(CompletableFuture<Outcome> outcome, long clockSettingMillis) {}
 
   enum Outcome {
     /** A node has refused it, or a proxy does not pass its path on. It is not sent again. */
@@ -28,21 +34,30 @@ final class Greetings {
     STRIPPED
   }
 
-  Greetings(Wire wire, Consumer<HttpResponse<?>> learner) {
+  Greetings(Wire wire, ClusterClock clock, Consumer<HttpResponse<?>> learner) {
     this.wire = wire;
+    this.clock = clock;
     this.learner = learner;
   }
 
   /** All who ask meanwhile share one request. It fails if no answer comes. */
   CompletableFuture<Outcome> greet(URI node, Map<String, String> headers, Duration timeout) {
-    return byNode.compute(
-        node,
-        (unused, last) -> last == null || isSpent(last) ? send(node, headers, timeout) : last);
+    long setting = clock.settingMillis();
+    return byNode
+        .compute(
+            node,
+            (unused, last) ->
+                last == null || isSpent(last, setting)
+                    ? new Greeting(send(node, headers, timeout), setting)
+                    : last)
+        .outcome;
   }
 
-  private static boolean isSpent(CompletableFuture<Outcome> greeting) {
-    return greeting.isDone()
-        && (greeting.isCompletedExceptionally() || greeting.join() != Outcome.DONE);
+  private static boolean isSpent(Greeting last, long clockSettingMillis) {
+    return last.outcome.isDone()
+        && (last.outcome.isCompletedExceptionally()
+            || last.outcome.join() != Outcome.DONE
+            || Math.abs(clockSettingMillis - last.clockSettingMillis) > CLOCK_STEP_MILLIS_MAX);
   }
 
   private CompletableFuture<Outcome> send(URI node, Map<String, String> headers, Duration timeout) {

@@ -93,7 +93,8 @@ public final class Watch implements AutoCloseable {
         Map<String, String> credentials = askForCredentials();
         if (credentials != null) {
           guide.refresh(credentials);
-          URI node = guide.anyNode();
+          // The watches of a node that has died spread over all the others.
+          URI node = failures <= 1 ? guide.anyNode() : guide.seedOrAnyNode();
           Handshakes.Turn turn = wire.watchHandshakes.awaitTurn(node, HANDSHAKE, ticket);
           if (turn == null) {
             continue; // The node may have been paused meanwhile, so the choice is made again.

@@ -13,6 +13,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -59,6 +63,21 @@ class GreetingsTest {
     ahead = Duration.ofHours(3);
 
     assertThat(client.send(WRITE)).isEqualTo(7);
+  }
+
+  @Test
+  void soDoesTheFirstAfterItsClockWasPutRight() {
+    var error = new AtomicReference<>(Duration.ofHours(1));
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    URI node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    var guide = new Guide(wire, List.of(node), false, () -> Instant.now().plus(error.get()));
+    new Delivery(WRITE, wire, guide, Duration.ofSeconds(30)).run();
+
+    error.set(Duration.ZERO);
+    new Delivery(WRITE, wire, guide, Duration.ofSeconds(30)).run();
+
+    assertThat(keysThatRan).hasSize(2);
+    wire.close();
   }
 
   @Test

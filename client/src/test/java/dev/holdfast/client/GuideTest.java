@@ -246,6 +246,26 @@ class GuideTest {
     wire.close();
   }
 
+  @Test
+  void aRepeatDoesNotLookForASeedAmongAddressesThatCannotBeUsed() throws InterruptedException {
+    ownersAddress =
+        IntStream.rangeClosed(1, 250)
+            .mapToObj(i -> "127.1.0." + i + ":1")
+            .collect(Collectors.joining("','"));
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    URI given = URI.create(seed.url() + "/");
+    var guide = new Guide(wire, List.of(given), true);
+    while (guide.nodeFor(READ, true).equals(given)) {
+      guide.refresh(Map.of());
+      Thread.sleep(10);
+    }
+
+    guide.wasSilent(guide.nodeFor(READ, true));
+
+    assertThat(Stream.generate(() -> guide.nodeFor(READ, false)).limit(100)).containsOnly(given);
+    wire.close();
+  }
+
   /** One at a time, a few dead seeds would use up a whole call. */
   @Test
   void whileNoMapComesAllSeedsAreAskedAtOnce() throws InterruptedException {

@@ -19,6 +19,7 @@ const ORDER_TEXTS = {
   taken: "Someone was quicker",
   unknown: "No answer yet. Reload to ask again.",
   unanswered: "No answer came. Your card may have been charged.",
+  lost: "This seat is not yours after all. Your card may have been charged.",
   failed: "Something went wrong",
 };
 

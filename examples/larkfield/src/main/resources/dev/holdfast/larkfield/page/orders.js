@@ -1,7 +1,7 @@
 // This buyer's seats. They are kept in the tab's storage, so that a reload loses none, and repeats
 // an unanswered request under its old key.
 
-import { OutcomeUnknown, newKey } from "./holdfast.js";
+import { OutcomeUnknown, Refused, newKey } from "./holdfast.js";
 
 const OPEN = new Set(["holding", "unknown", "held", "paid", "releasing"]);
 
@@ -51,8 +51,13 @@ export class Orders {
   async refresh(order) {
     const isSettled = () => order.state === "held" || order.state === "paid";
     if (!isSettled()) return;
-    // If this fails, the next whole map brings another try.
-    const record = await this.#holdfast.get(this.#holdPath(order)).catch(() => null);
+    const known = order.version;
+    // Only a restore or an accepted loss takes a hold away. After any other error, the next whole map brings another try.
+    const record = await this.#holdfast
+      .get(this.#holdPath(order))
+      .catch((error) => (error instanceof Refused && error.code === "not_found" ? { state: "lost", version: known } : null));
+    // They also set versions back. No read is stale, so it outranks all that was known before it began.
+    if (record && isSettled() && order.version === known) order.version = record.version;
     if (record && isSettled()) this.#learn(order, record);
     this.#changed();
   }
