@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 /**
  * The first request to each address. It names a key's time that is long past, which a node refuses
  * before it asks who is calling. The refusal has the cluster's time and id, and shows that {@code
- * Holdfast-Key-Time} gets through. It is sent again once this machine's clock has been set, since the
- * next key would have a wrong time.
+ * Holdfast-Key-Time} gets through. It is sent again once this machine's clock has been set, since
+ * the next key would have a wrong time.
  */
 final class Greetings {
   private static final long CLOCK_STEP_MILLIS_MAX = 60_000;
@@ -43,8 +43,7 @@ final class Greetings {
   /** All who ask meanwhile share one request. It fails if no answer comes. */
   CompletableFuture<Outcome> greet(URI node, Map<String, String> headers, Duration timeout) {
     long setting = clock.settingMillis();
-    return byNode
-        .compute(
+    return byNode.compute(
             node,
             (unused, last) ->
                 last == null || isSpent(last, setting)
