@@ -61,7 +61,10 @@ final class Connections {
     return false;
   }
 
-  /** Closes connections that hold memory, until the budget is no longer spent. */
+  /**
+   * Frees memory. A client that keeps nobody waiting loses only the rest of its pipeline, and is
+   * closed unanswered only if all of that has not been enough.
+   */
   void evictHolders(MemoryBudget budget) {
     List<HttpConnection> holders =
         idlestFirst.stream()
@@ -69,7 +72,19 @@ final class Connections {
             .sorted(STALLED_THEN_LARGEST)
             .toList();
     for (int i = 0; i < holders.size() && budget.isSpent(); i++) {
-      holders.get(i).evict();
+      HttpConnection holder = holders.get(i);
+      if (holder.isStalled()) {
+        holder.evict();
+      } else {
+        holder.shorten();
+      }
+    }
+    if (budget.isHalfOfReserveGone()) {
+      holders.stream()
+          .sorted(STALLED_THEN_LARGEST)
+          .takeWhile(_ -> budget.isHalfOfReserveGone())
+          .filter(this::contains)
+          .forEachOrdered(HttpConnection::evict);
     }
   }
 }

@@ -277,6 +277,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     socket.abort();
   }
 
+  /** Ends a pipeline at its first request, whose answer tells the client to send the rest again. */
+  void shorten() {
+    if (line.hasSeveral()) {
+      readNoMore();
+      renewReader();
+      hold(-line.dropAllButFirst());
+    }
+  }
+
   /** Only time spent waiting for the client counts against it. */
   void tick(long elapsedNanos, Duration timeout) {
     touchedSinceTick = false;

@@ -100,6 +100,32 @@ final class Line {
     }
   }
 
+  /**
+   * Drops all but the first request, and returns what they held. Those that are under way beside it
+   * are reads, so none has had an effect.
+   */
+  long dropAllButFirst() {
+    long bytes = 0;
+    Exchange kept = first();
+    while (kept.next != null) {
+      Exchange dropped = kept.next;
+      HttpAnswer answer = dropped.answer();
+      bytes += dropped.weightBytes() + (answer == null ? 0L : answer.sizeBytes());
+      kept.next = dropped.next;
+      dropped.next = null;
+      dropped.abandon();
+    }
+    last = kept;
+    serving = Math.min(serving, 1);
+    waiting = 1 - serving;
+    firstWaiting = serving == 0 ? kept : null;
+    return bytes;
+  }
+
+  boolean hasSeveral() {
+    return serving + waiting > 1;
+  }
+
   /** Empties the line, since its client has gone. */
   void abandon() {
     while (first != null) {

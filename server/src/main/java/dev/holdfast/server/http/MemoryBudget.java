@@ -3,7 +3,8 @@ package dev.holdfast.server.http;
 /**
  * The requests and answers that one HTTP thread holds. Once it is spent, only small ones are
  * allowed, so that clients who hoard memory cannot shut out those who do not. The small ones have a
- * reserve of half as much again, and when that is gone too, connections are closed.
+ * reserve of half as much again, and when that is gone too, pipelines are cut short and connections
+ * closed.
  */
 final class MemoryBudget {
   private static final int SMALL_BYTES = 8 << 10;
@@ -32,6 +33,10 @@ final class MemoryBudget {
   /** Whether the reserve is gone too. */
   boolean isExhausted() {
     return isSpent() && heldBytes > reserveFromBytes + bytesMax / 2;
+  }
+
+  boolean isHalfOfReserveGone() {
+    return isSpent() && heldBytes > reserveFromBytes + bytesMax / 4;
   }
 
   boolean allows(long bytes) {

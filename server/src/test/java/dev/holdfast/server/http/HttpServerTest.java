@@ -400,6 +400,23 @@ class HttpServerTest {
   }
 
   @Test
+  void pipelinesThatUseUpTheReserveAreCutShortButEachGetsItsFirstAnswer() throws Exception {
+    var clients = new ArrayList<>(List.of(start(limits(99, 50_000, LONG, LONG))));
+    for (int i = 0; i < 30; i++) {
+      clients.getLast().send("GET /later/1 HTTP/1.1\r\n\r\n" + "GET / HTTP/1.1\r\n\r\n".repeat(40));
+      await().until(() -> deferred.size() == clients.size());
+      clients.add(connect());
+    }
+
+    deferred.forEach(Runnable::run);
+
+    for (RawClient client : clients.subList(0, 30)) {
+      assertThat(client.read().body()).isEqualTo("/later/1");
+    }
+    assertThat(clients.getFirst().isAtEnd()).isTrue();
+  }
+
+  @Test
   void aFloodOfTinyRequestsIsCutOffOnceMemoryIsSpentAndTheMemoryComesBack() throws Exception {
     RawClient flood = start(limits(99, 50_000, LONG, LONG));
     flood.send("GET /later/1 HTTP/1.1\r\n\r\n" + "GET / HTTP/1.1\r\n\r\n".repeat(3000));
