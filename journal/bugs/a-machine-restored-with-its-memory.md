@@ -36,6 +36,14 @@ Asking the other voters only after 200 ms failed `aNodeThatHasStalledClaimsSoonI
 **Why the rest stays.** With no later note, `b`, `c` and the coordinator are exactly as if `b` had been paused at the snapshot and `a` had then died. After that the shard must reopen.
 Nor does D11 help where there is no takeover: `b` may be the owner and go on with `c`, or go on following a deposed `c` whose successor it has forgotten. Until one of them reaches the coordinator, that looks like an outage of the coordinator, through which owners must serve.
 
+**That holds for a takeover too, with the coordinator up.** Take a write that `a` and `b` confirm before `c` or the coordinator has heard anything that follows from it. Then `a` falls silent, and `b` goes back.
+Compare a run in which `b` was only paused at that snapshot, so that the write was never confirmed. `b`, `c` and the coordinator have the same memory and disks in both, and get the same frames from then on. So they act alike.
+In the second run one node is dead, and the shard must reopen. So it reopens in the first, without the write.
+
+The only way out is never to confirm such a write: `c` or the coordinator must hear of each one first. That is a quorum of three among four, the least that survives one silent member and one that forgets unnoticed.
+Every write would then wait for its slowest replica, or for the coordinator while a replica is away, and none could be confirmed while both are. A time-out on that wait brings the loss back, since a lagging `c` is this very case.
+So the loss cannot be ruled out while no write waits for the coordinator. It can only be made rarer. Heartbeats could carry a node's progress, which would narrow five seconds to a tenth unless `c` is cut off from `b`. That was not built.
+
 **The tests.** `RestoredMemoryStoriesTest` has the first case, and the last as an expected failure. `aResumedProcessAndAReplicaThatLagsDoNotTakeOver` has the third, with a note that the story plants; it lost the hold before D11. The simulator cannot copy a running process, so `RewindGuardTest` has the second, against a real ZooKeeper
 into which it writes the forgotten note. We saw its tests of the claim and of the overwritten note fail before the fix. We restored no real virtual machine.
 
