@@ -25,10 +25,12 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,13 @@ final class WorkshopSimulation {
     return Simulation.Outcome.of(seed, simulation.story, simulation.scheduler, simulation::play);
   }
 
+  /** Disks keep running out and getting room again, so that turns of every kind are undone. */
+  static Simulation.Outcome runOutOfDisk(long seed, Options options) {
+    var simulation = new WorkshopSimulation(seed, options);
+    simulation.exhaustOrFreeADisk();
+    return Simulation.Outcome.of(seed, simulation.story, simulation.scheduler, simulation::play);
+  }
+
   /** A backup is taken in one storm, and restored in another. Its workshops then carry on. */
   static Simulation.Outcome runWithRestore(long seed, Options options) {
     return runWithRestore(seed, options, 1);
@@ -101,6 +110,15 @@ final class WorkshopSimulation {
     finishAllWork();
     letANodeMissTheLastWrites();
     Rest.await(cluster);
+  }
+
+  private void exhaustOrFreeADisk() {
+    for (Machine machine : cluster.machines()) {
+      int count = workshops.isBusy && dice.chance(0.5) ? cluster.layout().shards() : 0;
+      Set<Integer> shards = IntStream.range(0, count).boxed().collect(Collectors.toSet());
+      machine.node().ifPresent(it -> it.post(node -> node.shards().holdAllWritesIn(shards)));
+    }
+    scheduler.after(dice.scaled(millis(10), millis(500)), this::exhaustOrFreeADisk);
   }
 
   private void playWithRestore(int factor) {

@@ -12,6 +12,11 @@ class WorkshopSimulationTest {
   }
 
   @Test
+  void andWhileDisksKeepRunningOut() throws InterruptedException {
+    sweep(WorkshopSimulation::runOutOfDisk, 20);
+  }
+
+  @Test
   void andThroughABackupInOneStormAndItsRestoreInAnother() throws InterruptedException {
     sweep(WorkshopSimulation::runWithRestore, 20);
   }

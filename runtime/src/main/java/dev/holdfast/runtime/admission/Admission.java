@@ -2,6 +2,7 @@ package dev.holdfast.runtime.admission;
 
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.Refusal;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one activation holds, and whether it is within its share of memory and of time. */
@@ -13,6 +14,9 @@ public final class Admission {
   private final Budget results;
   private final Budget footprint;
   private final Credits credits;
+
+  /** The shortage of disk in which its next own turn was found to free nothing. */
+  private volatile int heldInShortage;
 
   /** Makes the account of an object that holds nothing. */
   public Admission(ShardRoom shard, ObjectAddress object) {
@@ -63,7 +67,26 @@ public final class Admission {
 
   /** For any thread: returns whether the log and the disks have room for a timer or an answer. */
   public boolean hasRoomForOwnWork() {
-    return shard.hasRoomForOwnWork();
+    return shard.logHasRoom(false)
+        && (!shard.isOutOfDisk()
+            || (heldInShortage != shard.shortages() && !shard.node.lastReserve.isSpent()));
+  }
+
+  /**
+   * For the worker: returns whether the disks take the turn of a timer or an answer. If not, it
+   * must be undone, and the object's own work waits until they have room.
+   *
+   * @param freedBytes by how much the turn shrinks the store
+   */
+  public boolean maySaveOwnWork(long turnBytes, LongSupplier freedBytes) {
+    boolean may =
+        !shard.isOutOfDisk()
+            || turnBytes == 0
+            || shard.node.lastReserve.take(turnBytes, freedBytes.getAsLong());
+    if (!may) {
+      heldInShortage = shard.shortages();
+    }
+    return may;
   }
 
   /** For any thread: returns whether an arrival may have the first turn, which loads the object. */

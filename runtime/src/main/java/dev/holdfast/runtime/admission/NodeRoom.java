@@ -27,6 +27,7 @@ public final class NodeRoom {
   final Budget busyObjects;
 
   final AlarmRoom alarms;
+  final LastReserve lastReserve = new LastReserve();
 
   /** The objects whose answers carry credits. */
   final Map<ObjectAddress, Credits> crowded = new HashMap<>();
@@ -56,6 +57,11 @@ public final class NodeRoom {
   /** Returns an object's credits, or null if it sets no limit. */
   public @Nullable Credits creditsOf(ObjectAddress object) {
     return crowded.isEmpty() ? null : crowded.get(object);
+  }
+
+  /** No shard of this node's is out of disk any more. */
+  public void onDisksRecovered() {
+    lastReserve.renew();
   }
 
   /** Lifts the limits of the objects whose crowds have gone. */

@@ -14,6 +14,9 @@ public final class ShardRoom {
   private volatile boolean logTakesNewWrites = true;
   private volatile boolean isOutOfDisk;
 
+  /** How often it has run out. */
+  private volatile int shortages;
+
   /** Makes the share of an ownership that begins now. */
   public ShardRoom(NodeRoom node, Ownership ownership) {
     this.node = node;
@@ -58,8 +61,12 @@ public final class ShardRoom {
     return arrivals.share();
   }
 
-  /** For the loop: while the shard is out of disk, no turn runs but a read. */
+  /** For the loop: while the shard is out of disk, no turn is saved that adds to the store. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
   public void setOutOfDisk(boolean isOut) {
+    if (isOut && !isOutOfDisk) {
+      shortages++;
+    }
     isOutOfDisk = isOut;
   }
 
@@ -67,7 +74,11 @@ public final class ShardRoom {
     return forNewWrite ? logTakesNewWrites && !isOutOfDisk : logHasRoom;
   }
 
-  boolean hasRoomForOwnWork() {
-    return logHasRoom && !isOutOfDisk;
+  boolean isOutOfDisk() {
+    return isOutOfDisk;
+  }
+
+  int shortages() {
+    return shortages;
   }
 }

@@ -198,6 +198,20 @@ final class Tables {
     return stamp < applied;
   }
 
+  /** Returns what a key probably holds. It keeps nothing, so it is safe for rows only logged. */
+  byte @Nullable [] peek(Key key) {
+    Table table = tables.find(key);
+    byte[] value = table == null ? RowSet.UNKNOWN : table.get(key);
+    return value != RowSet.UNKNOWN ? value : known.contains(key) ? null : store.get(key);
+  }
+
+  /** Returns the size of the store's rows under a prefix, as far as one scan goes. */
+  long storedBytesUnder(Key prefix) {
+    var rows = new Rows(Integer.MAX_VALUE);
+    scanStore(prefix, prefix.end(), rows::add);
+    return rows.bytes();
+  }
+
   /** Returns whether a key has a value in memory. */
   boolean holds(Key key) {
     Table table = tables.find(key);

@@ -215,6 +215,24 @@ final class Writes {
     return (int) total;
   }
 
+  /** Returns about by how much these writes shrink the store. It may have to read that. */
+  long freedBytes() {
+    long freed = -loggedBytes;
+    for (Key prefix : cleared) {
+      freed += tables.storedBytesUnder(prefix);
+    }
+    for (Map.Entry<Key, byte @Nullable []> row : rows.sorted().entrySet()) {
+      Key key = row.getKey();
+      byte[] before = clearedOver(key) == null ? tables.peek(key) : null;
+      freed += sizeOf(key, before) - sizeOf(key, row.getValue());
+    }
+    return freed;
+  }
+
+  private static long sizeOf(Key key, byte @Nullable [] value) {
+    return value == null ? 0 : (long) key.length() + value.length;
+  }
+
   /** Puts the writes into the tables and the open section. */
   void commit() {
     section.log(logged, loggedBytes);

@@ -56,7 +56,8 @@ enum Condition {
   SHORT_OF_DISK(
       false,
       "They refuse writes, since too many of their disks are short of room. Once that runs"
-          + " out, their timers, messages and answers wait, and so do those objects' reads.",
+          + " out, their messages wait, as do timers and answers that free no room, and those"
+          + " objects' reads.",
       "Give the disks more room. Each node's log says how much it should have.");
 
   /** Whether requests to such a shard go unanswered. */

@@ -61,8 +61,8 @@ public final class Headroom {
     isExhausted = isExhaustedWith(free);
     if (isExhausted && !wasExhausted) {
       log.warn(
-          "The disk's reserve is running out, with {} MB free. A shard's timers, messages and"
-              + " answers wait if it has no majority without such disks",
+          "The disk's reserve is running out, with {} MB free. A shard's messages, and its timers"
+              + " and answers that free no room, wait if it has no majority without such disks",
           free >> 20);
     }
     if (free >= wanted) {

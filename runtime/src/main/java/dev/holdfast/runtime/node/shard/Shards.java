@@ -174,11 +174,16 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     migrations.advance();
   }
 
-  /** The same for the shards in which timers, messages and answers must wait too. */
+  /**
+   * The same for the shards in which messages wait too, as do timers and answers that free no room.
+   */
   public void holdAllWritesIn(Set<Integer> shards) {
     if (!shards.equals(outOfDisk)) {
       outOfDisk = shards;
       served.forEach((shard, it) -> it.objects().room().setOutOfDisk(shards.contains(shard)));
+      if (shards.isEmpty()) {
+        activations.room().onDisksRecovered();
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.object.turn;
 
 import dev.holdfast.codec.SchemaConflictException;
 import dev.holdfast.replication.Invariant;
+import dev.holdfast.runtime.admission.Admission;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.RuntimePorts;
@@ -25,14 +26,18 @@ final class Transactor {
     COMMITTED,
     /** Its turn was undone because the application was reloaded, and must be run again. */
     RELOADED,
-    /** Its turn was undone to save {@link RetiredCopies} first, and must be run again. */
-    SAVED_COPIES,
+    /**
+     * Its turn was undone, to save {@link RetiredCopies} first or for want of disk. It must be run
+     * again once there is room.
+     */
+    AWAITS_ROOM,
     /** The activation ended during its turn. */
     TOO_LATE
   }
 
   private final Turn turn;
   private final Batcher batcher;
+  private final Admission admission;
   private final ObjectHost host;
   private final RuntimePorts ports;
   private @Nullable Long reportedAtNanos;
@@ -44,7 +49,8 @@ final class Transactor {
   /** The last mailbox entry whose turn was interrupted to free its thread. */
   private volatile @Nullable MailboxEntry interrupted;
 
-  Transactor(Turn turn, Batcher batcher, ObjectHost host) {
+  Transactor(Turn turn, Batcher batcher, Admission admission, ObjectHost host) {
+    this.admission = admission;
     this.turn = turn;
     this.batcher = batcher;
     this.host = host;
@@ -92,7 +98,7 @@ final class Transactor {
       return Result.RELOADED;
     }
     if (savesCopiesBefore(entry)) {
-      return Result.SAVED_COPIES;
+      return Result.AWAITS_ROOM;
     }
     report(failure);
     return commit(entry, replaceTurnOf(entry.event, failure), true);
@@ -164,6 +170,12 @@ final class Transactor {
   private Result commit(MailboxEntry entry, int writtenBytes, boolean failed) {
     turn.state().requireSound();
     turn.leaveTrace();
+    if (entry.arrival == null
+        && entry.event != FeedRecords.STORE
+        && !admission.maySaveOwnWork(writtenBytes, turn.state()::freedBytes)) {
+      turn.undo();
+      return Result.AWAITS_ROOM;
+    }
     discardInstanceIfHeapRanShort();
     entry.endedAtNanos = ports.clock().nanos();
     return batcher.commit(entry, writtenBytes, failed) ? Result.COMMITTED : Result.TOO_LATE;

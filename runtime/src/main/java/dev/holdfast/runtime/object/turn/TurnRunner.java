@@ -83,7 +83,7 @@ final class TurnRunner implements TurnTask {
     ports = activation.host().ports();
     clock = ports.clock();
     lookahead = new Lookahead(mailbox, turn.state());
-    transactor = new Transactor(turn, batcher, activation.host());
+    transactor = new Transactor(turn, batcher, admission, activation.host());
   }
 
   @Override
@@ -382,9 +382,9 @@ final class TurnRunner implements TurnTask {
         cleared = entry;
         yield Next.YIELD;
       }
-      case SAVED_COPIES -> {
+      case AWAITS_ROOM -> {
         mailbox.putBack(entry);
-        // The log must have the copies before it can say whether it has room for more.
+        // The log must have any copies before it can say whether it has room for more.
         followUp = activation::awaitRoom;
         yield Next.STOP;
       }

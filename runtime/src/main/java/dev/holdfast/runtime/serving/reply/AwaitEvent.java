@@ -50,6 +50,12 @@ record AwaitEvent(Await await, DeferredReplies replies, ReplyNotifier notifier, 
     return true;
   }
 
+  /** It may settle an overdue reply, as any read that meets one does, but only once for each. */
+  @Override
+  public boolean isRead() {
+    return true;
+  }
+
   @Override
   public int weightBytes() {
     return WEIGHT_BYTES;

@@ -2,17 +2,28 @@ package dev.holdfast.runtime.serving.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Cell;
+import dev.holdfast.api.Message;
+import dev.holdfast.api.OrderedMap;
 import dev.holdfast.api.Reply;
+import dev.holdfast.api.Sender;
+import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** A shard that is short of disk takes no new write from a client, and goes on with all else. */
 class ShortOfDiskTest {
+  private static final Message<Integer> START = new Message<>("thing", "start", Integer.class);
+
+  private Sender<Integer> starter;
+  private Timers shrinker;
   private final Rig rig = new Rig(Rig.TINY_WINDOWS, Rig.SERVICE);
   private final ObjectRequest count = rig.post("x", x -> x.count.next());
 
@@ -90,7 +101,6 @@ class ShortOfDiskTest {
     Assumptions.abort("known bug: journal/bugs/reads-wait-on-an-exhausted-disk.md");
   }
 
-  /** Expected to fail likewise. */
   @Test
   void aTimerThatDeletesItsObjectFiresThoughTheShardIsOutOfDisk() {
     var fired = new ArrayList<String>();
@@ -108,11 +118,80 @@ class ShortOfDiskTest {
 
     rig.passMillis(5000);
 
-    assertThat(fired).as("the known bug is gone").isEmpty();
+    assertThat(fired).containsExactly("end");
+    assertThat(rig.store.countTimers()).isZero();
+  }
+
+  @Test
+  void timersThatFreeRoomAreSavedAndThoseThatTakeMoreAreTriedOnceAndWait() {
+    var tried = new ArrayList<String>();
+    rig.declarations =
+        self -> {
+          OrderedMap<Integer, byte[]> parts = self.map("parts", Integer.class, byte[].class);
+          Timers timers =
+              self.timers(
+                  "job",
+                  name -> {
+                    tried.add(self.id());
+                    parts.remove(1);
+                    parts.put(2, new byte[Integer.parseInt(name)]);
+                  });
+          self.on(
+              START,
+              keptBytes -> {
+                parts.put(1, new byte[100_000]);
+                timers.set(keptBytes.toString(), Duration.ofSeconds(1));
+              });
+          starter = self.sender(START);
+        };
+    rig.turn("boss", _ -> Map.of("shrinks", 10, "grows", 200_000).forEach(starter::send));
+    rig.passMillis(500);
+    rig.a.shards.holdAllWritesIn(Set.of(0));
+
+    rig.passMillis(5000);
+    assertThat(tried).containsExactlyInAnyOrder("shrinks", "grows");
+    assertThat(rig.store.countTimers()).isOne();
+    assertThat(rig.a.send(rig.get("shrinks", it -> it.count.get())).status).isEqualTo(200);
+
     rig.a.shards.holdAllWritesIn(Set.of());
     rig.passMillis(5000);
-    assertThat(fired).contains("end");
-    Assumptions.abort("known bug: journal/bugs/an-exhausted-disk-holds-its-deletions.md");
+    assertThat(tried).containsExactlyInAnyOrder("shrinks", "grows", "grows");
+    assertThat(rig.store.countTimers()).isZero();
+  }
+
+  @Test
+  void turnsThatFreeNextToNothingSoonWaitToo() {
+    var left = new AtomicInteger(1_000_000);
+    rig.declarations =
+        self -> {
+          Cell<byte[]> blob = self.cell("blob", byte[].class);
+          shrinker =
+              self.timers(
+                  "shrink",
+                  name -> {
+                    blob.set(new byte[left.addAndGet(-1_000)]);
+                    shrinker.set(name, Duration.ofMillis(10));
+                  });
+        };
+    rig.turn("x", _ -> shrinker.set("again", Duration.ZERO));
+    rig.passMillis(50);
+    rig.a.shards.holdAllWritesIn(Set.of(0));
+    int before = left.get();
+
+    rig.passMillis(2000);
+
+    assertThat((before - left.get()) / 1_000).as("turns of 1 MB").isBetween(2, 6);
+  }
+
+  @Test
+  void aClientThatWaitsForAReplyGetsItThoughTheShardIsOutOfDisk() {
+    Rig.Answer waiting =
+        rig.a.send(rig.post("x", x -> x.self.defer(Duration.ofSeconds(20), Reply.ok("late"))));
+    rig.a.shards.holdAllWritesIn(Set.of(0));
+
+    rig.passMillis(25_000);
+
+    assertThat(waiting.body).isEqualTo("\"late\"");
   }
 
   @Test
