@@ -40,14 +40,14 @@ class Storm:
         say("clocks", errors)
         for node, error in errors.items():
             self.it.set_clock(node, error)
-        return lambda: [self.it.set_clock(node, 0) for node in errors]
+        return lambda: list(map(self.it.set_clock, errors, itertools.repeat(0)))
 
     def disk(self) -> Callable[[], object]:
         free = {node: self.dice.choice([200, 200, 100, 50, 50, 0]) for node in self.some()}
         say("free megabytes", free)
         for node, megabytes in free.items():
             self.it.leave_free(node, megabytes)
-        return lambda: [self.it.leave_free(node, None) for node in free]
+        return lambda: list(map(self.it.leave_free, free, itertools.repeat(None)))
 
     def cut(self) -> Callable[[], object]:
         node = self.dice.choice(self.it.nodes)

@@ -147,7 +147,7 @@ class Guests:
         jobs = [self.write("add", "call", "send") for _ in range(8)] + [self.write("wait") for _ in range(waiters)]
         jobs += [it() for it in (self.repeat, self.read) for _ in range(4)]
         jobs += [self.visit(room, seconds) for room in self.rooms for seconds in (8, 200)]
-        return list(map(asyncio.create_task, jobs))
+        return [asyncio.create_task(it) for it in jobs]
 
     async def diaries(self) -> dict[str, list[Line]]:
         found: dict[str, list[Line]] = {room: [] for room in self.rooms}

@@ -8,7 +8,6 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
-from typing import Any
 
 HERE = Path(__file__).resolve().parent
 sys.path += [str(HERE.parent), str(HERE.parent / "open/slow")]
@@ -91,7 +90,7 @@ def premises(*flags: str, nodes: int = 3, disk_megabytes: int = 800) -> Iterator
         for number in range(1, nodes + 1):
             (disk := folder / f"cluster/n{number}").mkdir(parents=True)
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={disk_megabytes}m,mode=700", "none", disk], check=True)
-            stack.callback(subprocess.run, ["umount", "-l", disk])
+            stack.callback(subprocess.call, ["umount", "-l", disk])
         it = Premises(folder, nodes, list(flags))
         stack.callback(keep_logs, folder)
         stack.callback(it.cluster.close)
@@ -102,7 +101,7 @@ def premises(*flags: str, nodes: int = 3, disk_megabytes: int = 800) -> Iterator
 
 
 def keep_logs(folder: Path) -> None:
-    target: Any = os.environ.get("KEEP_LOGS")
+    target = os.environ.get("KEEP_LOGS", "")
     for log in folder.glob("*.log") if target else ():
         os.makedirs(target, exist_ok=True)
         shutil.copy(log, target)

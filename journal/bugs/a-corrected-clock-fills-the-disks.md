@@ -1,0 +1,16 @@
+# A corrected clock fills the disks with sockets' messages
+
+**Open.** It loses nothing, but has every object's writes refused.
+
+**Found by** an independent test of clocks, links and disks, at 2d95dd09.
+
+**How it showed.** An owner's clock was a day ahead for two seconds. One object had a socket open, which read all that it was sent. From then on each message stayed on all three disks.
+After 240 MB, disks of 800 MB were short. That happened twice. With a right clock, 600 MB left them level.
+
+**Cause,** by reading. `Sweep` runs by an ordinary timer, which was set under the fast clock. Only a turn that finds no stored delivery sets it again, or a session that falls silent.
+
+**Likely sibling.** A socket's close is a timer with no delay. One that is saved, and not yet handled as the clock goes back, waits as long.
+
+**A fix to try.** Make the runtime's own timers due at once when they lie further ahead than their period, as `Backoff` does for retries.
+
+**Test.** `faults/outside/open/slow/a-corrected-clock-fills-the-disks-with-sockets-messages.py`.
