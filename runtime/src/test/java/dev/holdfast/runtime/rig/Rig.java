@@ -122,6 +122,9 @@ public final class Rig implements Clock {
 
   public boolean hasAnswerFiles = true;
 
+  /** If not, new attempts wait in the transport, as for a connection. */
+  public boolean writesCalls = true;
+
   /** While it is set, the calls' thread stands still, and its tasks wait here. */
   private @Nullable List<Runnable> stalledCallTasks;
 
@@ -316,6 +319,10 @@ public final class Rig implements Clock {
     settle();
   }
 
+  public long build() {
+    return application.build();
+  }
+
   public Site owner() {
     return site(record.owner().node());
   }
@@ -505,6 +512,7 @@ public final class Rig implements Clock {
   public final class Site implements Network {
     public final Peer self;
     public final Shards shards;
+    public boolean hasFullLinks;
     private final ShardMap map = new ShardMap(shardCount);
     private final Ingress ingress;
 
@@ -587,7 +595,7 @@ public final class Rig implements Clock {
 
     @Override
     public boolean hasRoom(NodeId to) {
-      return true;
+      return !hasFullLinks;
     }
   }
 
@@ -644,6 +652,9 @@ public final class Rig implements Clock {
     @Override
     public void send(Attempt attempt, Consumer<Outcome> done) {
       unflushedCalls++;
+      if (writesCalls) {
+        attempt.room().onSent(() -> {});
+      }
       service.accept(new Call(attempt, end -> tasks.add(() -> done.accept(end))));
     }
 
