@@ -27,8 +27,8 @@ The judge was tried on eleven made-up faulty records, and caught each.
 | 4 | 3 | 240 | 33,362 | 178 |
 
 With `--restore`, seeds 1, 2 and 5 each backed ten shards up both ways. The last two first had `--faults disk,cut,process`, for 30 and 20 s, and seed 2 had four nodes.
-The six restores went into 10, 30 or 640 shards, and four of them then met a kill or a pause. Each inherited 15 or 16 sockets, and 149 to 184 waits.
-Every close was handled once, every wait ended once, and every old key got its answer. In the two that met no fault, the closes came within 22 s.
+The six restores went into 10, 30 or 640 shards, and at least three of them then met a kill. Each inherited 15 or 16 sockets, and 149 to 184 waits.
+Every close was handled once, every wait ended once, and every old key got its answer. No close took over 22 s, which is judged only where no fault follows.
 
 Four sockets that were talking, and two idle ones, outlasted 40 s of exhausted disks, half of them with a killed owner. No message was lost or repeated.
 
