@@ -156,6 +156,7 @@ export class Holdfast {
   #cluster: string | undefined;
   /** All watches share one greeting. */
   #isLearning = false;
+  #failedGreetings = 0;
   /** The `clockSetting` at each address's greeting. */
   readonly #greeted = new Map<string, number>();
 
@@ -374,8 +375,9 @@ export class Holdfast {
           const headers = await within(credentialsMillis, stop.signal, (late) => unless(late, this.#options.credentials?.()));
           if (stop.signal.aborted) return;
           const target = this.#cluster ? withParameter(nextTarget(), "holdfast-cluster", this.#cluster) : nextTarget();
-          this.#learnCluster(node, headers, stop.signal);
-          const ending = await this.#follow(new URL(node + target), headers ?? {}, listener, firstMessageMillis, stop.signal);
+          const learnCluster = () => this.#learnCluster(node, headers, stop.signal);
+          learnCluster();
+          const ending = await this.#follow(new URL(node + target), headers ?? {}, listener, firstMessageMillis, stop.signal, learnCluster);
           if (ending === "heard") [failures, firstMessageMillis] = [0, SILENCE_MILLIS];
           // A script sees nothing of a message until all of it is there, and a large view may be slow.
           if (ending === "slow") firstMessageMillis = Math.min(2 * firstMessageMillis, SILENCE_MILLIS_MAX);
@@ -411,20 +413,25 @@ export class Holdfast {
     });
   }
 
-  /** A WebSocket shows no headers. It does not wait for the greeting, since it can reach origins that `fetch` cannot. */
+  /**
+   * A WebSocket shows no headers. It does not wait for the greeting, since it can reach origins that `fetch` cannot.
+   * One that fails is sent again for as long as any watch hears messages, or the next connection would name no cluster.
+   */
   #learnCluster(node: string, credentials: HeadersInit | undefined, stop: AbortSignal) {
     if (this.#cluster || this.#isLearning || this.#greeted.has(node)) return;
     this.#isLearning = true;
     this.#greet(node, credentials, SILENCE_MILLIS, stop)
       .catch(() => {})
+      .then(() => (this.#greeted.has(node) ? undefined : backOff(this.#failedGreetings++, 0, stop)))
       .finally(() => (this.#isLearning = false));
   }
 
   /**
    * Reads one connection until it closes or falls silent. Returns "heard" if it brought a message,
    * "slow" if it opened and time ran out before the first, and otherwise "failed". It throws the reason that a node gave for closing.
+   * It calls `onHeard` for heartbeats too.
    */
-  #follow(url: URL, headers: Record<string, string>, listener: Listener, firstMessageMillis: number, stop: AbortSignal) {
+  #follow(url: URL, headers: Record<string, string>, listener: Listener, firstMessageMillis: number, stop: AbortSignal, onHeard: () => void) {
     const address = url.href.replace(/^http/, "ws");
     const socket = this.#options.openSocket?.(address, headers) ?? new WebSocket(address);
     socket.binaryType = "arraybuffer";
@@ -456,6 +463,7 @@ export class Holdfast {
       socket.onopen = () => allow(firstMessageMillis, () => end("slow"));
       socket.onmessage = ({ data }) => {
         heard = true;
+        onHeard();
         allow(SILENCE_MILLIS, fail);
         const isHeartbeat = data === "";
         try {

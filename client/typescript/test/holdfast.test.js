@@ -615,3 +615,22 @@ test("a change has the cluster's time after this machine's clock was put right",
 
   assert.deepEqual(keyTimes, [time, time]);
 });
+
+test("a watch whose greeting failed learns its cluster before its next connection", { timeout: 30_000 }, async (t) => {
+  let greetings = 0;
+  const fetch = async () => {
+    if (greetings++ === 0) throw new TypeError("That node is paused.");
+    return new Response(null, { status: 412, headers: { "Holdfast-Time": Date.now(), "Holdfast-Answered-By": "ours" } });
+  };
+  const sockets = [];
+  const openSocket = (url) => sockets[sockets.push({ url, close() {} }) - 1];
+  const pause = () => new Promise((resolve) => setTimeout(resolve, 20));
+  t.after(new Holdfast({ nodes: ["http://node"], fetch, openSocket }).watch("/w", {}));
+
+  while (greetings < 2 && !t.signal.aborted) await pause().then(() => sockets[0]?.onmessage({ data: "" }));
+  await pause();
+  sockets[0].onclose();
+  while (sockets.length < 2) await pause();
+
+  assert.match(sockets[1].url, /holdfast-cluster=ours/);
+});
