@@ -319,6 +319,10 @@ public final class Rig implements Clock {
     settle();
   }
 
+  public long build() {
+    return application.build();
+  }
+
   public Site owner() {
     return site(record.owner().node());
   }
@@ -508,6 +512,7 @@ public final class Rig implements Clock {
   public final class Site implements Network {
     public final Peer self;
     public final Shards shards;
+    public boolean hasFullLinks;
     private final ShardMap map = new ShardMap(shardCount);
     private final Ingress ingress;
 
@@ -590,7 +595,7 @@ public final class Rig implements Clock {
 
     @Override
     public boolean hasRoom(NodeId to) {
-      return true;
+      return !hasFullLinks;
     }
   }
 
