@@ -3,6 +3,7 @@ package dev.holdfast.runtime.queue;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Key;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +138,14 @@ public final class Schedule {
     waiting.read(
         limit,
         row -> timeOf(row.key()) <= byMillis && reader.test(at(new Decoder(row.key().bytes()))));
+  }
+
+  /**
+   * Returns waiting entries in the order of their times: from a time on, or after an earlier page.
+   */
+  public List<Entry> waitingAfter(@Nullable Entry last, long fromMillis, int limit) {
+    Key from = last == null ? Index.START.number(fromMillis) : last.place().successor();
+    return waiting.scan(from, limit).stream().map(it -> at(new Decoder(it.key().bytes()))).toList();
   }
 
   /** E6: notes, in memory only, that a waiting entry is being worked on until it is removed. */

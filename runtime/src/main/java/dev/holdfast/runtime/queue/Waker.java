@@ -212,7 +212,7 @@ final class Waker {
 
   /**
    * A back-off must not wait for a clock that has been set back, so each object is woken once, to
-   * reckon its alarm anew. Timers do wait. A scan under way may bring alarms by the old time.
+   * reckon its alarm anew. A scan under way may bring alarms by the old time.
    */
   private void noticeSetBack() {
     long nowMillis = host.ports().clock().wallMillis();
@@ -220,9 +220,7 @@ final class Waker {
       lookedAtMillis = nowMillis;
     } else if (!isScanning && lookedAtMillis - nowMillis > SET_BACK_MILLIS_MIN) {
       lookedAtMillis = nowMillis;
-      lines.values().stream()
-          .filter(line -> line.sendBudget != SendBudget.TIMERS)
-          .forEach(line -> line.wakeQueue.bringForward(nowMillis));
+      lines.values().forEach(line -> line.wakeQueue.bringForward(nowMillis));
     }
   }
 

@@ -102,6 +102,14 @@ public final class YoungEntries implements YoungRows {
         && state.mayLogTimer(entries.keyOf(name), !entries.isEmpty());
   }
 
+  /** Leaves any timer of this name to the schedule. */
+  public void listIfYoung(Key name) {
+    long record = ring.find(name);
+    if (isYoung(record)) {
+      list(record);
+    }
+  }
+
   /** Adds a waiting timer whose name it has just {@linkplain #admits admitted}. */
   public void add(Schedule.Entry timer, long nowMillis) {
     if (timer.detail().length > DETAIL_BYTES_MAX) {

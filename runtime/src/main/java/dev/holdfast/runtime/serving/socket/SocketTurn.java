@@ -159,9 +159,7 @@ final class SocketTurn implements Participant {
     if (summary.sessions() == 0) {
       return 0;
     }
-    if (summary.trimmed() == summary.last()) {
-      Sweep.schedule(ShardTimers.family(turn, summary.family()));
-    }
+    Sweep.schedule(turn, summary);
     long number = summary.last() + 1;
     rows.put(new Delivery(number, directives));
     rows.put(new Summary(summary.family(), summary.sessions(), summary.trimmed(), number));

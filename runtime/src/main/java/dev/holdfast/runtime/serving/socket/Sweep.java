@@ -4,6 +4,7 @@ import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.serving.socket.SocketRows.Session;
 import dev.holdfast.runtime.serving.socket.SocketRows.Summary;
+import dev.holdfast.runtime.work.timer.ShardTimers;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -28,8 +29,12 @@ record Sweep(Turn turn, ShardSockets shard, Timers timers, boolean byTimer) {
   /** What one turn deletes, of sockets and again of deliveries. */
   private static final int ROWS_MAX = 256;
 
-  static void schedule(Timers timers) {
-    timers.set(TIMER, PERIOD, List.of());
+  /** For a turn that stores a delivery. E7: a sweep does not wait for a clock that was set back. */
+  static void schedule(Turn turn, Summary before) {
+    if (before.trimmed() == before.last()
+        || ShardTimers.isSetBeyond(turn, before.family(), TIMER, PERIOD.multipliedBy(2))) {
+      ShardTimers.family(turn, before.family()).set(TIMER, PERIOD, List.of());
+    }
   }
 
   void run() {

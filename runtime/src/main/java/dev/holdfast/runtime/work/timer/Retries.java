@@ -1,11 +1,14 @@
 package dev.holdfast.runtime.work.timer;
 
 import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.QueueSet;
 import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.queue.parking.Notice;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times the retries of one object's timers. A timer that threw moves to the time of its retry, so
@@ -14,6 +17,9 @@ import java.util.Map;
  *
  * <p>Only the time of the last retry is stored. A later activation takes every retry until then for
  * overdue.
+ *
+ * <p>E7: if that time is further ahead than any back-off, a clock has been set back, and every
+ * retry is due at once. Requests would otherwise wait for it, or pass it, until that time had come.
  */
 final class Retries {
   private static final long FIRST_MILLIS = 100;
@@ -26,6 +32,8 @@ final class Retries {
    */
   private static final long HURRIED_FIRST_MILLIS = 5;
 
+  private static final int REVIEWED_AT_ONCE_MAX = 256;
+
   /** Timers that have failed as often, and are due at about the same time, count as one. */
   private record Cohort(int failures, long dueByMillis) {
     static Cohort of(Schedule.Entry timer) {
@@ -36,6 +44,9 @@ final class Retries {
 
   private final Lane lane;
   private final Map<Cohort, Long> promisedMillis = new HashMap<>();
+
+  /** The last timer that {@link #bringSomeBack} has looked at, while it has more to do. */
+  private Schedule.@Nullable Entry reviewed;
 
   Retries(Lane lane) {
     this.lane = lane;
@@ -56,6 +67,35 @@ final class Retries {
         Lane.Figure.LATEST_RETRY_MILLIS,
         Math.max(dueMillis, lane.get(Lane.Figure.LATEST_RETRY_MILLIS)));
     return retry;
+  }
+
+  boolean areAhead(long nowMillis) {
+    return lane.get(Lane.Figure.LATEST_RETRY_MILLIS) - nowMillis
+        > LONGEST_MILLIS + TimerLane.SLACK_MILLIS;
+  }
+
+  /** Within a turn, for as long as they {@link #areAhead}. */
+  void bringSomeBack(long nowMillis, QueueSet queues) {
+    var schedule = new Schedule(lane);
+    List<Schedule.Entry> page =
+        schedule.waitingAfter(reviewed, nowMillis + 1, REVIEWED_AT_ONCE_MAX);
+    queues.onUndo(() -> reviewed = null);
+    for (Schedule.Entry timer : page) {
+      if (timer.failures() > 0) {
+        schedule.replace(
+            timer, new Schedule.Entry(timer.name(), nowMillis, timer.failures(), timer.detail()));
+      }
+    }
+    boolean hasMore =
+        page.size() == REVIEWED_AT_ONCE_MAX
+            && page.getLast().dueMillis() <= lane.get(Lane.Figure.LATEST_RETRY_MILLIS);
+    reviewed = hasMore ? page.getLast() : null;
+    if (!hasMore) {
+      long lastMillis = nowMillis + LONGEST_MILLIS;
+      lane.set(Lane.Figure.LATEST_RETRY_MILLIS, lastMillis);
+      promisedMillis.clear();
+      promisedMillis.put(new Cohort(0, lastMillis), overdueBefore(lastMillis));
+    }
   }
 
   /** Returns a timer that is due, at the time for which it was set or an earlier one. */

@@ -15,6 +15,7 @@ import dev.holdfast.runtime.queue.parking.Keepers;
 import dev.holdfast.runtime.queue.parking.Notice;
 import dev.holdfast.runtime.queue.parking.ParkedEvents;
 import dev.holdfast.runtime.state.Key;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,6 +51,13 @@ public final class ShardTimers implements QueueConsumer.Factory {
   /** Within a turn: returns a family of timers, without running the object's constructor. */
   public static Timers family(Turn turn, String family) {
     return new TimerFamily(turn, family);
+  }
+
+  /** Within a turn: returns whether a timer is set for more than so long from now. */
+  public static boolean isSetBeyond(Turn turn, String family, String name, Duration delay) {
+    Key key = TimerId.prefixOf(family).text(name);
+    long millis = turn.wallMillis() + delay.toMillis();
+    return turn.state().callEngine(() -> TimerLane.of(turn).isSetAfter(key, millis));
   }
 
   /** Within a turn that deletes its object: has the timers go too. */

@@ -80,6 +80,9 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
       // Before any timer fires, since these may be earlier.
       return (SystemEvent) _ -> newest.listSome(turn.wallMillis());
     }
+    if (retries.areAhead(nowMillis)) {
+      return (SystemEvent) _ -> retries.bringSomeBack(turn.wallMillis(), queues.queueSet());
+    }
     if (firstDueMillis() > byMillis || dueMillis(nowMillis) > nowMillis) {
       return null;
     } else if (blocked.hasFreed()) {
@@ -104,6 +107,9 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
 
   @Override
   public long dueMillis(long nowMillis) {
+    if (retries.areAhead(nowMillis)) {
+      return 0;
+    }
     boolean waits = awaitsWatermark || isHeld() || (window != null && window.isFull());
     return Math.min(
         youngMillis(), waits ? Lane.NEVER : Math.max(firstDueMillis(), restsUntil(nowMillis)));
@@ -116,7 +122,8 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
 
   @Override
   public long holdsBackFromMillis() {
-    if (isHeld() && !lane.table(Lane.Table.PARKED).isEmpty()) {
+    if (retries.areAhead(turn.wallMillis())
+        || (isHeld() && !lane.table(Lane.Table.PARKED).isEmpty())) {
       return 0;
     }
     long promisedMillis = retries.firstPromisedMillis(Math.min(firstDueMillis(), youngMillis()));
@@ -168,6 +175,15 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
     } else {
       schedule.add(timer);
     }
+  }
+
+  /** Returns whether a timer of this name is set for later than a time. */
+  boolean isSetAfter(Key name, long millis) {
+    if (young != null) {
+      young.listIfYoung(name);
+    }
+    Schedule.Entry timer = schedule.find(name);
+    return timer != null && timer.dueMillis() > millis;
   }
 
   void cancel(Key name) {
