@@ -2,11 +2,12 @@
 """Measures the continuous backup and its stream of changes under the sale. For Linux.
 
     bench/backups.py site [--seconds 60] [-- FLAGS OF bench sale]
-    bench/backups.py stream --postgres BIN [-- --rate 5000]
+    bench/backups.py stream [--calm] [--postgres BIN] [-- --rate 5000]
 
 `site` kills every node mid-sale, deletes the disks, restores the backup, and says how old the oldest missing hold is.
-`stream` keeps PostgreSQL's tables current, and times holds to their rows. It then kills the show's owner, the readers and
-the database, and compares the tables with `export`. Both exit with 1 if what they find is wrong.
+`stream` keeps PostgreSQL's tables current, and times holds to their rows. Unless it is --calm, it then kills the show's
+owner, the readers and the database. It compares the tables with `export`, and prints its figures and its verdict last.
+Both exit with 1 if what they find is wrong.
 """
 import argparse
 import json
@@ -21,7 +22,9 @@ import threading
 import time
 import urllib.request
 from collections import deque
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,6 +33,13 @@ PROVIDER, BASE_PORT, DATABASE_PORT = "127.0.0.1:16000", 16100, 16200
 NAMES = f"r{int(time.time())}-"
 WITNESSED = [f"{NAMES}{show}" for show in range(6)]  # The hot show, and the busiest of the others.
 TYPES = ["show", "account"]
+READER_HEAP = "-Xmx275m"  # What the manual gives a reader of 500,000 objects.
+CATCH_UP_SECONDS_MAX = 900
+DIFFERENCES = """
+with exported as (select line->>'id' id, coalesce(line->>'cell', line->>'map') "name", coalesce('=' || (line->>'key'), '') "key", line->'value' "value" from lines),
+  kept as (select id, cell "name", '' "key", value from holdfast.{0}_cells union all select id, map, '=' || key, value from holdfast.{0}_maps)
+select count(exported.id), count(*) filter (where exported.value is distinct from kept.value) from exported full join kept using (id, name, key)
+"""
 cleanup = ExitStack()
 
 
@@ -39,9 +49,9 @@ class Sighting(NamedTuple):
     held_at: int
 
 
-def start(log: Path, *command: Any) -> subprocess.Popen[bytes]:
+def start(log: Path, *command: Any, **variables: str) -> subprocess.Popen[bytes]:
     with log.open("ab") as out:
-        process = subprocess.Popen(list(map(str, command)), stdout=out, stderr=out, start_new_session=True)
+        process = subprocess.Popen(list(map(str, command)), stdout=out, stderr=out, start_new_session=True, env={**os.environ, **variables})
     cleanup.callback(kill, process)
     return process
 
@@ -93,6 +103,7 @@ class Sale:
         self.process = start(self.log, HOLDFAST, "bench", "sale", "--cluster", cluster.file, "--provider", PROVIDER, "--names", NAMES,
                              "--duration", f"{seconds}s", "--out", folder / f"{NAMES}sale", *flags)
         await_line(self.process, self.log, r"^ *\d+s ")
+        self.opened_at = time.time() - 1  # Its first line comes after a second.
         self.sightings: deque[Sighting] = deque()
         self.is_witnessed = True
         threading.Thread(target=self.witness, args=[cluster], daemon=True).start()
@@ -137,6 +148,9 @@ class Database:
     def ask(self, query: str) -> list[str]:
         return subprocess.run([*self.psql, "-c", query], capture_output=True, text=True, check=True).stdout.splitlines()
 
+    def moment(self, kind: str) -> float:
+        return float(self.ask(f"select extract(epoch from moment) from holdfast.cursors where type = '{kind}'")[0])
+
     def present(self, holds: list[Sighting]) -> list[Sighting]:
         keys = ", ".join(f"({place}, '{it.show}', '{it.held_at}')" for place, it in enumerate(holds))
         query = f"select n from (values {keys}) v (n, show, at), holdfast.show_maps where (id, map, key) = (show, 'holds', at)"
@@ -167,35 +181,54 @@ def site(folder: Path, given: argparse.Namespace) -> bool:
     return bool(recent) and age <= 5
 
 
-def time_rows(sale: Sale, database: Database, seconds: float) -> None:
+def require_running(readers: dict[str, subprocess.Popen[bytes]], folder: Path, until: float) -> None:
+    for kind, reader in readers.items():
+        if reader.poll() is not None or time.monotonic() > until:
+            sys.exit(f"{(folder / f'{kind}.log').read_text()[-2000:]}\nWRONG: the reader of {kind} has ended, or does not catch up.")
+
+
+def time_rows(sale: Sale, database: Database, seconds: int, check: Callable[[], None]) -> list[str]:
     waiting: set[Sighting] = set()
     lags = []
     until = time.monotonic() + seconds
-    while waiting or time.monotonic() < until:
+    reached: dict[str, float] = {}
+    behind = dict.fromkeys(TYPES, 0.0)
+    while waiting or len(reached) < len(TYPES):
+        check()
         while sale.sightings and sale.sightings[0].time < until:
             waiting.add(sale.sightings.popleft())
         for hold in database.present(sorted(waiting)[:2000]):
             waiting.remove(hold)
             lags.append(time.monotonic() - hold.time)
+        for kind in TYPES:
+            moment = database.moment(kind)
+            if kind not in reached and moment > sale.opened_at:
+                behind[kind] = max(behind[kind], time.time() - moment)
+            if moment >= sale.opened_at + seconds:
+                reached.setdefault(kind, time.time() - sale.opened_at)
         time.sleep(0.05)
     lags.sort()
-    print(f"From a hold to its row, of {len(lags)}: p50 {lags[len(lags) // 2]:.2f} s, p99 {lags[len(lags) * 99 // 100]:.2f} s, worst {lags[-1]:.2f} s.")
-    print(sale.last_second(), flush=True)
+    holds = int(database.ask("select count(*) from holdfast.show_maps where map = 'holds'")[0])
+    return [
+        f"From a hold to its row, of {len(lags)}: p50 {lags[len(lags) // 2]:.2f} s, p99 {lags[len(lags) * 99 // 100]:.2f} s, worst {lags[-1]:.2f} s.",
+        *(f"The tables of {kind} were up to {behind[kind]:.1f} s behind, and had the sale's first {seconds} s after {reached[kind]:.1f} s." for kind in TYPES),
+        f"They then had {holds} holds of all shows, which is {holds / reached['show']:.0f} a second.",
+    ]
 
 
-def rows_of(lines: list[str]) -> dict[tuple[str, ...], Any]:
-    return {tuple(str(row.get(it, "")) for it in ("id", "cell", "map", "key")): row["value"] for row in map(json.loads, lines)}
-
-
-def equals_export(cluster: Cluster, database: Database, kind: str) -> bool:
-    command = [HOLDFAST, "export", kind, "--admin", cluster.nodes[0]["admin"].partition("//")[2]]
-    exported = rows_of(subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout.splitlines())
-    now = time.time()
-    while database.ask(f"select moment > to_timestamp({now}) from holdfast.cursors where type = '{kind}'") != ["t"]:
-        time.sleep(0.2)
-    kept = rows_of(database.ask(f"select to_jsonb(t) from holdfast.{kind}_cells t union all select to_jsonb(t) from holdfast.{kind}_maps t"))
-    print(f"The {len(kept)} rows of {kind} {'equal' if kept == exported else 'DIFFER FROM'} the {len(exported)} of export.", flush=True)
-    return kept == exported
+def compare(cluster: Cluster, database: Database, kind: str, check: Callable[[], None]) -> tuple[int, int]:
+    """Returns how many rows `export` has, and in how many the tables differ from it."""
+    with tempfile.TemporaryFile() as lines:
+        subprocess.run([HOLDFAST, "export", kind, "--rate", "100", "--admin", cluster.nodes[0]["admin"].partition("//")[2]], stdout=lines, check=True)
+        now = time.time()
+        while database.moment(kind) <= now:
+            check()
+            time.sleep(0.2)
+        lines.seek(0)
+        steps = ["create temporary table lines (line jsonb)", r"copy lines from stdin (format csv, quote e'\x01', delimiter e'\x02')", DIFFERENCES.format(kind)]
+        counts = subprocess.run([*database.psql, *(f"--command={it}" for it in steps)], stdin=lines, stdout=subprocess.PIPE, text=True, check=True)
+    rows, wrong = map(int, counts.stdout.split("|"))
+    return rows, wrong
 
 
 def stream(folder: Path, given: argparse.Namespace) -> bool:
@@ -203,38 +236,46 @@ def stream(folder: Path, given: argparse.Namespace) -> bool:
     cluster = Cluster(folder / "cluster", "--backup", folder / "backup")
 
     def follow(kind: str) -> subprocess.Popen[bytes]:
-        return start(folder / f"{kind}.log", HOLDFAST, "changes", kind, "--backup", folder / "backup", "--follow", "--to", database.url)
+        command = [HOLDFAST, "changes", kind, "--backup", folder / "backup", "--follow", "--to", database.url]
+        return start(folder / f"{kind}.log", *command, HOLDFAST_JAVA_OPTS=READER_HEAP)
 
-    readers = [follow(kind) for kind in TYPES]
-    await_line(readers[0], folder / "show.log", "Following from")
+    readers = {kind: follow(kind) for kind in TYPES}
+    for kind, reader in readers.items():
+        await_line(reader, folder / f"{kind}.log", "Following from")
     sale = Sale(folder, cluster, given.seconds + (0 if given.calm else 25), given.flags)
-    time_rows(sale, database, given.seconds)
+    check = partial(require_running, readers, folder, time.monotonic() + given.seconds + CATCH_UP_SECONDS_MAX)
+    figures = time_rows(sale, database, given.seconds, check)
     sale.is_witnessed = False
-    if given.calm:
-        return True
-    name = get(f"{cluster.nodes[0]['admin']}/objects/show/{WITNESSED[0]}")["owner"]
-    owner = next(it for it in cluster.nodes if it["name"] == name)
-    os.kill(owner["pid"], signal.SIGKILL)
-    time.sleep(3)
-    start(folder / "owner.log", *owner["command"])
-    for reader, kind in zip(readers, TYPES):
-        kill(reader)
-        follow(kind)
-    time.sleep(8)
-    database.crash()
-    database.start()
-    code = sale.process.wait()
-    print(sale.log.read_text().splitlines()[-1], flush=True)
-    return all([equals_export(cluster, database, kind) for kind in TYPES]) and code == 0
+    if not given.calm:
+        name = get(f"{cluster.nodes[0]['admin']}/objects/show/{WITNESSED[0]}")["owner"]
+        owner = next(it for it in cluster.nodes if it["name"] == name)
+        os.kill(owner["pid"], signal.SIGKILL)
+        time.sleep(3)
+        start(folder / "owner.log", *owner["command"])
+        for kind in TYPES:
+            kill(readers[kind])
+            readers[kind] = follow(kind)
+        time.sleep(8)
+        database.crash()
+        database.start()
+    is_right = sale.process.wait() == 0
+    for kind in TYPES:
+        rows, wrong = compare(cluster, database, kind, check)
+        restarts = (folder / f"{kind}.log").read_text().count("Beginning again")
+        figures.append(f"Of the {rows} rows of {kind} that export has, {wrong} differ in the tables. Its stream restarted {restarts} times.")
+        is_right &= rows > 0 and wrong == 0
+    print(*sale.log.read_text().splitlines()[-40:], *figures, "RIGHT" if is_right else "WRONG", sep="\n", flush=True)
+    return is_right
 
 
 def main() -> int:
+    installed = [it.parent for it in [*Path("/opt/holdfast-test-servers").glob("bin/initdb"), *Path("/usr/lib/postgresql").glob("*/bin/initdb")]]
     parser = argparse.ArgumentParser(usage=__doc__)
     parser.add_argument("kind", choices=["site", "stream"])
     parser.add_argument("flags", nargs="*")
     parser.add_argument("--seconds", type=int, default=60, help="of the sale, before anything is killed")
-    parser.add_argument("--calm", action="store_true", help="only time the stream")
-    parser.add_argument("--postgres", type=Path, default="/opt/holdfast-test-servers/bin", help="the folder of its programs")
+    parser.add_argument("--calm", action="store_true", help="kill nothing")
+    parser.add_argument("--postgres", type=Path, default=next(iter(installed), None), required=not installed, help="the folder of its programs")
     parser.add_argument("--dir", type=Path, help="keep the logs and the backup here")
     given = parser.parse_intermixed_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped."))
