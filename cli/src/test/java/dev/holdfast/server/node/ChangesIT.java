@@ -103,6 +103,33 @@ class ChangesIT {
   }
 
   @Test
+  void aStreamOfOneClustersFolderStopsForALaterClusterAndNotForAnEarlierOne() throws Exception {
+    String cursor = "--cursor=" + folder.resolve("cursor");
+    try (var cluster = start("a")) {
+      stir(cluster);
+    }
+    Path first = Folders.list(place()).getFirst();
+    changes(cursor, "--backup=" + first);
+    assertThat(changes(cursor, "--backup=" + first)).isEmpty();
+    try (var cluster = start("b")) {
+      await(() -> Folders.list(place()).size() == 2);
+      stir(cluster, secondBeside(first));
+    }
+    String second = "--backup=" + secondBeside(first);
+
+    assertThatThrownBy(() -> changes(cursor, "--backup=" + first))
+        .hasMessageContainingAll("--afresh", secondBeside(first).toString());
+    assertThatThrownBy(() -> changes(cursor, "--backup=" + first, "--follow"))
+        .hasMessageContaining(secondBeside(first).toString());
+    assertThat(changes(cursor, second, "--afresh")).isNotEmpty();
+    assertThat(changes(cursor, second)).isEmpty();
+  }
+
+  private Path secondBeside(Path first) throws IOException {
+    return Folders.list(place()).stream().filter(it -> !it.equals(first)).findAny().orElseThrow();
+  }
+
+  @Test
   void tablesEqualTheExportAndTakeTextThatPostgresCannotStore() throws Exception {
     Assumptions.assumeTrue(Postgres.isInstalled(), "see .ci/run");
     try (var database = new Postgres();
@@ -205,6 +232,10 @@ class ChangesIT {
    * uploaded.
    */
   private void stir(TestCluster cluster) {
+    stir(cluster, place());
+  }
+
+  private void stir(TestCluster cluster, Path backup) {
     try (var clients = Executors.newFixedThreadPool(16)) {
       for (int left = 400; left > 0; left--) {
         String path = "/shelves/s" + left % 5 + "/" + ++seeds * 0x9E3779B97F4A7C15L;
@@ -213,7 +244,7 @@ class ChangesIT {
     }
     Instant now = Instant.now();
     await(() -> {
-      try (var history = History.open(new Location.Folder(place()))) {
+      try (var history = History.open(new Location.Folder(backup))) {
         return Instant.parse(history.check(null).began()).isAfter(now);
       } catch (IOException _) {
         return false; // The nodes have yet to notice that it was emptied.

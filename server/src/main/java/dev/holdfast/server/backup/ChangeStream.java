@@ -52,6 +52,7 @@ public final class ChangeStream {
   private List<ChangeDecoder> decoders = List.of();
   private long[] stamps = {};
   private boolean hasChanges;
+  private boolean hasToldOfBlindness;
   private long reachedMillis;
   private long committedAtNanos = System.nanoTime();
 
@@ -77,7 +78,9 @@ public final class ChangeStream {
     while (true) {
       try (var history = open()) {
         decoders = ChangeDecoder.of(type, history.archive().marker().shards());
-        follow(cursor.isPresent() ? resume(history, cursor.get()) : begin(history, why));
+        follow(
+            cursor.isPresent() ? resume(history, cursor.get()) : begin(history, why),
+            cursor.isPresent());
         return;
       } catch (BrokenTailException broken) {
         why = String.valueOf(broken.getMessage());
@@ -193,11 +196,12 @@ public final class ChangeStream {
     return tail;
   }
 
-  private void follow(Tail tail) throws IOException, InterruptedException {
+  private void follow(Tail tail, boolean isResumed) throws IOException, InterruptedException {
     options.notes.accept("Following from " + Moments.textOf(tail.cursor().millis()) + ".");
     stamps = new long[decoders.size()];
     Arrays.fill(stamps, tail.cursor().millis());
     long lookedAtNanos = System.nanoTime();
+    long firstMillis = tail.cursor().millis();
     do {
       Cursor before = tail.cursor();
       tail.advance((shard, _, entries) -> entries.forEach(it -> give(shard, it)));
@@ -217,12 +221,32 @@ public final class ChangeStream {
         Thread.sleep(PAUSE);
       }
     } while (options.follows || tail.hasMore());
+    if (isResumed && tail.cursor().millis() == firstMillis) {
+      requireNoSuccessor(tail.cursor());
+    }
   }
 
   /** A restored cluster writes to a new folder, and nothing more would ever come in this one. */
   private void requireNoSuccessor(Cursor cursor) throws IOException, InterruptedException {
     try (var history = open()) {
       requireSameCluster(history.archive().marker(), cursor);
+    }
+    Optional<Location> successor = Optional.empty();
+    try {
+      successor = Successors.of(location, cursor);
+    } catch (IOException failure) {
+      // A reader may have been given the right to read only its cluster's folder.
+      if (!hasToldOfBlindness) {
+        options.notes.accept(
+            "The backup stands still. Cannot see whether another cluster has taken its place: "
+                + failure);
+      }
+      hasToldOfBlindness = true;
+    }
+    if (successor.isPresent()) {
+      throw new IOException(
+          "this cluster's backup ends at %s, and another has begun since, as after a restore. To follow that one, give --afresh and --backup %s"
+              .formatted(Moments.textOf(cursor.millis()), successor.get()));
     }
   }
 

@@ -30,7 +30,7 @@ record ClusterFolder(Location name, OpenBucket bucket, Marker marker) {
    * Nodes may be given one cluster's folder as their place, and begin another within it. With this
    * after it, that folder stands for the outer cluster alone.
    */
-  private static final String ITSELF = "this-cluster";
+  static final String ITSELF = "this-cluster";
 
   /** The place could be read, and has no backup, or none yet. */
   static final class NoBackupException extends IOException {
@@ -91,7 +91,7 @@ record ClusterFolder(Location name, OpenBucket bucket, Marker marker) {
     return bucket.get(folder + "/" + Marker.NAME, 0, 1) != null;
   }
 
-  private static boolean isId(String name) {
+  static boolean isId(String name) {
     return CLUSTER_ID.matcher(name).matches();
   }
 
