@@ -13,8 +13,9 @@ import java.util.function.BiFunction;
  * <p>A request that changes its object takes effect at most once. If it has an {@code
  * Idempotency-Key} header, a repeat of it gets the first reply and runs nothing, on any node, after
  * any failure, for at least an hour. That holds for every reply, even a refusal or the 500 of a
- * handler that threw, so a client that wants to try again must use a new key. A repeat whose {@code
- * Holdfast-Key-Time} is over 50 minutes old also runs nothing, and gets 412.
+ * handler that threw, so a client that wants to try again must use a new key. A request whose
+ * {@code Holdfast-Key-Time} is over 50 minutes old never runs. It gets 412 unless its key's first
+ * reply is still kept.
  *
  * @param <T> the object's class
  */

@@ -56,6 +56,14 @@ public final class Problems {
           "key_reused",
           "This Idempotency-Key was used with another method, path, body or caller.");
 
+  /** The key is too old to run, and has no answer that is still kept. */
+  public static final Response KEY_EXPIRED =
+      of(
+          412,
+          "key_expired",
+          "Holdfast-Key-Time is over 50 minutes behind this node's clock, so an earlier attempt may"
+              + " have run and been forgotten. Read the object to find out.");
+
   /** The shard has forgotten keys of this one's date. An earlier attempt may have run. */
   public static final Response KEY_FORGOTTEN =
       of(
@@ -88,6 +96,7 @@ public final class Problems {
   public static boolean isAboutTheKey(Response response) {
     byte[] body = response.body();
     return Arrays.equals(body, KEY_REUSED.body())
+        || Arrays.equals(body, KEY_EXPIRED.body())
         || Arrays.equals(body, KEY_FORGOTTEN.body())
         || Arrays.equals(body, KEY_AHEAD.body());
   }

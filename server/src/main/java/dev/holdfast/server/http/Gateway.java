@@ -7,6 +7,7 @@ import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.port.Trace;
+import dev.holdfast.runtime.serving.request.LateRepeats;
 import dev.holdfast.server.loop.Courier;
 import dev.holdfast.server.loop.Loop;
 import io.netty.util.AsciiString;
@@ -101,6 +102,14 @@ public final class Gateway implements Service {
                 exchange.method(), exchange.target(), exchange.body(), keyOf(exchange), exchange);
     boolean isAuthenticated = authentication != null && !(routed instanceof Routed.Asset);
     Response refusal = doorstep.refusalOf(exchange.head(), isAuthenticated);
+    if (Problems.KEY_EXPIRED.equals(refusal)
+        && routed instanceof Routed.ToObject(ObjectRequest change)
+        && !change.readOnly()
+        && change.idempotencyKey() != null
+        && KeyTime.mayBeKept(exchange.head().headers())) {
+      routed = new Routed.ToObject(LateRepeats.mark(change));
+      refusal = null;
+    }
     if (refusal != null) {
       exchange.respond(refusal);
     } else if (asksAboutServer(exchange)) {

@@ -22,12 +22,8 @@ final class KeyTime {
   private static final long BEHIND_MILLIS_MAX = TimeUnit.MINUTES.toMillis(50);
   private static final long AHEAD_MILLIS_MAX = TimeUnit.MINUTES.toMillis(5);
 
-  private static final Response EXPIRED =
-      Problems.of(
-          412,
-          "key_expired",
-          "Holdfast-Key-Time is over 50 minutes behind this node's clock, so an earlier attempt may"
-              + " have run and been forgotten. Read the object to find out.");
+  /** A key's first attempt may run when it is 50 minutes old, and its answer is due for an hour. */
+  private static final long KEPT_MILLIS_MAX = TimeUnit.HOURS.toMillis(2);
 
   private static final Response AHEAD =
       Problems.of(
@@ -55,9 +51,15 @@ final class KeyTime {
     long millis = time.getAsLong();
     long now = KeyClock.at(System.currentTimeMillis());
     if (millis < now - BEHIND_MILLIS_MAX) {
-      return EXPIRED;
+      return Problems.KEY_EXPIRED;
     }
     return millis > now + AHEAD_MILLIS_MAX ? AHEAD : null;
+  }
+
+  /** For a request that is too old to run: returns whether its owner is worth asking. */
+  static boolean mayBeKept(HttpHeaders headers) {
+    return timeIn(headers).orElseThrow()
+        >= KeyClock.at(System.currentTimeMillis()) - KEPT_MILLIS_MAX;
   }
 
   /** The keys that clients make have their time in them too, where no proxy can strip it. */

@@ -17,6 +17,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.serving.request.LateRepeats;
 import dev.holdfast.server.admin.BrowserGuard;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.process.SocketBudget;
@@ -162,6 +163,20 @@ class GatewayTest {
   @CsvSource({"noon", "1.5", "99999999999999999999"})
   void aKeysTimeThatIsNoWholeNumberIsABadRequest(String time) throws IOException {
     assertThat(ask("POST /things/200", "Holdfast-Key-Time: " + time).status()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"51, 1", "115, 1", "125, 0"})
+  void aRepeatThatIsTooOldToRunIsLookedUpForAsLongAsItsAnswerIsDue(long minutes, int lookUps)
+      throws IOException {
+    long time = System.currentTimeMillis() - minutes * 60_000;
+
+    RawClient.Reply reply =
+        ask("POST /things/200", "Idempotency-Key: k;Holdfast-Key-Time: " + time);
+
+    assertThat(reached).hasValue(lookUps);
+    assertThat(reply.status()).isEqualTo(412);
+    assertThat(reply.headers()).doesNotContainKeys("holdfast-refusal", "holdfast-success");
   }
 
   @Test
@@ -359,6 +374,10 @@ class GatewayTest {
   private Runnable run(
       AppDefinition appDefinition, ObjectRequest request, Consumer<Response> answer) {
     reached.incrementAndGet();
+    if (LateRepeats.has(request)) {
+      answer.accept(Problems.KEY_EXPIRED);
+      return () -> {};
+    }
     if (request.object().id().equals("queued")) {
       return () -> answer.accept(Problems.overloaded(Refusal.CANCELLED));
     }

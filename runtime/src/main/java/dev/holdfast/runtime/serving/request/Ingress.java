@@ -37,6 +37,10 @@ public final class Ingress {
 
   /** The same for a client that needs one of {@code places} if its reply is deferred. */
   public Runnable submit(ObjectRequest request, WaitingPlaces places, Consumer<Response> done) {
+    if (LateRepeats.has(request) && ports.format().getAsInt() < LateRepeats.FIRST_FORMAT) {
+      done.accept(Problems.KEY_EXPIRED);
+      return () -> {};
+    }
     ObjectRequest keyed =
         request.readOnly() || request.idempotencyKey() != null
             ? request

@@ -183,7 +183,10 @@ public final class RequestEvent implements InvocationEvent {
     if (kept != null) {
       turn.emit(() -> metrics.count(RuntimeMetrics.Count.REPLAYED_REQUESTS));
     }
-    Response response = kept != null ? kept : keys.admit(keyed.key());
+    Response response =
+        kept != null
+            ? kept
+            : LateRepeats.has(request) ? Problems.KEY_EXPIRED : keys.admit(keyed.key());
     if (response != null) {
       turn.emit(new Answer(response, done));
     }

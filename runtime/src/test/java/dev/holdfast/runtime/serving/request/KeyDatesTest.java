@@ -89,6 +89,23 @@ class KeyDatesTest {
   }
 
   @Test
+  void aRepeatThatIsTooOldToRunGetsTheFirstAnswerAndNeverRuns() {
+    ObjectRequest change = increment.withKey("own", true);
+    assertThat(rig.outsider.send(LateRepeats.mark(change)).body).contains("key_expired");
+    assertThat(rig.a.send(change).body).isEqualTo("1");
+    pass(59);
+    rig.takeOver(rig.b);
+
+    assertThat(rig.outsider.send(LateRepeats.mark(change)).body).isEqualTo("1");
+    rig.format = LateRepeats.FIRST_FORMAT - 1;
+    assertThat(rig.outsider.send(LateRepeats.mark(change)).body).contains("key_expired");
+    rig.format++;
+    pass(180);
+    assertThat(rig.outsider.send(LateRepeats.mark(change)).body).contains("key_expired");
+    assertThat(rig.b.send(increment).body).isEqualTo("2");
+  }
+
+  @Test
   void datesAreStoredFromFormat8() {
     for (rig.format = 7; rig.format <= 8; rig.format++) {
       assertThat(rig.a.send(datedAheadBy(0)).status).isEqualTo(200);
