@@ -12,4 +12,6 @@
 
 **Not chosen.** Having every writer refuse a repeated name costs a set for each object. It would also refuse a type whose type id is a property too, which Jackson writes twice.
 
-**Left.** A `LongAdder`, an `Inet6Address`, a `Stream`, a `BlockingQueue` and a `Map<Number, …>` pass the check at the start, and their JSON is then refused when it is read. No value changes.
+**Mended later.** A `LongAdder`, an `Inet6Address`, a `Stream`, a `BlockingQueue` and a `Map<Number, …>` passed the check at the start, and their JSON was then refused when it was read.
+Jackson makes a reader for each, which fails at its first value. `WrittenOnly` now refuses any such reader of a JDK's type at the start (`JsonTypesTest.aTypeThatCanOnlyBeWrittenIsRefusedAtTheStart`).
+They can still be written in a reply. A jar whose body has such a field, which no client could send, no longer starts until that has a form.

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URL;
@@ -63,11 +64,14 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.datatype.DatatypeFactory;
@@ -432,6 +436,37 @@ class JsonTypesTest {
     assertNotWritten(value, "would not come back");
     assertThatThrownBy(() -> Json.read(json, value.getClass())).hasMessageContaining(cure);
     assertThatThrownBy(() -> Holdfast.read(json, value.getClass())).hasMessageContaining(cure);
+  }
+
+  @Test
+  void aTypeThatCanOnlyBeWrittenIsRefusedAtTheStart() {
+    record Sum(LongAdder it) {}
+    record Host(List<Inet6Address> it) {}
+    record Flow(Stream<String> it) {}
+    record Line(BlockingQueue<String> it) {}
+    record Prices(Map<Number, String> it) {}
+    record Formed(
+        @JsonDeserialize(as = LinkedBlockingQueue.class) BlockingQueue<String> line,
+        @JsonDeserialize(keyAs = Long.class) Map<Number, String> prices,
+        @JsonIgnore LongAdder sum,
+        Queue<Number> others) {}
+
+    for (Class<?> type : List.of(Sum.class, Host.class, Flow.class, Line.class, Prices.class)) {
+      assertThatIllegalArgumentException()
+          .as(type.getName())
+          .isThrownBy(() -> Json.requireSupported(type))
+          .withMessageContaining("give the property a form");
+    }
+    Json.requireSupported(Formed.class);
+  }
+
+  @Test
+  void aFloatAsAKeyIsRoundedOnce() {
+    record Weights(Map<Float, Integer> counts) {}
+    var value = new Weights(Map.of(7.038531e-26f, 1, -1.5f, 2));
+
+    assertThat(atNode(value, Weights.class)).isEqualTo(value);
+    assertThat(atClient(value, Weights.class)).isEqualTo(value);
   }
 
   @Test

@@ -224,6 +224,7 @@ public final class Json {
               // read.
               .enable(MapperFeature.USE_STATIC_TYPING, MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
               .addModule(JsonTypes.module())
+              .addModule(JsonTypes.readable())
               .build();
       trial.readerFor(type);
       trial.writerFor(type);

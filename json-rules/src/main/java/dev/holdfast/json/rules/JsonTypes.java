@@ -174,6 +174,11 @@ public final class JsonTypes {
     return module.setSerializerModifier(new ExactValues()).setDeserializerModifier(new Readers());
   }
 
+  /** For a trial of a type that is to be read: also refuses what can only be written. */
+  public static SimpleModule readable() {
+    return new SimpleModule("readable").setDeserializerModifier(new WrittenOnly());
+  }
+
   static boolean isRefused(BeanDescription.Supplier bean) {
     Class<?> type = listedAs(bean.getBeanClass());
     return isOfTheJdk(type)
@@ -235,7 +240,25 @@ public final class JsonTypes {
       if (isOfTheJdk(raw) && !isKey(raw) && !UNTYPED.contains(raw)) {
         throw new Refused(raw);
       }
+      if (raw == Float.class) {
+        return new ExactFloat(usual);
+      }
       return raw == YearMonth.class ? new FarMonth(usual) : usual;
+    }
+  }
+
+  /** Jackson reads such a key as a double first, and so may round it twice. */
+  private static final class ExactFloat extends KeyDeserializer {
+    private final KeyDeserializer usual;
+
+    ExactFloat(KeyDeserializer usual) {
+      this.usual = usual;
+    }
+
+    @Override
+    public Object deserializeKey(String text, DeserializationContext context) {
+      usual.deserializeKey(text, context); // It refuses what is no number.
+      return Float.valueOf(text);
     }
   }
 
@@ -255,7 +278,7 @@ public final class JsonTypes {
   }
 
   /** Waits to see its property, which may have a pattern or be left out of the JSON. */
-  private static final class Unlisted extends DelegatingDeserializer {
+  static final class Unlisted extends DelegatingDeserializer {
     private final Class<?> type;
 
     Unlisted(ValueDeserializer<?> usual, Class<?> type) {
