@@ -36,7 +36,8 @@ TYPES = ["show", "account"]
 READER_HEAP = "-Xmx275m"  # What the manual gives a reader of 500,000 objects.
 CATCH_UP_SECONDS_MAX = 900
 DIFFERENCES = """
-with exported as (select line->>'id' id, coalesce(line->>'cell', line->>'map') "name", coalesce('=' || (line->>'key'), '') "key", line->'value' "value" from lines),
+with exported as (
+    select line->>'id' id, coalesce(line->>'cell', line->>'map') "name", coalesce('=' || (line->>'key'), '') "key", line->'value' "value" from lines),
   kept as (select id, cell "name", '' "key", value from holdfast.{0}_cells union all select id, map, '=' || key, value from holdfast.{0}_maps)
 select count(exported.id), count(*) filter (where exported.value is distinct from kept.value) from exported full join kept using (id, name, key)
 """
