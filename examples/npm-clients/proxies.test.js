@@ -5,6 +5,7 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { Agent, createServer, get } from "node:http";
+import { connect } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { WebSocket } from "ws";
@@ -24,15 +25,22 @@ const proxies = [
 const missing = proxies.find(({ name }) => !existsSync(`/usr/sbin/${name}`));
 let cluster;
 
-async function start(proxy, port, nodes) {
+async function start(proxy, port, nodes, tls = "") {
   const settings = readFileSync(join(import.meta.dirname, "../../deploy/proxies", proxy.file), "utf8")
     .replace(/host(\d):7000/g, (_, n) => new URL(nodes[n - 1].http).host)
     .replace(/(server n(\d) .*)port 7001/g, (_, line, n) => `${line}port ${new URL(nodes[n - 1].admin).port}`)
-    .replace("*:8080", `127.0.0.1:${port}`);
+    .replace(/\*:(8080|8443)/, `127.0.0.1:${port}`)
+    .replaceAll("/etc/holdfast/tls", tls)
+    .replaceAll("/etc/holdfast/site.pem", join(tls, "identity.pem"));
   writeFileSync(join(folder, proxy.file), proxy.wrap(settings));
   proxy.address = `127.0.0.1:${port}`;
   proxy.process = spawn(`/usr/sbin/${proxy.name}`, [...proxy.flags, join(folder, proxy.file)], { stdio: "inherit" });
-  await until(`${proxy.name} listens`, () => proxy.process.exitCode !== null || fetch(`http://${proxy.address}/rooms`).catch(() => null));
+  await until(`${proxy.name} listens`, () => proxy.process.exitCode !== null || isListening(port));
+}
+
+async function isListening(port) {
+  const socket = connect(port, "127.0.0.1");
+  return once(socket, "connect").then(() => socket.destroy(), () => null);
 }
 
 async function enter(context, proxy, room, name) {
@@ -158,4 +166,29 @@ describe("behind a proxy", { skip: missing && `${missing.name} is not installed`
       assert.deepEqual(failures, []);
     }
   });
+});
+
+describe("behind a proxy, with TLS", { skip: missing && `${missing.name} is not installed` }, () => {
+  const secured = proxies.map((it) => ({ ...it, file: it.file.replace(".", "-tls.") }));
+  const home = folderOf("proxies-tls");
+  let nodes, ports, stop;
+  before(async () => void ({ nodes, sparePorts: ports, stop } = await startCluster("chat", home, "--tls")));
+  after(() => (secured.forEach((it) => it.process?.kill()), stop?.()));
+
+  for (const [i, proxy] of secured.entries()) {
+    test(`${proxy.name} differs from its plain settings only by TLS, and carries a socket`, async (t) => {
+      const [plain, withTls] = [proxies[i], proxy].map(({ file }) =>
+        readFileSync(join(import.meta.dirname, "../../deploy/proxies", file), "utf8").split("\n").filter((it) => !/#|ssl|:8080|proxy_pass/.test(it)),
+      );
+      assert.deepEqual(withTls, plain);
+
+      const tls = join(home, "cluster/tls/localhost");
+      await start(proxy, ports[i], nodes, tls);
+      const socket = new WebSocket(`wss://${proxy.address}/rooms/secret/live?name=${proxy.name}`, { ca: readFileSync(join(tls, "ca.pem")) });
+      t.after(() => socket.terminate());
+      await once(socket, "open");
+      socket.ping("there?");
+      assert.equal(String((await once(socket, "pong"))[0]), "there?");
+    });
+  }
 });
