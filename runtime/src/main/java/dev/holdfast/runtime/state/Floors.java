@@ -75,7 +75,7 @@ final class Floors {
 
   /** Has the present turn's removals so far raise no floor. */
   void reset() {
-    chosen.clear();
+    Scratch.empty(chosen);
   }
 
   private @Nullable Key floorOf(Key map) {

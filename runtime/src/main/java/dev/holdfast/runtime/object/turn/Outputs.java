@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.object.turn;
 
+import dev.holdfast.runtime.state.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -51,7 +52,7 @@ final class Outputs {
   }
 
   void clear() {
-    singles.clear();
+    Scratch.empty(singles);
     lots.clear();
     weightBytes = 0;
     mayRevealReads = false;
@@ -110,6 +111,6 @@ final class Outputs {
     for (int i = 0; i < from.size(); i++) {
       to.add(from.get(i));
     }
-    from.clear();
+    Scratch.empty(from);
   }
 }
