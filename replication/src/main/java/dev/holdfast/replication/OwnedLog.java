@@ -4,9 +4,16 @@ import dev.holdfast.replication.log.Entry;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** The log of one {@link Ownership}, as a backup reads it. Use it only on the loop. */
 public interface OwnedLog {
+  /** What {@link #wrapWith} may add to the largest entry. */
+  int WRAPPING_BYTES_MAX = 64;
+
+  /** Returns whether no entry has ever changed anything. It may be false all the same. */
+  boolean isBlank();
+
   /** The entries up to this position are gone. */
   long base();
 
@@ -28,6 +35,11 @@ public interface OwnedLog {
   /** Has each later entry begin with the encoded changes that {@code preface} gives, if any. */
   void prefaceWith(Supplier<byte[]> preface);
 
-  /** As {@link Ownership#appendLingering}, without the preface. */
+  /**
+   * Has each later entry, with its preface, pass through {@code wrapping} just before it is added.
+   */
+  void wrapWith(UnaryOperator<byte[]> wrapping);
+
+  /** As {@link Ownership#appendLingering}, without the preface and the wrapping. */
   long appendBare(byte[] changes);
 }

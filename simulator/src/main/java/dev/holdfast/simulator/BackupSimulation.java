@@ -6,6 +6,7 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.read.Archive;
 import dev.holdfast.runtime.backup.read.BrokenTailException;
 import dev.holdfast.runtime.backup.read.Cursor;
@@ -16,9 +17,11 @@ import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.simulator.backup.FakeSite;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
+import dev.holdfast.simulator.backup.LagAudit;
 import dev.holdfast.simulator.backup.MemoryBucket;
 import dev.holdfast.simulator.backup.RestoreAudit;
 import dev.holdfast.simulator.backup.Restored;
+import dev.holdfast.simulator.backup.Vandal;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.check.Oracle;
 import dev.holdfast.simulator.check.Rest;
@@ -48,11 +51,25 @@ import org.jspecify.annotations.Nullable;
  * One seed of {@code simulate --backups}. Objects send each other messages through a storm, while
  * the nodes upload to a bucket that fails too. At random times the newest moment and an earlier one
  * are restored, and compared with the true logs. Some are then loaded into a new cluster, where
- * every message must arrive once.
+ * every message must arrive once, and whose own backup must have them all.
+ *
+ * <p>In some seeds the place loses files, the backlog's bound is tiny, or the cluster is upgraded.
+ * In the others, no moment may be left out.
  */
 final class BackupSimulation {
   private static final long TIMEOUT = seconds(120);
   private static final long DAY_MILLIS = 86_400_000;
+
+  private static final long NO_BOUND = 1 << 30;
+
+  /** The last in which the backlog is no part of the shard. */
+  private static final int FORMER_FORMAT = 11;
+
+  private enum Hardship {
+    NONE,
+    UPGRADE,
+    LOST_FILES
+  }
 
   private final Scheduler scheduler = new Scheduler();
   private final Mail mail = new Mail();
@@ -61,12 +78,15 @@ final class BackupSimulation {
   private final Cluster cluster;
   private final Clocks clocks;
   private final BackupSettings settings;
+  private final Hardship hardship;
   private final FakeSite site;
+  private final LagAudit lags;
   private final RestoreAudit audit;
   private final List<String> mailboxes;
   private final Correspondents clients;
   private final List<Restored> restores = new ArrayList<>();
   private final Map<MemoryBucket, List<Restored>> newestByBucket = new HashMap<>();
+  private long harmedAt = -1;
   private @Nullable Tail tail;
   private @Nullable MemoryBucket followed;
 
@@ -80,8 +100,11 @@ final class BackupSimulation {
             millis(dice.scaled(30, 500)),
             (int) dice.scaled(1 << 10, 1 << 20),
             dice.scaled(1 << 10, 1 << 20),
-            dice.scaled(500, 10_000));
-    story.tell("seed " + seed, () -> layout + " " + settings);
+            dice.scaled(500, 10_000),
+            dice.chance(0.2) ? dice.scaled(20 << 10, 200 << 10) : NO_BOUND);
+    hardship =
+        dice.pick(List.of(Hardship.NONE, Hardship.NONE, Hardship.UPGRADE, Hardship.LOST_FILES));
+    story.tell("seed " + seed, () -> layout + " " + settings + " " + hardship);
     AppDefinition application = AppDefinition.of(mail, Map.of());
     cluster = new Cluster(layout, scheduler, dice.fork(), story, application, (_, _) -> {});
     var oracle = new Oracle(cluster);
@@ -90,6 +113,7 @@ final class BackupSimulation {
     cluster.backUpTo(site);
     clocks = new Clocks(cluster);
     audit = new RestoreAudit(cluster, oracle, clocks);
+    lags = new LagAudit(cluster, clocks);
     mailboxes = IntStream.range(0, dice.between(2, 8)).mapToObj(i -> "m" + i).toList();
     var internet = new Internet(cluster, application.router(), dice.fork());
     clients = new Correspondents(internet, mailboxes, dice.fork());
@@ -101,6 +125,11 @@ final class BackupSimulation {
   }
 
   private void play() {
+    if (hardship == Hardship.UPGRADE) {
+      cluster.useFormat(FORMER_FORMAT);
+      scheduler.after(dice.between(0, seconds(10)), () -> cluster.useFormat(Integer.MAX_VALUE));
+    }
+    var vandal = new Vandal(dice.fork());
     cluster.machines().forEach(Machine::start);
     if (dice.chance(0.5)) {
       cluster.machines().forEach(it -> clocks.set(it, dice.between(-2_000, 2_000)));
@@ -115,6 +144,12 @@ final class BackupSimulation {
       if (dice.chance(failing)) {
         troubleBucket();
       }
+      if (hardship == Hardship.LOST_FILES && dice.chance(0.15)) {
+        String harm = vandal.harm(site.bucket());
+        story.tell("the place", () -> harm);
+        harmedAt = scheduler.now();
+        tail = null;
+      }
       scheduler.runFor(dice.between(0, millis(600)));
       audit.note(mail.lastSerial());
       restoreSome();
@@ -127,6 +162,9 @@ final class BackupSimulation {
         scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT),
         () -> "the cluster is not at full strength:" + cluster.describe());
     awaitWhole();
+    if (hardship == Hardship.NONE && settings.backlogBytes() == NO_BOUND) {
+      requireNoGap();
+    }
     Rest.await(cluster);
     dice.shuffled(restores).stream().limit(2).forEach(this::reopen);
   }
@@ -142,12 +180,15 @@ final class BackupSimulation {
 
   private void restoreSome() {
     Optional<Restored> newest = restore(site.bucket(), this::newestOf);
-    Optional<Long> unpruned =
-        restore(site.bucket().unpruned(), this::newestOf).map(Restored::millis);
-    EVERY_MOMENT_RESTORES.check(
-        newest.map(Restored::millis).equals(unpruned),
-        () -> "the newest moment, " + unpruned + ", has been removed");
-    requireNoRetreat(newest);
+    if (harmedAt < 0) {
+      Optional<Long> unpruned =
+          restore(site.bucket().unpruned(), this::newestOf).map(Restored::millis);
+      EVERY_MOMENT_RESTORES.check(
+          newest.map(Restored::millis).equals(unpruned),
+          () -> "the newest moment, " + unpruned + ", has been removed");
+      requireNoRetreat(newest);
+      newest.filter(_ -> clocks.spreadMillisSince(0) == 0).ifPresent(it -> lags.check(it.millis()));
+    }
     newest.ifPresent(restores::add);
     follow(newest);
     newest
@@ -164,6 +205,19 @@ final class BackupSimulation {
           () -> "the backup once reached " + then.millis() + ", and no longer does");
     }
     newest.ifPresent(earlier::add);
+  }
+
+  /** Every moment since the first must be there, unless it has passed out of the retention. */
+  private void requireNoGap() {
+    List<Restored> earlier = newestByBucket.getOrDefault(site.bucket(), List.of());
+    long last = restore(site.bucket(), this::newestOf).orElseThrow().millis();
+    MemoryBucket all = site.bucket().unpruned();
+    for (Restored from : earlier) {
+      long moment = Math.min(last, from.millis() + dice.between(0, 1_000));
+      EVERY_MOMENT_RESTORES.check(
+          restore(all, moments -> moments.at(moment)).isPresent(),
+          () -> "the backup has a gap at " + moment);
+    }
   }
 
   /** A change stream reads on, or now and then resumes from its cursor, or else begins again. */
@@ -189,6 +243,9 @@ final class BackupSimulation {
     } catch (BrokenTailException | NoSuchMomentException broken) {
       story.tell("reader", () -> "begins again, since " + broken.getMessage());
       tail = null;
+    } catch (DamagedFileException damage) {
+      EVERY_MOMENT_RESTORES.check(harmedAt >= 0, damage::toString);
+      tail = null;
     } catch (IOException failure) {
       throw EVERY_MOMENT_RESTORES.broken(failure.toString(), failure);
     }
@@ -206,6 +263,7 @@ final class BackupSimulation {
       boolean isFollowed =
           tail != null && tail.cursor().millis() >= newest.map(Restored::millis).orElse(0L);
       if (isFollowed
+          && lags.worstMillis() < 20 * settings.periodNanos() / 1_000_000 + 2_000
           && newest.map(RestoreAudit::mailboxesOf).equals(Optional.of(live))
           && new MailAudit().findMissing(live).isEmpty()) {
         return;
@@ -214,7 +272,7 @@ final class BackupSimulation {
           scheduler.now() < deadline,
           () ->
               isFollowed
-                  ? "the backup never catches up"
+                  ? "the backup never catches up: " + lags.standings()
                   : "a reader never catches up, from "
                       + (tail == null ? "nowhere" : tail.cursor()));
     }
@@ -229,14 +287,16 @@ final class BackupSimulation {
     }
   }
 
-  /** Nothing damages a file here, so a moment that is found must be whole. */
+  /** A moment that is found must be whole, unless files have been lost. */
   private Optional<Restored> restore(MemoryBucket bucket, Archive.Read<Moments, Moment> choice) {
     try {
       Optional<Archive> archive = bucket.open();
       if (archive.isEmpty()) {
         return Optional.empty();
       }
-      var restored = new Restored(choice.of(Moments.of(archive.get())));
+      Moments moments = Moments.of(archive.get());
+      Moment moment = choice.of(moments);
+      var restored = harmedAt < 0 ? new Restored(moment) : Restored.despiteDamage(moments, moment);
       story.tell("operator", () -> "restores " + restored.millis() + ": " + restored.positions());
       audit.check(restored);
       return Optional.of(restored);
@@ -255,7 +315,11 @@ final class BackupSimulation {
     var next =
         new Cluster(
             layout, time, dice.fork(), new Story(time, null, false), application, (_, _) -> {});
-    next.requireRestore(restored, cluster.wallMillis());
+    // The new site's clocks may be behind the backup's time.
+    next.requireRestore(
+        restored, dice.chance(0.5) ? cluster.wallMillis() : restored.millis() - 600_000);
+    var nextSite = new FakeSite(time, dice.fork(), settings.withBacklog(NO_BOUND));
+    next.backUpTo(nextSite);
     next.machines().forEach(Machine::start);
     var readers =
         new Correspondents(
@@ -273,12 +337,38 @@ final class BackupSimulation {
       Optional<Mail.Letter> missing = letters.findMissing(now);
       if (now.equals(before) && missing.isEmpty()) {
         letters.checkReceived(now);
+        requireBackedUp(next, nextSite, now);
         return;
       }
       EVERY_MOMENT_RESTORES.check(
           time.now() < TIMEOUT,
           () -> "after a restore to " + restored.millis() + ", " + missing + " never arrives");
       before = now;
+    }
+  }
+
+  private static void requireBackedUp(
+      Cluster restored, FakeSite place, SortedMap<String, Mail.Contents> live) {
+    live.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
+    long from = restored.wallMillis();
+    for (long deadline = restored.scheduler().now() + TIMEOUT; ; ) {
+      restored.scheduler().runFor(seconds(1));
+      try {
+        Moments moments = Moments.of(place.bucket().open().orElseThrow());
+        var newest = new Restored(moments.newest(restored.wallMillis()));
+        if (newest.millis() >= from) {
+          EVERY_MOMENT_RESTORES.check(
+              RestoreAudit.mailboxesOf(newest).equals(live),
+              () -> "a restored cluster's backup lacks some of its data");
+          return;
+        }
+      } catch (NoSuchMomentException _) {
+        // Its bases are still to come.
+      } catch (IOException failure) {
+        throw EVERY_MOMENT_RESTORES.broken(failure.toString(), failure);
+      }
+      EVERY_MOMENT_RESTORES.check(
+          restored.scheduler().now() < deadline, () -> "a restored cluster gets no backup");
     }
   }
 }

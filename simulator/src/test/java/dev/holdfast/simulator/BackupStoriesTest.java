@@ -9,7 +9,6 @@ import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.backup.file.Base;
-import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.read.Moments;
@@ -110,7 +109,7 @@ class BackupStoriesTest {
     Layout usual = Layout.ordinary(4);
     start(
         Tuning.with(usual, "settings", Tuning.withBounds(usual.settings(), 1 << 20, 20_000)),
-        BackupSettings.keeping(DAY_MILLIS));
+        BackupSettings.keeping(DAY_MILLIS).withBacklog(20_000));
     write(seconds(2));
     setAll(Trouble.AWAY);
     long lastBefore = mail.lastSerial();
@@ -371,13 +370,7 @@ class BackupStoriesTest {
 
   private Restored restoreDespiteDamage(long millis) throws IOException {
     Moments moments = moments();
-    for (var moment = moments.at(millis); ; ) {
-      try {
-        return new Restored(moment);
-      } catch (DamagedFileException damage) {
-        moment = moments.without(damage, moment);
-      }
-    }
+    return Restored.despiteDamage(moments, moments.at(millis));
   }
 
   private void assertHasAll() throws IOException {

@@ -49,9 +49,11 @@ final class BackupText {
       } else if (node.shardsWithoutBase() > 0) {
         troubles.add(
             "%s has yet to copy %d shards whole.".formatted(node.name(), node.shardsWithoutBase()));
-      } else if (node.lagSeconds() > BackupHealth.LAG_SECONDS_MAX) {
-        troubles.add(node.name() + " is behind: the bucket is slow, or a shard has no majority.");
       }
+    }
+    if (troubles.isEmpty()
+        && health.nodes().stream().anyMatch(it -> it.lagSeconds() > BackupHealth.LAG_SECONDS_MAX)) {
+      troubles.add("The place is slow or has lost files, or a shard is not open.");
     }
     return troubles;
   }

@@ -24,7 +24,7 @@ public final class ChangeReader {
   public boolean next() {
     while (in.hasMore()) {
       operation = in.tag();
-      if (operation > Changes.SECTION) {
+      if (operation > Changes.KEEP) {
         throw new MalformedException("unknown kind of change");
       }
       keyLength = in.count();
@@ -32,6 +32,10 @@ public final class ChangeReader {
       if (operation == Changes.SECTION) {
         labelStart = keyStart;
         labelLength = keyLength;
+      } else if (operation == Changes.KEEP) {
+        valueLength = in.remaining();
+        valueStart = in.skip(0);
+        return true;
       } else {
         valueLength = isDelete() ? 0 : in.count();
         valueStart = in.skip(valueLength);

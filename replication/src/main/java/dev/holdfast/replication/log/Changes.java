@@ -18,6 +18,7 @@ public final class Changes {
   static final int DELETE = 1;
   static final int DELETE_RANGE = 2;
   static final int SECTION = 3;
+  static final int KEEP = 4;
 
   private static final byte[] UNLABELLED_SECTION = {SECTION, 0};
 
@@ -128,6 +129,19 @@ public final class Changes {
   public Changes add(Changes more) {
     out.raw(more.out);
     return this;
+  }
+
+  /**
+   * Returns these changes and then {@code rest}, whose own bytes also become the value of {@code
+   * key}. They are not repeated for that. Nothing may be joined to the result.
+   */
+  public byte[] keeping(byte[] key, byte[] rest) {
+    return new Encoder(out.size() + Changes.sizeOfDelete(key.length) + rest.length)
+        .raw(out)
+        .tag(KEEP)
+        .bytes(key)
+        .raw(rest)
+        .take();
   }
 
   public int sizeBytes() {

@@ -55,7 +55,7 @@ final class LogServer {
       snapshot.repeatOverdue();
     } else if (!copy.isInstalling()) {
       snapshot = new SnapshotSender(replica, candidate, fetch.to(), () -> true, this::stop);
-      copy.retained().retainAfter(snapshot.position());
+      copy.retained().retainAfter(Math.min(copy.retained().retainAfter(), snapshot.position()));
       snapshot.start();
     }
   }

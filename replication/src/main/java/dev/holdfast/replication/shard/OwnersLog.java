@@ -1,5 +1,6 @@
 package dev.holdfast.replication.shard;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.OwnedLog;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.copy.ReplicaLog;
@@ -9,15 +10,20 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /** What an {@link Owner} shows a backup of its log. */
 final class OwnersLog implements OwnedLog {
   private static final byte[] NO_PREFACE = {};
 
+  /** The weight of many barriers. */
+  private static final int BLANK_BYTES_MAX = 4 << 10;
+
   private final Replica replica;
   private final ReplicaLog copy;
   private final ToLongFunction<byte[]> appender;
   private Supplier<byte[]> preface = () -> NO_PREFACE;
+  private UnaryOperator<byte[]> wrapping = UnaryOperator.identity();
   private long keptAfter;
 
   OwnersLog(Replica replica, ToLongFunction<byte[]> appender) {
@@ -26,6 +32,15 @@ final class OwnersLog implements OwnedLog {
     copy = replica.copy;
     // The last owner may not have uploaded what this one inherits.
     keptAfter = replica.host.isBackedUp() ? copy.log().base().position() : Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isBlank() {
+    if (copy.log().evicted() > 0) {
+      return false;
+    }
+    List<Entry> first = copy.log().slice(0, end(), BLANK_BYTES_MAX);
+    return first.size() == end() && first.stream().allMatch(it -> it.changes().length == 0);
   }
 
   @Override
@@ -59,6 +74,11 @@ final class OwnersLog implements OwnedLog {
   }
 
   @Override
+  public void wrapWith(UnaryOperator<byte[]> wrapping) {
+    this.wrapping = wrapping;
+  }
+
+  @Override
   public long appendBare(byte[] changes) {
     return appender.applyAsLong(changes);
   }
@@ -70,13 +90,18 @@ final class OwnersLog implements OwnedLog {
   long append(byte[] changes) {
     byte[] first = preface.get();
     if (first.length == 0) {
-      return appendBare(changes);
+      return appendWrapped(changes);
     }
     byte[] joined = Changes.join(List.of(first, changes));
     if (joined.length <= Ownership.ENTRY_BYTES_MAX) {
-      return appendBare(joined);
+      return appendWrapped(joined);
     }
-    appendBare(first);
-    return appendBare(changes);
+    appendWrapped(first);
+    return appendWrapped(changes);
+  }
+
+  private long appendWrapped(byte[] changes) {
+    Invariant.check(changes.length <= Ownership.ENTRY_BYTES_MAX, "entry is too large");
+    return appendBare(wrapping.apply(changes));
   }
 }

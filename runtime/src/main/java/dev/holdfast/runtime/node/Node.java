@@ -113,7 +113,7 @@ public final class Node {
   /** Has the node upload its shards' logs. Call it before the start. */
   public void backUpTo(Site site) {
     replicator.keepLogsForBackup();
-    shards.backup().uploadTo(site, ports.store(), this::tellPeers);
+    shards.backup().uploadTo(site, ports.store(), () -> replicator.roster().members().keySet());
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -170,7 +170,7 @@ public final class Node {
     switch (new Decoder(frame).tag()) {
       case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
       case Detours.PROTOCOL -> detours.onFrame(from, frame);
-      case ContinuousBackup.PROTOCOL -> shards.backup().onFrame(frame);
+      case ContinuousBackup.PROTOCOL -> shards.backup().onFrame(from.node(), frame);
       default -> onRuntimeFrame(from, frame);
     }
   }
@@ -178,6 +178,7 @@ public final class Node {
   /** The live link to a node has closed, or could not be opened. */
   public void onLinkClosed(NodeId node) {
     replicator.onLinkClosed(node);
+    shards.backup().onLinkClosed(node);
     if (detours.isDirect(node)) {
       shards.forwarder().onLoss(node);
     }
@@ -205,7 +206,7 @@ public final class Node {
     if (isCutOff()) {
       feeds.dismissAll();
     }
-    shards.backup().tick(isCutOff());
+    shards.backup().tick(isCutOff(), shards.shortOfDisk());
     feeds.tick();
     viewReads.tick();
     feeds.dismissStranded(reachability::isCutOffFrom);
@@ -246,15 +247,6 @@ public final class Node {
   /** Returns how much the runtime holds now. */
   public RuntimeStats stats() {
     return shards.stats();
-  }
-
-  private void tellPeers(byte[] frame) {
-    for (NodeId peer : replicator.roster().members().keySet()) {
-      if (!peer.equals(replicator.self().node())
-          && ports.network().speaks(peer, ContinuousBackup.LINK_VERSION)) {
-        ports.network().sendLingering(peer, frame);
-      }
-    }
   }
 
   private void onDetouredFrame(Peer from, byte[] frame) {

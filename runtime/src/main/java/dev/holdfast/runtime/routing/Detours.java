@@ -83,6 +83,11 @@ public final class Detours implements Network {
     carry(to, lane, frame, false);
   }
 
+  /** Returns the links themselves, for frames that may take no detour. */
+  public Network direct() {
+    return network;
+  }
+
   /** Sends a frame that has waited for {@link #hasRoomForStreams}. */
   public void stream(NodeId to, byte[] frame) {
     carry(to, Lane.LIVE, frame, true);

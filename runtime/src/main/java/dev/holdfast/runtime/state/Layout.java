@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
  * 12      attention     what, name    what an operator is shown
  * 13-15   request keys  generation, key
  * 16      restrictions                why the object is suspect or stopped
+ * 17      unsent        no label      the entries that a continuous backup has yet to upload
  * </pre>
  */
 public final class Layout {
@@ -57,6 +58,14 @@ public final class Layout {
 
   /** Shard, epoch: word of a new owner that this shard has heard from. */
   public static final Key BACKUP_NOTICES = BACKUP.tag(2);
+
+  /**
+   * After which position all entries are among the {@link #UNSENT}, and their size. From format 12.
+   */
+  public static final Key BACKUP_BACKLOG = BACKUP.tag(3);
+
+  /** The newest moment that could be restored when it was last looked for. From format 12. */
+  public static final Key BACKUP_VERDICT = BACKUP.tag(4);
 
   /** What a load reads, in this order, as far as the object is small. */
   public static final Key STATE = space(8);
@@ -126,6 +135,12 @@ public final class Layout {
 
   /** One row, while the object is suspect or stopped. A new owner reads them all. */
   public static final Key RESTRICTIONS = space(16);
+
+  /**
+   * Position: that entry of the shard's log. No backup has these rows, which come last. From format
+   * 12.
+   */
+  public static final Key UNSENT = space(17);
 
   /** Is above every key of a shard. */
   public static final Key END = space(0xFF);
@@ -205,7 +220,9 @@ public final class Layout {
 
   /** Returns whether the store has this key with its object's label after the first byte. */
   static boolean isLabelled(Key key) {
-    return key.kind() >= STATE.kind() && key.kind() != DIRECTORY.kind();
+    return key.kind() >= STATE.kind()
+        && key.kind() != DIRECTORY.kind()
+        && key.kind() != UNSENT.kind();
   }
 
   static boolean isReadByTurns(Key key) {

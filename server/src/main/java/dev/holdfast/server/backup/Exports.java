@@ -5,6 +5,8 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.node.shard.Cut;
 import dev.holdfast.runtime.node.shard.Shards;
+import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.store.PinnedStore;
 import dev.holdfast.server.store.PinnedStore.Chunk;
@@ -148,7 +150,9 @@ public final class Exports implements AutoCloseable {
             throw new NotNowException("That shard is not ready to be read here.");
           }
           export.usedAtNanos = System.nanoTime();
-          Chunk chunk = export.pinned.readChunk(shard, from, CHUNK_BYTES);
+          // What waits for the continuous backup is none of the shard's data.
+          byte[] start = new Key(from).min(Layout.UNSENT).bytes();
+          Chunk chunk = export.pinned.readChunk(shard, start, Layout.UNSENT.bytes(), CHUNK_BYTES);
           return new Part(chunk.changes(), chunk.next());
         },
         reader);

@@ -14,7 +14,10 @@ import dev.holdfast.server.store.ScratchStore;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,14 +28,20 @@ public final class Uploads implements AutoCloseable {
   private static final Duration LOOK = Duration.ofSeconds(1);
   private static final int END_SECONDS_MAX = 3;
 
-  /** One each for the log, the bases and the removal of old files. */
-  private static final int THREADS = 3;
+  /** One each for the log, the bases, reading back, and the removal of old files. */
+  private static final int THREADS = 4;
+
+  /** Only the node that reads the backup back has them. It queues some dozens of reads at most. */
+  private static final int READERS = 16;
 
   private final Location location;
   private final Loop loop;
   private final Node node;
   private final OpenBucket bucket;
   private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, Uploads::thread);
+  private final ThreadPoolExecutor readers =
+      new ThreadPoolExecutor(
+          READERS, READERS, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Uploads::thread);
   private volatile BackupStanding standing = new BackupStanding(0, 0, 0, 0, "");
 
   /** Has a node that has not started yet upload into the folder named after its cluster. */
@@ -40,6 +49,7 @@ public final class Uploads implements AutoCloseable {
       BackupTarget target, String cluster, Loop loop, Node node, Supplier<byte[]> schemas) {
     this.loop = loop;
     this.node = node;
+    readers.allowCoreThreadTimeOut(true);
     location = target.location().resolve(cluster);
     bucket = target.location().open(cluster);
     var site =
@@ -48,6 +58,7 @@ public final class Uploads implements AutoCloseable {
             bucket,
             new Zstandard(),
             threads,
+            readers,
             ScratchStore::putsOf,
             schemas,
             BackupSettings.keeping(target.retention().toMillis()));
@@ -60,7 +71,7 @@ public final class Uploads implements AutoCloseable {
     log.info("The continuous backup goes to {}", location);
     metrics.gauge(
         "backup_lag_seconds",
-        "The age of the newest moment that the continuous backup has of all this node's shards.",
+        "The age of the newest moment that can be restored from the continuous backup.",
         () -> standing.lagMillis() / 1e3);
     metrics.gauge(
         "backup_shards_without_base",
@@ -76,12 +87,9 @@ public final class Uploads implements AutoCloseable {
   /** For a node that is about to stop: waits a little for all that it has saved to be uploaded. */
   public void flush(Duration patience) throws InterruptedException {
     long beganNanos = System.nanoTime();
-    loop.execute(() -> node.shards().backup().hurry());
-    for (long waited = 0; waited < patience.toNanos(); waited = System.nanoTime() - beganNanos) {
-      BackupStanding now = loop.ask(() -> node.shards().backup().standing().orElseThrow()).join();
-      if (!now.failure().isEmpty() || TimeUnit.MILLISECONDS.toNanos(now.lagMillis() + 1) < waited) {
-        return;
-      }
+    BooleanSupplier isDone = loop.ask(() -> node.shards().backup().flush()).join();
+    while (!loop.ask(isDone::getAsBoolean).join()
+        && System.nanoTime() - beganNanos < patience.toNanos()) {
       Thread.sleep(20);
     }
   }
@@ -90,6 +98,7 @@ public final class Uploads implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+    readers.shutdownNow();
     bucket.close();
     try {
       var _ = threads.awaitTermination(END_SECONDS_MAX, TimeUnit.SECONDS);

@@ -35,11 +35,16 @@ public final class PinnedStore implements StoreReader, AutoCloseable {
 
   /** Reads a shard's keys from {@code from} on: at least one, and then up to {@code bytesMax}. */
   public Chunk readChunk(int shard, byte[] from, int bytesMax) {
+    return readChunk(shard, from, null, bytesMax);
+  }
+
+  /** The same for the keys below {@code to}, unless that is null. */
+  public Chunk readChunk(int shard, byte[] from, byte @Nullable [] to, int bytesMax) {
     Space space = Objects.requireNonNull(catalog(shard).spaces().get(shard));
     var chunk = new ChunkBuilder(bytesMax);
     database.scan(
         space.qualify(from),
-        space.end(),
+        to == null ? space.end() : space.qualify(to),
         pin,
         (key, value) -> chunk.visit(Space.unqualify(key), value));
     return chunk.build();

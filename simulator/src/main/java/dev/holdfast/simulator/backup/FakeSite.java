@@ -68,6 +68,7 @@ public final class FakeSite implements Cluster.Backups {
         new Way(self.node(), bucket),
         MemoryBucket.PLAIN,
         threads,
+        Runnable::run,
         rows -> rows,
         () -> new byte[] {1},
         settings);

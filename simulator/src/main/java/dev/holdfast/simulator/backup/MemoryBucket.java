@@ -51,6 +51,12 @@ public final class MemoryBucket implements Bucket {
     return copy;
   }
 
+  /** Loses a file behind the nodes' backs. */
+  public void lose(String name) {
+    files.remove(name);
+    deleted.remove(name);
+  }
+
   /** Opens the backup, if any node has begun one. */
   public Optional<Archive> open() throws IOException {
     return Marker.of(this).map(marker -> new Archive(this, marker, PLAIN, Runnable::run));

@@ -5,6 +5,7 @@ import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 import dev.holdfast.json.Json;
 import dev.holdfast.replication.log.Entry;
 import dev.holdfast.runtime.backup.file.Stamps;
+import dev.holdfast.runtime.backup.upload.Backlog;
 import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.simulator.check.Clocks;
@@ -25,6 +26,11 @@ import java.util.TreeMap;
 
 /** Compares a restored moment with the shards' true logs, and its mailboxes with each other. */
 public final class RestoreAudit {
+  /**
+   * Each cut moves the backup's time on by a millisecond, even while that is ahead of all clocks.
+   */
+  private static final long CUTS_AHEAD_MILLIS = 500;
+
   private final Cluster cluster;
   private final Oracle oracle;
   private final Clocks clocks;
@@ -68,10 +74,9 @@ public final class RestoreAudit {
    */
   public boolean isFinal(Restored restored) {
     long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
-    long startMillis = cluster.wallMillis() - cluster.scheduler().now() / 1_000_000;
     return restored.positions().keySet().stream()
         .flatMapToLong(shard -> oracle.succeededAt(shard, restored.epochOf(shard)).stream())
-        .allMatch(nanos -> startMillis + nanos / 1_000_000 + slowestMillis > restored.millis() + 1);
+        .allMatch(nanos -> wallMillisAt(nanos) + slowestMillis > restored.millis() + 1);
   }
 
   /** A reader that was at {@code last} must be given the true log's next entries, and skip none. */
@@ -79,11 +84,9 @@ public final class RestoreAudit {
     List<Entry> log = oracle.committedLog(shard);
     boolean isRight = first > last && first - 1 + entries.size() <= log.size();
     for (long position = last + 1; isRight && position < first + entries.size(); position++) {
-      byte[] changes = log.get((int) position - 1).changes();
-      isRight =
-          position < first
-              ? Stamps.isVoid(changes)
-              : Arrays.equals(changes, entries.get((int) (position - first)));
+      byte[] changes = Backlog.unwrap(log.get((int) position - 1).changes());
+      byte[] given = position < first ? new byte[0] : entries.get((int) (position - first));
+      isRight = given.length == 0 ? Stamps.isVoid(changes) : Arrays.equals(changes, given);
     }
     EVERY_MOMENT_RESTORES.check(
         isRight, () -> "a reader of shard %d went from %d to %d".formatted(shard, last, first));
@@ -104,7 +107,10 @@ public final class RestoreAudit {
     return all;
   }
 
-  /** Only an owner whom the backup has not heard of yet may have written what the moment lacks. */
+  /**
+   * Only an owner whom the backup has not heard of yet may have written what the moment lacks, and
+   * only if the moment had passed by some clock when it began.
+   */
   private void checkShard(Restored restored, int shard, long position) {
     List<Entry> log = oracle.committedLog(shard);
     EVERY_MOMENT_RESTORES.check(
@@ -118,11 +124,14 @@ public final class RestoreAudit {
                 .formatted(shard, restored.millis(), position));
     long millis = 0;
     for (int at = 0; at < log.size() && millis <= restored.millis(); at++) {
-      byte[] changes = log.get(at).changes();
+      byte[] changes = Backlog.unwrap(log.get(at).changes());
       millis = Stamps.millisOf(changes, millis);
       boolean isDue = millis <= restored.millis();
       boolean isExcused =
-          Stamps.isVoid(changes) || (isDue && log.get(at).epoch() > restored.epochOf(shard));
+          Stamps.isVoid(changes)
+              || (isDue
+                  && log.get(at).epoch() > restored.epochOf(shard)
+                  && isSucceededLate(restored, shard));
       int next = at + 1;
       EVERY_MOMENT_RESTORES.check(
           isDue == (at < position) || isExcused,
@@ -132,11 +141,22 @@ public final class RestoreAudit {
     }
   }
 
+  private boolean isSucceededLate(Restored restored, int shard) {
+    long fastestMillis = clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMax();
+    long beganNanos = oracle.succeededAt(shard, restored.epochOf(shard)).orElseThrow();
+    return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.millis();
+  }
+
+  private long wallMillisAt(long nanos) {
+    return cluster.wallMillis() - cluster.scheduler().now() / 1_000_000 + nanos / 1_000_000;
+  }
+
   /** The backup's own rows change in entries that it does not upload. */
   private static long digestOf(ShardState state) {
     var copy = new ShardState();
     state.rows().forEach(copy::put);
     copy.deleteRange(Layout.BACKUP.bytes(), Layout.BACKUP.end().bytes());
+    copy.deleteRange(Layout.UNSENT.bytes(), Layout.UNSENT.end().bytes());
     return copy.digest();
   }
 }

@@ -1,7 +1,9 @@
 package dev.holdfast.simulator.backup;
 
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.read.Moment;
+import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.node.inspect.ShardValues;
 import dev.holdfast.runtime.node.inspect.StoredValue;
@@ -36,6 +38,17 @@ public final class Restored implements RestoreRegistry {
     this.moment = moment;
     moment.recipes().keySet().forEach(shard -> shards.put(shard, new ShardState()));
     positions = moment.fold((shard, changes) -> changes.forEach(stateOf(shard)::apply));
+  }
+
+  /** Goes round the files that turn out to be damaged, as the commands do. */
+  public static Restored despiteDamage(Moments moments, Moment first) throws IOException {
+    for (Moment moment = first; ; ) {
+      try {
+        return new Restored(moment);
+      } catch (DamagedFileException damage) {
+        moment = moments.without(damage, moment);
+      }
+    }
   }
 
   /** Follows on from here. */

@@ -248,7 +248,7 @@ public final class NodeProcess {
         () -> false,
         () -> 0,
         () -> 0,
-        () -> Integer.MAX_VALUE);
+        () -> cluster.format);
   }
 
   private void scheduleTick() {

@@ -54,13 +54,19 @@ public record LogName(String run, long millis, long number, boolean isRoll) {
         .toList();
   }
 
+  /** Returns whether this file of a run comes after another. */
+  public boolean isAfter(LogName other) {
+    return millis == other.millis ? number > other.number : millis > other.millis;
+  }
+
   @Override
   public String toString() {
     return prefixOf(run, millis)
         + String.format(Locale.ROOT, "-%012d%s", number, isRoll ? "-roll" : "");
   }
 
-  private static Optional<LogName> parse(String name) {
+  /** Reads a name, if it is that of a log's file. */
+  public static Optional<LogName> parse(String name) {
     Matcher parts = FORM.matcher(name);
     return parts.matches()
         ? Optional.of(

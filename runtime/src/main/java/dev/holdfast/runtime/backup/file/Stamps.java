@@ -4,6 +4,7 @@ import dev.holdfast.replication.log.ChangeReader;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Layout;
 import java.util.Arrays;
 
@@ -13,7 +14,6 @@ import java.util.Arrays;
  */
 public final class Stamps {
   private static final byte[] CLOCK = Layout.BACKUP_CLOCK.bytes();
-  private static final byte[] LEDGER = Layout.BACKUP_LEDGER.bytes();
 
   private Stamps() {}
 
@@ -33,9 +33,16 @@ public final class Stamps {
     return in.number();
   }
 
-  /** Returns whether an entry is empty, or is only the backup's own bookkeeping. */
+  /** Returns whether an entry holds nothing but the backup's own bookkeeping, and no stamp. */
   public static boolean isVoid(byte[] entry) {
-    return entry.length == 0 || beginsWith(new ChangeReader(entry), LEDGER);
+    for (var change = new ChangeReader(entry); change.next(); ) {
+      var key = new Key(change.key());
+      if (key.equals(Layout.BACKUP_CLOCK)
+          || !(key.startsWith(Layout.BACKUP) || key.startsWith(Layout.UNSENT))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean beginsWith(ChangeReader first, byte[] key) {

@@ -1,9 +1,13 @@
 package dev.holdfast.runtime.backup.read;
 
 import dev.holdfast.runtime.backup.file.Bucket;
+import dev.holdfast.runtime.backup.file.Claim;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
+import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.file.Notice;
+import dev.holdfast.runtime.backup.file.Span;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,7 +15,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +29,8 @@ public final class Catalog {
   private static final int ENDED_LOOKS = 50;
 
   private final Archive archive;
-  private final List<ShardChain> chains;
+  private final List<? extends ShardChain> chains;
+  private final Consumer<LogName> onNewFile;
   private final List<Flaw> flaws = new ArrayList<>();
   private final Map<LogName, LogFile.Header> headers = new LinkedHashMap<>();
   private final Map<String, RunReader> readers = new HashMap<>();
@@ -36,6 +43,8 @@ public final class Catalog {
   private final Set<String> ended = new HashSet<>();
   private final Set<LogName> doubted = new HashSet<>();
   private long extensions;
+  private int runsInUse;
+  private boolean isFollowing;
 
   /**
    * A file that is missing or damaged.
@@ -46,9 +55,10 @@ public final class Catalog {
 
   private record Found(@Nullable LogFile file, String damage) {}
 
-  private Catalog(Archive archive) {
+  private Catalog(Archive archive, List<? extends ShardChain> chains, Consumer<LogName> onNewFile) {
     this.archive = archive;
-    chains = Stream.generate(ShardChain::new).limit(archive.marker().shards()).toList();
+    this.chains = chains;
+    this.onNewFile = onNewFile;
   }
 
   /**
@@ -59,14 +69,38 @@ public final class Catalog {
    */
   public static Catalog read(Archive archive, long fromMillis, long throughMillis)
       throws IOException {
-    var catalog = new Catalog(archive);
-    var lastSeen = new HashMap<String, Long>();
+    var catalog =
+        new Catalog(
+            archive,
+            Stream.generate(ShardChain::new).limit(archive.marker().shards()).toList(),
+            _ -> {});
+    var lastSeen = new HashMap<String, LogName>();
     for (LogName name : catalog.list(fromMillis, throughMillis)) {
-      lastSeen.put(name.run(), name.number());
+      lastSeen.put(name.run(), name);
     }
     catalog.readAll(
         catalog.list(fromMillis, throughMillis),
-        name -> name.number() <= lastSeen.getOrDefault(name.run(), -1L));
+        name -> lastSeen.containsKey(name.run()) && !name.isAfter(lastSeen.get(name.run())));
+    return catalog;
+  }
+
+  /** Reads only each run's last roll up to a time, from which {@link #extend} goes on. */
+  static Catalog follow(
+      Archive archive, long millis, List<? extends ShardChain> chains, Consumer<LogName> onNewFile)
+      throws IOException {
+    var catalog = new Catalog(archive, chains, onNewFile);
+    var rolls = new ArrayList<LogName>();
+    archive.readAll(
+        archive.runs(),
+        HEADERS_AHEAD,
+        run ->
+            LogName.list(archive.bucket(), run, millis - 2 * LogName.ROLL_MILLIS_MAX, millis)
+                .stream()
+                .filter(LogName::isRoll)
+                .reduce((_, later) -> later),
+        (_, roll) -> roll.ifPresent(rolls::add));
+    catalog.isFollowing = true;
+    catalog.readAll(rolls, _ -> true);
     return catalog;
   }
 
@@ -82,8 +116,12 @@ public final class Catalog {
     }
     var names = new ArrayList<LogName>();
     var later = new ArrayList<LogName>();
+    List<String> runs = archive.runs().stream().filter(run -> !ended.contains(run)).toList();
+    runsInUse = runs.size();
+    isFollowing = true;
+    headers.clear();
     archive.readAll(
-        archive.runs().stream().filter(run -> !ended.contains(run)).toList(),
+        runs,
         HEADERS_AHEAD,
         run -> LogName.page(archive.bucket(), run, earliest, lastRead.get(run)),
         (run, page) -> {
@@ -104,11 +142,35 @@ public final class Catalog {
             names.add(name);
             last = name;
           }
+          if (page.size() >= Bucket.PAGE) {
+            later.add(page.getLast());
+          }
         });
     readAll(names, _ -> true);
-    headers.clear();
     flaws.clear();
-    return !later.isEmpty() || names.size() >= Bucket.PAGE;
+    return !later.isEmpty();
+  }
+
+  /** Returns how many runs the last {@link #extend} has listed. */
+  int runsInUse() {
+    return runsInUse;
+  }
+
+  /** Returns the runs that vouch for a moment, or for a later one. */
+  List<String> runsReaching(long millis) {
+    return readers.entrySet().stream()
+        .filter(it -> it.getValue().frontierMillis() >= millis)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the last file of each of those runs, if it has had no roll since one was missing. */
+  List<LogName> unrolledSince(long millis) {
+    return runsReaching(millis).stream()
+        .filter(run -> !Objects.requireNonNull(readers.get(run)).knowsAllClaims())
+        .map(lastRead::get)
+        .toList();
   }
 
   /** Returns what is known of a shard. */
@@ -181,12 +243,29 @@ public final class Catalog {
         this::find,
         (name, found) -> {
           if (found.file != null) {
+            requireKnownShards(found.file);
             found.file.header().notices().forEach(it -> chainOf(it.shard()).add(it));
           }
           if (counts.test(name)) {
             add(name, found);
           }
         });
+  }
+
+  private void requireKnownShards(LogFile file) throws IOException {
+    int highest =
+        Stream.of(
+                file.header().notices().stream().mapToInt(Notice::shard),
+                file.header().claims().stream().mapToInt(Claim::shard),
+                file.blocks().stream().flatMap(it -> it.spans().stream()).mapToInt(Span::shard))
+            .flatMapToInt(it -> it)
+            .max()
+            .orElse(0);
+    if (highest >= chains.size()) {
+      throw new IOException(
+          "the file %s says \"shards %d\", but the backup has a shard %d"
+              .formatted(Marker.NAME, chains.size(), highest));
+    }
   }
 
   private Found find(LogName name) throws IOException {
@@ -200,6 +279,9 @@ public final class Catalog {
   private void add(LogName name, Found found) {
     RunReader run = readers.computeIfAbsent(name.run(), _ -> new RunReader(this::chainOf));
     LogName before = lastRead.put(name.run(), name);
+    if (!name.equals(before)) {
+      onNewFile.accept(name);
+    }
     overwritable.remove(name.run());
     if (found.file != null && found.file.isEmpty()) {
       overwritable.add(name.run());
@@ -212,7 +294,9 @@ public final class Catalog {
       flaws.add(new Flaw(name.millis(), found.damage));
       run.skip();
     } else {
-      headers.put(name, found.file.header());
+      if (!isFollowing) {
+        headers.put(name, found.file.header());
+      }
       run.add(found.file);
     }
   }

@@ -15,6 +15,7 @@ final class RunReader {
   private final Map<Integer, ShardChain.Stay> standing = new HashMap<>();
   private final LongSupplier frontier = this::frontierMillis;
   private long frontierMillis = ShardChain.NONE;
+  private boolean knowsAllClaims;
 
   RunReader(IntFunction<ShardChain> chains) {
     this.chains = chains;
@@ -24,10 +25,12 @@ final class RunReader {
   void skip() {
     standing.values().forEach(ShardChain.Stay::end);
     standing.clear();
+    knowsAllClaims = false;
   }
 
   /** The run's last file may be given again, since an empty one is overwritten. */
   void add(LogFile file) {
+    knowsAllClaims |= file.name().isRoll();
     file.header().released().forEach(this::end);
     for (LogFile.Block block : file.blocks()) {
       for (int index = 0; index < block.spans().size(); index++) {
@@ -48,7 +51,11 @@ final class RunReader {
     frontierMillis = Math.max(frontierMillis, file.header().frontierMillis());
   }
 
-  private long frontierMillis() {
+  boolean knowsAllClaims() {
+    return knowsAllClaims;
+  }
+
+  long frontierMillis() {
     return frontierMillis;
   }
 

@@ -19,18 +19,18 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that the files which have been read say of one shard, and the moments that this covers. */
-public final class ShardChain {
+public sealed class ShardChain permits BriefChain {
   /** Stands for no moment. */
   public static final long NONE = -1;
 
-  private final List<Stay> stays = new ArrayList<>();
-  private final NavigableSet<Footing> bases =
+  final List<Stay> stays = new ArrayList<>();
+  final NavigableSet<Footing> bases =
       new TreeSet<>(
           Comparator.<Footing>comparingLong(it -> it.base.millis())
               .thenComparingLong(it -> it.base.epoch())
               .thenComparingLong(it -> it.base.position()));
-  private final List<Piece> pieces = new ArrayList<>();
-  private final NavigableMap<Long, Long> sinceByEpoch = new TreeMap<>();
+  final List<Piece> pieces = new ArrayList<>();
+  final NavigableMap<Long, Long> sinceByEpoch = new TreeMap<>();
   private boolean isSorted = true;
 
   /** A base, and the timeline in which its position counts. */
@@ -49,7 +49,7 @@ public final class ShardChain {
     final Claim claim;
     final long position;
     private LongSupplier throughMillis;
-    private boolean isEnded;
+    boolean isEnded;
 
     Stay(Claim claim, long position, LongSupplier frontierMillis) {
       this.claim = claim;
@@ -176,7 +176,7 @@ public final class ShardChain {
     return chain;
   }
 
-  private Stream<Stay> staysFrom(Footing footing) {
+  Stream<Stay> staysFrom(Footing footing) {
     List<Piece> chain = piecesAfter(footing.timeline, footing.base.position(), Long.MAX_VALUE);
     long reach = chain.isEmpty() ? footing.base.position() : chain.getLast().span().last();
     return stays.stream()
@@ -184,7 +184,7 @@ public final class ShardChain {
         .filter(it -> it.claim.epoch() >= footing.base.epoch() && it.position <= reach);
   }
 
-  private long validThrough(Stay stay) {
+  long validThrough(Stay stay) {
     long through = stay.throughMillis.getAsLong();
     for (long since : sinceByEpoch.tailMap(stay.claim.epoch(), false).values()) {
       through = Math.min(through, since - 1);

@@ -7,7 +7,7 @@ import dev.holdfast.replication.wire.Encoder;
  * How one node's continuous backup is doing.
  *
  * @param backup the id of the marker that the node has found, or 0
- * @param lagMillis how old the newest moment is that the backup has of all the node's shards
+ * @param lagMillis how old the newest moment is that can be restored, as last read back
  * @param shardsWithoutBase how many cannot be restored until a base has been uploaded
  * @param failure why the last attempt failed, or empty
  */

@@ -1,16 +1,16 @@
 package dev.holdfast.runtime.backup.upload;
 
+import dev.holdfast.replication.log.ChangeReader;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Sealed;
+import dev.holdfast.runtime.state.Layout;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -36,8 +36,8 @@ final class Bases {
   private final LogClock clock;
   private final Consumer<ShardUpload> onBased;
 
-  /** Since when each has been unrestorable, oldest first. They go before the others. */
-  private final SequencedMap<ShardUpload, Long> lacking = new LinkedHashMap<>();
+  /** Those that cannot be restored go before the others. */
+  private final SequencedSet<ShardUpload> lacking = new LinkedHashSet<>();
 
   private final SequencedSet<ShardUpload> aged = new LinkedHashSet<>();
   private final Deque<Making> open = new ArrayDeque<>();
@@ -46,6 +46,8 @@ final class Bases {
   private long dueNanos;
   private long uploadedBytes;
   private String failure = "";
+
+  private record Sent(int bytes, int rowBytes, boolean isLast) {}
 
   private static final class Making {
     final ShardUpload shard;
@@ -65,7 +67,7 @@ final class Bases {
     }
 
     boolean isUseless() {
-      return shard.isFenced() || shard.breaks() != breaks;
+      return shard.breaks() != breaks;
     }
   }
 
@@ -77,10 +79,10 @@ final class Bases {
     this.onBased = onBased;
   }
 
-  void want(ShardUpload shard, long nowNanos) {
+  void want(ShardUpload shard) {
     if (shard.ledger().isBroken()) {
       aged.remove(shard);
-      lacking.putIfAbsent(shard, nowNanos);
+      lacking.add(shard);
     } else {
       aged.add(shard);
     }
@@ -93,10 +95,6 @@ final class Bases {
 
   int lacking() {
     return lacking.size();
-  }
-
-  Optional<Long> lackingSinceNanos() {
-    return lacking.values().stream().findFirst();
   }
 
   long uploadedBytes() {
@@ -137,7 +135,7 @@ final class Bases {
 
   private void openSome() {
     List<ShardUpload> next =
-        Stream.concat(lacking.keySet().stream(), aged.stream()).limit(OPEN_MAX).toList();
+        Stream.concat(lacking.stream(), aged.stream()).limit(OPEN_MAX).toList();
     long bytes = 0;
     for (ShardUpload shard : next) {
       Ledger atStart = shard.ledger();
@@ -175,14 +173,15 @@ final class Bases {
     String name = making.base.nameOf(backup, making.shard.shard(), making.base.parts());
     errands.run(
         () -> {
-          byte[] bytes = Sealed.seal(name, site.toPuts().apply(part.rows()), site.compression());
+          byte[] puts = site.toPuts().apply(part.rows());
+          int length = lengthBeforeBacklog(puts);
+          byte[] bytes = Sealed.seal(name, Arrays.copyOf(puts, length), site.compression());
           site.bucket().put(name, bytes);
-          return bytes.length;
+          boolean isCut = length < puts.length;
+          return new Sent(
+              bytes.length, isCut ? length : part.rows().length, isCut || part.isLast());
         },
-        bytes -> {
-          uploadedBytes += bytes;
-          onSent(making, part);
-        },
+        sent -> onSent(making, sent),
         why -> {
           working--;
           failure = why;
@@ -193,14 +192,25 @@ final class Bases {
         });
   }
 
-  private void onSent(Making making, Store.Part part) {
+  /** The backlog's rows come last, and belong in no base. */
+  private static int lengthBeforeBacklog(byte[] puts) {
+    int length = 0;
+    for (var put = new ChangeReader(puts);
+        put.next() && put.key()[0] != Layout.UNSENT.bytes()[0]; ) {
+      length = put.valueStart() + put.valueLength();
+    }
+    return length;
+  }
+
+  private void onSent(Making making, Sent sent) {
     working--;
+    uploadedBytes += sent.bytes;
     failure = "";
-    pauseNanos = NANOS_PER_BYTE * part.rows().length;
+    pauseNanos = NANOS_PER_BYTE * sent.rowBytes;
     making.part = null;
     making.attempts = 0;
-    making.base = making.base.plus(part.rows().length);
-    if (part.isLast()) {
+    making.base = making.base.plus(sent.rowBytes);
+    if (sent.isLast) {
       open.remove().export.close();
       if (!making.isUseless()) {
         forget(making.shard);

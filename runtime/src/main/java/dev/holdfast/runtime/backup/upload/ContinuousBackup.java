@@ -1,17 +1,25 @@
 package dev.holdfast.runtime.backup.upload;
 
 import dev.holdfast.replication.Ownership;
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMap;
+import dev.holdfast.replication.cluster.ShardMetadata;
+import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.state.Head;
+import dev.holdfast.runtime.state.Layout;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,24 +34,37 @@ public final class ContinuousBackup {
   /** The first that has marks and that frame. */
   public static final int LINK_VERSION = 14;
 
+  /** From this one on, that frame may go on with a {@link Word}, or with the answer to a cut. */
+  private static final int LINK_VERSION_WITH_WORDS = 15;
+
+  private static final int WORD = 0;
+  private static final int ANSWER = 1;
+
   final LogClock clock;
+  final Voters voters;
   private final Peer self;
   private final ShardMap map;
   private final RuntimePorts ports;
+  private final Network network;
   private @Nullable Uploader uploader;
-  private Consumer<byte[]> toPeers = _ -> {};
+  private Supplier<Set<NodeId>> members = Set::of;
+  private long answeredMillis;
+  private final Map<NodeId, Long> toldMillis = new HashMap<>();
 
   /** Makes the part of a node that uploads nothing. */
-  public ContinuousBackup(Peer self, ShardMap map, RuntimePorts ports) {
+  public ContinuousBackup(Peer self, ShardMap map, Network network, RuntimePorts ports) {
     this.self = self;
     this.map = map;
     this.ports = ports;
+    this.network = network;
     clock = new LogClock(ports.clock());
+    voters = new Voters(self.node(), map);
+    map.onChange(this::onRecord);
   }
 
   /** Has the node upload. Call it before the node starts. */
-  public void uploadTo(Site site, Store store, Consumer<byte[]> toPeers) {
-    this.toPeers = toPeers;
+  public void uploadTo(Site site, Store store, Supplier<Set<NodeId>> members) {
+    this.members = members;
     clock.followWall();
     // Each has a new id, or an emptied folder could get the one that it had before.
     Supplier<Marker> marker =
@@ -63,37 +84,64 @@ public final class ContinuousBackup {
           if (uploader != null) {
             var upload = new ShardUpload(uploader, ownership, log, dated, head, timeline);
             dated.uploadBy(upload);
+            log.wrapWith(upload::wrap);
+            head.record(Layout.BACKUP_VERDICT).map(Verdict::read).ifPresent(uploader.watch()::hear);
             uploader.add(upload);
             if (!hasFormat()) {
               log.keepAfter(Long.MAX_VALUE);
             }
+          } else if (head.record(Layout.BACKUP_BACKLOG).isPresent()) {
+            log.appendBare(Backlog.endingEntry());
           }
         });
     return dated;
   }
 
-  /** Takes a peer's time, and its word on whether it has writes to upload. */
-  public void onFrame(byte[] frame) {
+  /** Takes a peer's time, and whatever else it has to say. */
+  public void onFrame(NodeId from, byte[] frame) {
     var in = new Decoder(frame);
     in.tag();
     clock.hear(in.number());
     if (in.flag()) {
       hurry();
     }
+    if (in.hasMore()) {
+      switch (in.tag()) {
+        case WORD -> onWord(from, in.number(), Word.read(in));
+        case ANSWER -> onAnswer(from, in.number(), in.number());
+        default -> throw new MalformedException("unknown word on the backup");
+      }
+    }
+  }
+
+  /** The peer may have died. */
+  public void onLinkClosed(NodeId peer) {
+    if (uploader != null) {
+      uploader.watch().forget(peer);
+    }
   }
 
   /** Has the node upload at its full pace for a while, though it has nothing new. */
-  public void hurry() {
+  private void hurry() {
     if (uploader != null) {
       uploader.hurry();
     }
   }
 
   /** Does whatever has come due. */
-  public void tick(boolean isCutOff) {
+  public void tick(boolean isCutOff, Set<Integer> shortOfDisk) {
     if (uploader != null && hasFormat()) {
-      uploader.tick(isCutOff);
+      uploader.tick(isCutOff, shortOfDisk);
     }
+  }
+
+  /**
+   * Hurries, and returns what says whether all that is saved now has been uploaded, or cannot be.
+   */
+  public BooleanSupplier flush() {
+    long nanos = ports.clock().nanos();
+    hurry();
+    return () -> uploader == null || !hasFormat() || uploader.isDoneWith(nanos);
   }
 
   /** Returns how long the next tick may wait. */
@@ -129,8 +177,67 @@ public final class ContinuousBackup {
     return object.shard(map);
   }
 
-  /** Otherwise a node whose clock is behind would hold every restore back by that much. */
-  void tellPeers(boolean hasWrites) {
-    toPeers.accept(new Encoder().tag(PROTOCOL).number(clock.last()).flag(hasWrites).toBytes());
+  /**
+   * Otherwise a node whose clock is behind would hold every restore back by that much.
+   *
+   * @param cutMillis a moment that the node's voters should confirm, or 0
+   */
+  void tellPeers(boolean hasWrites, long cutMillis, Word word) {
+    byte[] time = timeFrame(hasWrites).toBytes();
+    byte[] whole = wordFrame(hasWrites, cutMillis, word);
+    for (NodeId peer : members.get()) {
+      if (!peer.equals(self.node()) && network.speaks(peer, LINK_VERSION)) {
+        network.sendLingering(peer, network.speaks(peer, LINK_VERSION_WITH_WORDS) ? whole : time);
+      }
+    }
+  }
+
+  private void onWord(NodeId from, long cutMillis, Word word) {
+    if (cutMillis != 0 && voters.sumFor(from) != 0) {
+      answeredMillis = Math.max(answeredMillis, cutMillis);
+      send(
+          from,
+          timeFrame(false).tag(ANSWER).number(cutMillis).number(voters.sumFor(from)).toBytes());
+    }
+    if (uploader != null) {
+      if (uploader.watch().hear(from, word)) {
+        send(from, wordFrame(false, 0, uploader.watch().word()));
+      }
+      uploader.heal(word);
+    }
+  }
+
+  private void onAnswer(NodeId from, long cutMillis, long sum) {
+    if (uploader != null) {
+      uploader.onAnswer(from, cutMillis, sum);
+    }
+  }
+
+  /** A new owner whose clock is behind must not date its writes before a confirmed frontier. */
+  private void onRecord(ShardMetadata record) {
+    Peer owner = record.owner();
+    if (voters.learn(record)
+        && owner != null
+        && !owner.node().equals(self.node())
+        && toldMillis.getOrDefault(owner.node(), 0L) < answeredMillis) {
+      toldMillis.put(owner.node(), answeredMillis);
+      send(owner.node(), timeFrame(false).toBytes());
+    }
+  }
+
+  private void send(NodeId peer, byte[] frame) {
+    if (network.speaks(peer, LINK_VERSION_WITH_WORDS)) {
+      network.send(peer, Network.Lane.LIVE, frame);
+    }
+  }
+
+  private byte[] wordFrame(boolean hasWrites, long cutMillis, Word word) {
+    Encoder out = timeFrame(hasWrites).tag(WORD).number(cutMillis);
+    word.write(out);
+    return out.toBytes();
+  }
+
+  private Encoder timeFrame(boolean hasWrites) {
+    return new Encoder().tag(PROTOCOL).number(clock.last()).flag(hasWrites);
   }
 }

@@ -22,13 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What comes from an owner that the backup may not know yet leaves a {@link Notice} in this
  * shard's log. So whoever uploads the effect also uploads the word that the cause's shard has a new
- * owner, whose entries a restore must wait for.
+ * owner, whose entries a restore must wait for. An owner's first entry has its own notice.
  */
 public final class DatedShard {
   private static final byte[] NOTHING = {};
-
-  /** Beyond this, only a deposed owner's noticing that it is cut off protects a restore. */
-  private static final int NOTICES_MAX = 256;
 
   private final ContinuousBackup node;
   private final int shard;
@@ -39,6 +36,7 @@ public final class DatedShard {
 
   private final List<Notice> unlogged = new ArrayList<>(0);
   private final List<Notice> unsent = new ArrayList<>(0);
+  private final List<Notice> sending = new ArrayList<>(0);
   private final List<Notice> uploaded = new ArrayList<>(0);
   private long stampMillis;
   private @Nullable ShardUpload upload;
@@ -64,7 +62,7 @@ public final class DatedShard {
   /** Call this before anything comes of a message or a receipt from that object. */
   public void hear(Mark mark, ObjectAddress from) {
     node.clock.hear(mark.millis());
-    if (mark.unannouncedEpoch() == 0 || upload == null || notices.size() >= NOTICES_MAX) {
+    if (mark.unannouncedEpoch() == 0 || upload == null) {
       return;
     }
     var notice = new Notice(node.shardOf(from), mark.unannouncedEpoch(), node.clock.last());
@@ -82,6 +80,10 @@ public final class DatedShard {
 
   void uploadBy(ShardUpload upload) {
     this.upload = upload;
+    // A successor uploads this too, if this owner has written and never reached the bucket.
+    if (epoch > 1 && remember(upload.beginning())) {
+      unlogged.add(upload.beginning());
+    }
   }
 
   byte[] preface() {
@@ -103,15 +105,17 @@ public final class DatedShard {
     return stamp.toBytes();
   }
 
+  /** They are given again until a file that has them has arrived. */
   List<Notice> takeUnsent() {
-    List<Notice> taken = List.copyOf(unsent);
+    sending.addAll(unsent);
     unsent.clear();
-    return taken;
+    return List.copyOf(sending);
   }
 
-  void onUploaded(List<Notice> sent) {
-    unlogged.removeAll(sent);
-    uploaded.addAll(sent);
+  void onUploaded() {
+    unlogged.removeAll(sending);
+    uploaded.addAll(sending);
+    sending.clear();
   }
 
   /** Adds to an entry the deletion of the rows that are needed no more. */

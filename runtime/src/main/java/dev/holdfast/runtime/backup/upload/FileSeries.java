@@ -9,6 +9,7 @@ import dev.holdfast.runtime.backup.file.Notice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class FileSeries {
   private final List<Integer> released = new ArrayList<>();
   private @Nullable LogName last;
   private @Nullable LogName lastRoll;
-  private boolean wasEmpty;
+  private boolean mayOverwrite;
   private byte[] schemas = UNCHANGED;
   private int format;
   private long frontierMillis;
@@ -34,10 +35,16 @@ final class FileSeries {
   /** A file that is ready to be encoded. */
   record Draft(LogName name, LogFile.Header header, List<LogFile.Filled> spans) {}
 
-  FileSeries(Marker backup, Peer self, Site site) {
+  /** {@code earlier} counts this run's series so far. Each has its own folder and numbers. */
+  FileSeries(Marker backup, Peer self, int earlier, Site site) {
     this.backup = backup;
     this.site = site;
-    run = self.node().name() + "-" + self.run() + backup.suffix();
+    run =
+        self.node().name()
+            + "-"
+            + self.run()
+            + (earlier == 0 ? "" : "." + earlier)
+            + backup.suffix();
   }
 
   Marker backup() {
@@ -50,6 +57,18 @@ final class FileSeries {
 
   void advanceTo(long millis) {
     frontierMillis = millis;
+  }
+
+  /** The put may yet arrive, and would then undo whatever had taken that file's place. */
+  void onFailure() {
+    mayOverwrite = false;
+  }
+
+  /** A reader has lost track of the run's claims by this file, so they must be repeated. */
+  void rollAfter(LogName read) {
+    if (read.run().equals(run) && lastRoll != null && lastRoll.number() <= read.number()) {
+      lastRoll = null;
+    }
   }
 
   boolean isRollDue(long nowMillis) {
@@ -83,12 +102,16 @@ final class FileSeries {
             && format == nowFormat
             && Stream.of(notices, released, claims, spans).allMatch(List::isEmpty);
     LogName name = last;
-    if (name == null || !isEmpty || !wasEmpty) {
+    // Some stores take only one write a second for each name.
+    boolean isSoon =
+        TimeUnit.MILLISECONDS.toNanos(nowMillis - composedMillis)
+            < 3 * site.settings().periodNanos();
+    if (name == null || !isEmpty || !mayOverwrite || isSoon) {
       name = new LogName(run, nowMillis, name == null ? 0 : name.number() + 1, isRoll);
     }
     last = name;
     lastRoll = isRoll ? name : lastRoll;
-    wasEmpty = isEmpty;
+    mayOverwrite = isEmpty;
     schemas = known;
     format = nowFormat;
     composedMillis = nowMillis;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * How far a shard's backup has got. The owner keeps it in the shard's head, so the next one goes on
  * without asking the bucket. One that is out of date costs only a repeated upload.
  *
- * @param backup the {@link Marker#id}
+ * @param backup the {@link Marker#id}, or 0 if the first place that is found will do
  * @param saved the position of the last entry that was uploaded
  * @param cursor the entries from there up to this position are {@linkplain Stamps#isVoid void}
  * @param wholeSinceMillis see {@link Claim#wholeSinceMillis}
@@ -39,6 +39,11 @@ record Ledger(
         in.number());
   }
 
+  /** Nothing has been uploaded, and nothing up to that position will be but in a base. */
+  static Ledger lackingUpTo(long backup, long timeline, long position) {
+    return new Ledger(backup, timeline, position, position, null, 0, 0, 0);
+  }
+
   Changes toEntry() {
     var out = new Encoder().number(backup).number(timeline).number(saved).number(cursor);
     Base.write(base, out).number(wholeSinceMillis).number(loggedBytes).number(changedMillis);
@@ -60,6 +65,15 @@ record Ledger(
     long changed = changedMillis == 0 && isAfterBase ? millis : changedMillis;
     return new Ledger(
         backup, timeline, position, position, base, wholeSinceMillis, loggedBytes + bytes, changed);
+  }
+
+  Ledger in(long marker) {
+    return new Ledger(
+        marker, timeline, saved, cursor, base, wholeSinceMillis, loggedBytes, changedMillis);
+  }
+
+  Ledger broken() {
+    return new Ledger(backup, timeline, saved, cursor, base, 0, loggedBytes, changedMillis);
   }
 
   Ledger brokenUpTo(long position) {

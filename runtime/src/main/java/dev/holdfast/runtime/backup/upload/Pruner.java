@@ -10,7 +10,6 @@ import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ final class Pruner {
   private @Nullable Long lastNanos;
   private String failure = "";
 
-  private record Rolled(Claim claim, long rollMillis, long frontierMillis) {
+  private record Rolled(Claim claim, long rollMillis) {
     long neededFromMillis() {
       return claim.changedMillis() > 0 ? claim.changedMillis() : rollMillis;
     }
@@ -49,16 +48,19 @@ final class Pruner {
     return failure;
   }
 
-  /** For the loop. */
-  void tick(Marker backup, long nowMillis, long nowNanos) {
+  boolean isDue(long nowNanos) {
     long periodNanos = TimeUnit.MILLISECONDS.toNanos(site.settings().rollMillis());
-    if (!isWorking && (lastNanos == null || nowNanos - lastNanos >= periodNanos)) {
+    return !isWorking && (lastNanos == null || nowNanos - lastNanos >= periodNanos);
+  }
+
+  /** For the loop. It must just have been seen that the horizon or a later moment is whole. */
+  void prune(Marker backup, long horizonMillis, long nowNanos) {
+    lastNanos = nowNanos;
+    if (horizonMillis > 0) {
       isWorking = true;
-      lastNanos = nowNanos;
       errands.run(
           () -> {
-            long wholeMillis = wholeMoment(backup, nowMillis);
-            prune(backup, Math.min(wholeMillis, nowMillis - site.settings().retentionMillis()));
+            pruneUpTo(backup, horizonMillis);
             return "";
           },
           this::finish,
@@ -71,26 +73,7 @@ final class Pruner {
     failure = outcome;
   }
 
-  /**
-   * Returns a recent moment that can be restored, or 0. It must stay, however long uploads fail.
-   */
-  private long wholeMoment(Marker backup, long nowMillis) throws IOException {
-    var files = new ArrayList<LogName>();
-    for (String run : bucket.folders(LogName.FOLDER)) {
-      files.addAll(
-          LogName.list(bucket, run, nowMillis - 3 * site.settings().rollMillis(), Long.MAX_VALUE));
-    }
-    Collection<Rolled> claims = lastClaims(backup, files).values();
-    long moment = claims.stream().mapToLong(Rolled::frontierMillis).min().orElse(0);
-    boolean isWhole =
-        claims.size() == backup.shards()
-            && claims.stream()
-                .mapToLong(it -> it.claim.wholeSinceMillis())
-                .allMatch(since -> since > 0 && since <= moment);
-    return isWhole ? moment : 0;
-  }
-
-  private void prune(Marker backup, long horizonMillis) throws IOException {
+  private void pruneUpTo(Marker backup, long horizonMillis) throws IOException {
     var runs = new ArrayList<List<LogName>>();
     for (String run : bucket.folders(LogName.FOLDER)) {
       runs.add(LogName.list(bucket, run, 0, horizonMillis));
@@ -123,8 +106,7 @@ final class Pruner {
       try {
         LogFile.Header header = LogFile.read(bucket, rolls.get(i), site.compression()).header();
         for (Claim claim : header.claims()) {
-          claims.putIfAbsent(
-              claim.shard(), new Rolled(claim, rolls.get(i).millis(), header.frontierMillis()));
+          claims.putIfAbsent(claim.shard(), new Rolled(claim, rolls.get(i).millis()));
         }
       } catch (DamagedFileException _) {
         // An earlier roll does as well, and keeps more.

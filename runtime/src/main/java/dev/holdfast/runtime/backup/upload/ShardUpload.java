@@ -4,6 +4,8 @@ import dev.holdfast.replication.OwnedLog;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.port.StoreReader;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Claim;
 import dev.holdfast.runtime.backup.file.LogFile;
@@ -15,13 +17,15 @@ import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Origin;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How far the backup has got with one ownership's log. For the loop only. */
 final class ShardUpload {
   /**
-   * Replicas keep all that the logged ledger does not cover, so more than this is noted at once.
+   * The shard keeps all that the logged ledger does not cover, so more than this is noted at once.
    */
   private static final long UNRECORDED_BYTES_MAX = 64 << 10;
 
@@ -32,9 +36,11 @@ final class ShardUpload {
   private final Ownership ownership;
   private final OwnedLog log;
   private final DatedShard dated;
+  private final Backlog backlog;
   private final int shard;
   private final long timeline;
   private final long ordinal;
+  private final boolean isRestored;
   private final Notice beginning;
 
   /** It can vouch for the shard only once it has uploaded all that it inherited. */
@@ -42,8 +48,8 @@ final class ShardUpload {
 
   private @Nullable Ledger recorded;
 
-  /** Its backup is 0 until the node has read the marker. */
-  private Ledger ledger = new Ledger(0, 0, 0, 0, null, 0, 0, 0);
+  /** Its backup is 0 until some owner has read a marker. */
+  private Ledger ledger;
 
   private long target;
   private long breaks;
@@ -54,13 +60,19 @@ final class ShardUpload {
   private boolean hasNewClaim;
   private boolean isFenced;
 
-  /** What one file has of this shard. */
+  /**
+   * What one file has of this shard's entries.
+   *
+   * @param breaks it is worth nothing once the shard has more
+   * @param keptBytes what it takes off the backlog
+   */
   record Portion(
       ShardUpload of,
+      long breaks,
       LogFile.@Nullable Filled span,
       long cursor,
       long bytes,
-      List<Notice> notices) {}
+      long keptBytes) {}
 
   ShardUpload(
       Uploader uploader,
@@ -76,32 +88,82 @@ final class ShardUpload {
     this.timeline = timeline;
     shard = ownership.shard();
     ordinal = Origin.of(head).ordinalOf(ownership);
+    isRestored = !Origin.of(head).backup().isEmpty();
     beginning = new Notice(shard, ownership.epoch(), uploader.clock().now());
     inheritedEnd = log.end();
     target = inheritedEnd;
+    backlog = new Backlog(head);
     recorded = head.record(Layout.BACKUP_LEDGER).map(Ledger::read).orElse(null);
+    if (recorded != null && recorded.timeline() == timeline) {
+      ledger = recorded;
+    } else if (log.isBlank()) {
+      long millis = beginning.sinceMillis();
+      var empty = new Base(beginning.epoch(), 0, millis, 0, 0);
+      ledger = new Ledger(0, timeline, 0, inheritedEnd, empty, millis, 0, 0);
+    } else {
+      // What a restore or a conversion has logged is not dated, so only a base can have it.
+      ledger = Ledger.lackingUpTo(0, timeline, inheritedEnd);
+      backlog.onUploaded(backlog.unsentBytes());
+    }
   }
 
-  /** Goes on from the shard's ledger if that is this backup's, and otherwise starts afresh. */
-  void begin(long backup, long nowMillis) {
-    long start = log.base();
-    if (recorded == null || recorded.backup() != backup || recorded.timeline() != timeline) {
-      Base empty = start == 0 ? new Base(beginning.epoch(), 0, nowMillis, 0, 0) : null;
-      ledger =
-          new Ledger(backup, timeline, start, start, empty, empty == null ? 0 : nowMillis, 0, 0);
-    } else {
-      ledger = recorded.cursor() >= start ? recorded : recorded.brokenUpTo(start);
+  /** Goes on from the shard's ledger unless that is another backup's. */
+  void begin(long backup) {
+    if (ledger.backup() == 0) {
+      ledger = ledger.in(backup);
+    } else if (ledger.backup() != backup) {
+      skipTo(Ledger.lackingUpTo(backup, timeline, ownership.applied()));
     }
     breaks++;
     isAnnounced = false;
     isClaimed = false;
     hasNewClaim = true;
-    log.keepAfter(ledger.cursor());
+    retain();
     stir();
+  }
+
+  /** From now on, entries wait in the shard's own rows. */
+  void keepBacklog() {
+    if (!backlog.isKept()) {
+      backlog.beginAfter(log.end());
+      log();
+    }
+  }
+
+  /** Returns what to log in place of the next entry. */
+  byte[] wrap(byte[] entry) {
+    long before = backlog.unsentBytes();
+    byte[] wrapped = backlog.wrap(log.end() + 1, entry);
+    uploader.shards().countBacklog(backlog.unsentBytes() - before);
+    return wrapped;
+  }
+
+  long backlogBytes() {
+    return backlog.unsentBytes();
+  }
+
+  /** Leaves a gap, which the next base ends. */
+  void giveUpBacklog() {
+    skipTo(ledger.brokenUpTo(ownership.applied()));
+    record();
+  }
+
+  /** The place lacks the base of that time, or an entry after it. */
+  void onHole(long baseMillis) {
+    Base base = ledger.base();
+    if (base != null && base.millis() == baseMillis && !ledger.isBroken()) {
+      ledger = ledger.broken();
+      hasNewClaim = true;
+      stir();
+    }
   }
 
   int shard() {
     return shard;
+  }
+
+  Ownership ownership() {
+    return ownership;
   }
 
   Ledger ledger() {
@@ -112,7 +174,7 @@ final class ShardUpload {
     return beginning;
   }
 
-  /** Counts the times at which a base under way became useless. */
+  /** Counts the times at which a base or a portion under way became useless. */
   long breaks() {
     return breaks;
   }
@@ -128,7 +190,7 @@ final class ShardUpload {
   void stir() {
     if (!isActive && !isFenced) {
       isActive = true;
-      uploader.activate(this);
+      uploader.shards().activate(this);
     }
   }
 
@@ -140,6 +202,7 @@ final class ShardUpload {
 
   void fence() {
     isFenced = true;
+    breaks++;
     uploader.release(this, isClaimed);
   }
 
@@ -152,24 +215,64 @@ final class ShardUpload {
     return ownership.applied() >= target;
   }
 
-  /** Takes the next applied entries. It may answer inline. */
-  void collect(long bytesMax, Consumer<Portion> done) {
-    if (ledger.cursor() < log.base()) {
-      ledger = ledger.brokenUpTo(ownership.applied());
-      breaks++;
-      hasNewClaim = true;
-      log.keepAfter(ledger.cursor());
-    }
-    log.read(ledger.cursor(), bytesMax, entries -> done.accept(portionOf(entries)));
+  /** Whether its next entries are in the {@link Backlog}, and not only in the retained log. */
+  boolean isKept() {
+    return ledger.cursor() >= backlog.after();
   }
 
-  boolean reachesCutWith(@Nullable Portion portion) {
-    return (portion == null ? ledger.cursor() : portion.cursor) >= target;
+  /** Returns what reads its next applied entries from the store, on any thread. */
+  BiFunction<StoreReader, Long, Portion> reader() {
+    Ledger from = ledger;
+    long breaksThen = breaks;
+    long through = ownership.applied();
+    return (store, bytesMax) -> {
+      Backlog.Stretch next =
+          through <= from.cursor()
+              ? new Backlog.Stretch(List.of(), 0)
+              : Backlog.read(store, shard, from.cursor(), through, bytesMax);
+      return portionOf(from, breaksThen, next);
+    };
+  }
+
+  /** Takes the next applied entries from the retained log. It may answer inline. */
+  void collect(long bytesMax, Consumer<Portion> done) {
+    if (ledger.cursor() < log.base()) {
+      giveUpBacklog();
+    }
+    Ledger from = ledger;
+    long breaksThen = breaks;
+    long count = Math.max(0, backlog.after() - from.cursor());
+    log.read(
+        from.cursor(),
+        bytesMax,
+        entries -> {
+          List<byte[]> unkept = entries.stream().limit(count).map(Entry::changes).toList();
+          done.accept(portionOf(from, breaksThen, new Backlog.Stretch(unkept, 0)));
+        });
+  }
+
+  /** Returns the portion if it still counts, and otherwise one with no entries. */
+  Portion current(@Nullable Portion portion) {
+    return portion != null && portion.breaks == breaks
+        ? portion
+        : new Portion(this, breaks, null, ledger.cursor(), 0, 0);
+  }
+
+  boolean reachesCutWith(Portion portion) {
+    return portion.cursor >= target;
+  }
+
+  /** Returns the notices that the next file must have. */
+  List<Notice> takeNotices() {
+    List<Notice> heard = dated.takeUnsent();
+    return isAnnounced || heard.contains(beginning)
+        ? heard
+        : Stream.concat(heard.stream(), Stream.of(beginning)).toList();
   }
 
   /** Returns what a file that has this portion must claim, if anything. */
-  @Nullable Claim claimWith(@Nullable Portion portion, long fileMillis, boolean isRoll) {
-    Ledger then = portion == null ? ledger : after(portion, fileMillis);
+  @Nullable Claim claimWith(Portion portion, long fileMillis, boolean isRoll) {
+    Ledger then = after(portion, fileMillis);
     if (then.cursor() < inheritedEnd || !(hasNewClaim || isRoll)) {
       return null;
     }
@@ -188,9 +291,12 @@ final class ShardUpload {
 
   void onUploaded(Portion portion, long fileMillis) {
     isAnnounced = true;
-    dated.onUploaded(portion.notices);
-    ledger = after(portion, fileMillis);
-    unrecordedBytes += portion.bytes;
+    dated.onUploaded();
+    if (portion.breaks == breaks) {
+      ledger = after(portion, fileMillis);
+      unrecordedBytes += portion.bytes;
+      takeOffBacklog(portion.keptBytes);
+    }
   }
 
   void onBased(Base base, Ledger atStart) {
@@ -201,7 +307,8 @@ final class ShardUpload {
 
   boolean needsBase(long nowMillis, BackupSettings settings) {
     Base base = ledger.base();
-    if (base == null || ledger.isBroken()) {
+    // The last release uploaded a restore's rows as entries, and could leave some out.
+    if (base == null || ledger.isBroken() || (isRestored && base.parts() == 0)) {
       return true;
     }
     long changed = ledger.changedMillis();
@@ -223,36 +330,68 @@ final class ShardUpload {
         || unrecordedBytes > UNRECORDED_BYTES_MAX;
   }
 
-  /** Logs the ledger. If nothing else is new, it covers its own entry, so the shard then rests. */
   void record() {
     if (!isFenced && !isRecorded()) {
-      ledger = ledger.cursor() == log.end() ? ledger.passing(log.end() + 1) : ledger;
-      recorded = ledger;
-      Changes entry = recorded.toEntry();
-      dated.forgetUploaded(entry);
-      log.appendBare(entry.toBytes());
-      log.keepAfter(ledger.cursor());
-      unrecordedBytes = 0;
+      log();
     }
   }
 
-  private Portion portionOf(List<Entry> entries) {
+  /** Logs the ledger. If nothing else is new, it covers its own entry, so the shard then rests. */
+  void log() {
+    ledger = ledger.cursor() == log.end() ? ledger.passing(log.end() + 1) : ledger;
+    recorded = ledger;
+    Changes entry = recorded.toEntry();
+    dated.forgetUploaded(entry);
+    if (backlog.isKept()) {
+      backlog.release(ledger.cursor(), entry);
+      entry.put(
+          Layout.BACKUP_VERDICT.bytes(), uploader.watch().verdict().write(new Encoder()).toBytes());
+    }
+    log.appendBare(entry.toBytes());
+    retain();
+    unrecordedBytes = 0;
+  }
+
+  private void retain() {
+    log.keepAfter(isKept() ? Long.MAX_VALUE : ledger.cursor());
+  }
+
+  private void skipTo(Ledger lacking) {
+    ledger = lacking.passing(Math.max(lacking.cursor(), ledger.cursor()));
+    breaks++;
+    hasNewClaim = true;
+    takeOffBacklog(backlog.unsentBytes());
+    stir();
+  }
+
+  private void takeOffBacklog(long bytes) {
+    long before = backlog.unsentBytes();
+    backlog.onUploaded(bytes);
+    if (!isFenced) {
+      uploader.shards().countBacklog(backlog.unsentBytes() - before);
+    }
+  }
+
+  /** It uses only final fields, so any thread may call it. */
+  private Portion portionOf(Ledger start, long breaksThen, Backlog.Stretch next) {
+    List<byte[]> entries = next.entries();
     int from = 0;
     int to = entries.size();
-    while (from < to && Stamps.isVoid(entries.get(from).changes())) {
+    while (from < to && Stamps.isVoid(entries.get(from))) {
       from++;
     }
-    while (from < to && Stamps.isVoid(entries.get(to - 1).changes())) {
+    while (from < to && Stamps.isVoid(entries.get(to - 1))) {
       to--;
     }
-    List<byte[]> kept = entries.subList(from, to).stream().map(Entry::changes).toList();
-    var span = new Span(shard, timeline, ledger.saved(), ledger.cursor() + 1 + from, kept.size());
+    List<byte[]> sent = entries.subList(from, to);
+    var span = new Span(shard, timeline, start.saved(), start.cursor() + 1 + from, sent.size());
     return new Portion(
         this,
-        kept.isEmpty() ? null : new LogFile.Filled(span, kept),
-        ledger.cursor() + entries.size(),
-        kept.stream().mapToLong(entry -> entry.length).sum(),
-        dated.takeUnsent());
+        breaksThen,
+        sent.isEmpty() ? null : new LogFile.Filled(span, sent),
+        start.cursor() + entries.size(),
+        sent.stream().mapToLong(entry -> entry.length).sum(),
+        next.bytes());
   }
 
   private Ledger after(Portion portion, long fileMillis) {

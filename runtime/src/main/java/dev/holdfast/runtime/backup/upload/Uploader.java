@@ -1,25 +1,21 @@
 package dev.holdfast.runtime.backup.upload;
 
+import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.runtime.backup.file.Claim;
 import dev.holdfast.runtime.backup.file.LogFile;
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Notice;
+import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.upload.ShardUpload.Portion;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimePorts;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * Uploads the applied entries of a node's shards, one file at a time. For the loop only.
  *
  * <p>Each period it makes a <em>cut</em>: it notes the clock, and where each log that has grown
- * ends. The file with which all of those ends are reached has the cut's time as its frontier. No
- * write ever waits for any of this. If the bucket is away for long, the replicas let go of the
- * entries, and the shard gets a new base.
+ * ends. The file with which all of those ends are reached has the cut's time as its {@link
+ * Frontier}. No write ever waits for any of this. If the bucket is away for so long that the
+ * backlog passes its bound, shards give theirs up, and get new bases.
  */
 final class Uploader {
   /** The marker is read again after so many periods, in case the folder has been emptied. */
@@ -46,34 +42,34 @@ final class Uploader {
   private final BackupSettings settings;
   private final Errands errands;
   private final Clock clock;
+  private final Store store;
+  private final RuntimePorts ports;
   private final Supplier<Marker> proposals;
   private final Bases bases;
-  private final Pruner pruner;
-  private final SortedMap<Integer, ShardUpload> owned = new TreeMap<>();
-
-  /** Those that were served last come last, so that a backlog starves no shard. */
-  private final SequencedSet<ShardUpload> active = new LinkedHashSet<>();
-
-  /** Since when each has had progress that its log does not show, oldest first. */
-  private final SequencedMap<ShardUpload, Long> unrecorded = new LinkedHashMap<>();
+  private final BackupWatch watch;
+  private final OwnShards shards;
 
   private @Nullable FileSeries series;
   private @Nullable Upload upload;
-  private @Nullable Cut cut;
+  private @Nullable Frontier cut;
+  private int seriesCount;
   private boolean isWorking;
   private boolean hasBacklog;
   private boolean isMarkerInDoubt = true;
   private long markerReadNanos;
   private long dueNanos;
+  private long choresNanos;
   private long busyUntilNanos;
   private long lastCutNanos;
+  private long lastCutIdlePeriod;
+  private long toldNanos;
   private long reachedNanos;
+  private long failingSinceNanos;
   private long uploadedBytes;
   private String failure = "";
 
-  private record Cut(long millis, long nanos) {}
-
-  private record Upload(FileSeries.Draft file, List<Portion> portions, @Nullable Cut reached) {}
+  private record Upload(
+      FileSeries.Draft file, List<Portion> portions, @Nullable Frontier reached) {}
 
   Uploader(
       ContinuousBackup node,
@@ -84,11 +80,14 @@ final class Uploader {
     this.node = node;
     this.site = site;
     this.proposals = proposals;
+    this.store = store;
+    this.ports = ports;
     settings = site.settings();
     clock = ports.clock();
     errands = new Errands(site.threads(), ports.loop());
     bases = new Bases(store, site, errands, node.clock, this::review);
-    pruner = new Pruner(site, errands);
+    watch = new BackupWatch(node.self().node(), site, errands, clock, node.clock, this::onFound);
+    shards = new OwnShards(settings, clock);
     reachedNanos = clock.nanos();
     dueNanos = reachedNanos;
     lastCutNanos = reachedNanos;
@@ -99,21 +98,26 @@ final class Uploader {
     return node.clock;
   }
 
+  OwnShards shards() {
+    return shards;
+  }
+
+  BackupWatch watch() {
+    return watch;
+  }
+
   void add(ShardUpload shard) {
-    owned.put(shard.shard(), shard);
+    shards.add(shard);
     if (series != null) {
-      shard.begin(series.backup().id(), shard.beginning().sinceMillis());
+      shard.begin(series.backup().id());
+    }
+    if (node.format() >= Backlog.FIRST_FORMAT) {
+      shard.keepBacklog();
     }
   }
 
-  void activate(ShardUpload shard) {
-    active.add(shard);
-  }
-
   void release(ShardUpload shard, boolean wasClaimed) {
-    owned.remove(shard.shard(), shard);
-    active.remove(shard);
-    unrecorded.remove(shard);
+    shards.remove(shard);
     bases.forget(shard);
     if (series != null && wasClaimed) {
       series.release(shard.shard());
@@ -125,16 +129,44 @@ final class Uploader {
     busyUntilNanos = clock.nanos() + BUSY_PERIODS * settings.periodNanos();
   }
 
+  /** Takes a voter's answer to a cut. */
+  void onAnswer(NodeId voter, long cutMillis, long sum) {
+    if (cut != null && cut.millis() == cutMillis) {
+      cut.onAnswer(voter, sum);
+    }
+  }
+
+  /** Mends what the node that reads the backup back has missed in it. */
+  void heal(Word word) {
+    FileSeries files = series;
+    if (files == null || files.backup().id() != word.verdict().backup()) {
+      return;
+    }
+    for (ReadBack.Hole hole : word.holes()) {
+      shards
+          .get(hole.shard())
+          .ifPresent(shard -> {
+            shard.onHole(hole.baseMillis());
+            review(shard);
+          });
+    }
+    word.unrolled().forEach(name -> LogName.parse(name).ifPresent(files::rollAfter));
+  }
+
+  /** Whether all that was saved by then has been uploaded, or the uploads are failing. */
+  boolean isDoneWith(long nanos) {
+    return reachedNanos >= nanos || !failure.isEmpty();
+  }
+
   BackupStanding standing() {
-    long sinceNanos = Math.min(reachedNanos, bases.lackingSinceNanos().orElse(reachedNanos));
     String why =
-        Stream.of(failure, bases.failure(), pruner.failure())
+        Stream.of(failure, bases.failure(), watch.failure())
             .filter(it -> !it.isEmpty())
             .findFirst()
             .orElse("");
     return new BackupStanding(
         series == null ? 0 : series.backup().id(),
-        TimeUnit.NANOSECONDS.toMillis(clock.nanos() - sinceNanos),
+        watch.lagMillis(),
         bases.lacking(),
         uploadedBytes + bases.uploadedBytes(),
         why);
@@ -143,23 +175,25 @@ final class Uploader {
   long nanosUntilDue() {
     return isWorking || (bases.hasWork() && failure.isEmpty())
         ? 0
-        : Math.max(0, dueNanos - clock.nanos());
+        : Math.min(watch.nanosUntilDue(), Math.max(0, dueNanos - clock.nanos()));
   }
 
-  /** A node that is cut off may have been deposed, so it vouches for nothing new. */
-  void tick(boolean isCutOff) {
+  /** A node that is cut off would only wait in vain for a cut to be confirmed. */
+  void tick(boolean isCutOff, Set<Integer> shortOfDisk) {
     long nowNanos = clock.nanos();
-    while (!unrecorded.isEmpty()
-        && nowNanos - unrecorded.firstEntry().getValue() >= settings.ledgerNanos()) {
-      unrecorded.pollFirstEntry().getKey().record();
+    shards.tick(node.format());
+    watch.tick(!isFailingFor(settings.idleNanos()));
+    if (nowNanos >= choresNanos) {
+      choresNanos = nowNanos + settings.periodNanos() / 2;
+      doChores(nowNanos, shortOfDisk);
     }
     if (series != null && failure.isEmpty()) {
       bases.tick(series.backup(), nowNanos);
-      if (owned.containsKey(0)) {
-        pruner.tick(series.backup(), Math.min(node.clock.now(), node.clock.wallMillis()), nowNanos);
-      }
-    } else {
+    } else if (isFailingFor(settings.awayNanos())) {
       bases.abandon();
+    }
+    if (cut != null && nowNanos - cut.nanos() >= settings.periodNanos() / 2) {
+      cut.askForRounds();
     }
     if (isWorking || nowNanos < dueNanos) {
       return;
@@ -175,29 +209,57 @@ final class Uploader {
       dueNanos = nextPeriodNanos();
     }
     if (!isWorking && cut != null && isWorthAFile(cut, nowNanos)) {
-      isWorking = true;
-      new Gathering(List.copyOf(active).iterator()).run();
+      gather();
     }
   }
 
+  private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
+    watch.volunteer();
+    shards.spare(shortOfDisk);
+    if (nowNanos - toldNanos > settings.idleNanos() + settings.periodNanos()) {
+      toldNanos = nowNanos;
+      node.tellPeers(false, 0, watch.word());
+      shards.noteIfStale(watch.verdict(), watch.lagMillis());
+      if (isFailingFor(settings.awayNanos())) {
+        shards.giveUpUseless();
+      }
+    }
+  }
+
+  private boolean isFailingFor(long nanos) {
+    return !failure.isEmpty() && clock.nanos() - failingSinceNanos >= nanos;
+  }
+
+  private void onFound(Word word) {
+    node.tellPeers(false, 0, word);
+    heal(word);
+  }
+
   private boolean isCutDue(long nowNanos) {
-    return !active.isEmpty()
+    return !shards.active().isEmpty()
         || nowNanos < busyUntilNanos
-        || nowNanos - lastCutNanos >= settings.idleNanos() - settings.periodNanos() / 2;
+        || idlePeriod() != lastCutIdlePeriod;
+  }
+
+  private long idlePeriod() {
+    return node.clock.wallMillis() / TimeUnit.NANOSECONDS.toMillis(settings.idleNanos());
   }
 
   private void cut(long nowNanos) {
-    cut = new Cut(node.clock.cut(), nowNanos);
+    cut = new Frontier(node.clock.cut(), nowNanos, node.voters, shards.all());
     lastCutNanos = nowNanos;
-    active.forEach(ShardUpload::onCut);
-    node.tellPeers(!active.isEmpty());
+    toldNanos = nowNanos;
+    lastCutIdlePeriod = idlePeriod();
+    shards.active().forEach(ShardUpload::onCut);
+    node.tellPeers(!shards.active().isEmpty(), cut.millis(), watch.word());
+    shards.noteIfStale(watch.verdict(), watch.lagMillis());
   }
 
   /** A shard that has no majority holds the frontier back, but not the other shards' entries. */
-  private boolean isWorthAFile(Cut pending, long nowNanos) {
+  private boolean isWorthAFile(Frontier pending, long nowNanos) {
     return hasBacklog
-        || nowNanos - pending.nanos >= settings.periodNanos()
-        || active.stream().allMatch(ShardUpload::hasAppliedCut);
+        || nowNanos - pending.nanos() >= settings.periodNanos()
+        || (pending.isConfirmed() && shards.active().stream().allMatch(ShardUpload::hasAppliedCut));
   }
 
   /** All nodes cut at about the same moments, since a restore gets only as far as the slowest. */
@@ -211,41 +273,62 @@ final class Uploader {
     isMarkerInDoubt = false;
     markerReadNanos = clock.nanos();
     if (series == null || !series.backup().equals(marker)) {
-      boolean isFirst = series == null;
-      series = new FileSeries(marker, node.self(), site);
+      series = new FileSeries(marker, node.self(), seriesCount++, site);
       upload = null;
       cut = null;
-      for (ShardUpload shard : owned.values()) {
-        shard.begin(marker.id(), isFirst ? shard.beginning().sinceMillis() : node.clock.now());
-      }
+      watch.onMarker(marker);
+      shards.all().forEach(it -> it.begin(marker.id()));
     }
   }
 
-  private void compose(Map<ShardUpload, Portion> portions) {
+  private void gather() {
+    isWorking = true;
+    var gathering = new Gathering(List.copyOf(shards.active()), settings.fileBytes());
+    gathering.begin(() -> {
+      if (gathering.needsStore()) {
+        ports
+            .workers()
+            .execute(() -> {
+              gathering.finish(store);
+              ports.loop().execute(() -> compose(gathering));
+            });
+      } else {
+        compose(gathering);
+      }
+    });
+  }
+
+  private void compose(Gathering gathered) {
     FileSeries files = Objects.requireNonNull(series);
     long nowMillis = node.clock.now();
-    Cut reached = active.stream().allMatch(it -> it.reachesCutWith(portions.get(it))) ? cut : null;
+    boolean isRoll = files.isRollDue(nowMillis);
+    hasBacklog = gathered.hasLeftSome();
+    gathered.portions().keySet().forEach(shards::onServed);
+    List<Portion> portions =
+        (isRoll ? shards.all() : shards.active())
+            .stream().map(it -> it.current(gathered.portions().get(it))).toList();
+    Frontier reached =
+        cut != null
+                && cut.isConfirmed()
+                && portions.stream().allMatch(it -> it.of().reachesCutWith(it))
+            ? cut
+            : null;
     if (reached != null) {
-      files.advanceTo(reached.millis);
+      files.advanceTo(reached.millis());
       cut = null;
     }
     var notices = new ArrayList<Notice>();
     var spans = new ArrayList<LogFile.Filled>();
-    for (Portion portion : portions.values()) {
-      notices.addAll(portion.notices());
-      Optional.ofNullable(portion.span()).ifPresent(spans::add);
-    }
-    boolean isRoll = files.isRollDue(nowMillis);
     var claims = new ArrayList<Claim>();
-    for (ShardUpload shard : isRoll ? owned.values() : active) {
-      if (!shard.isAnnounced()) {
-        notices.add(shard.beginning());
-      }
-      Optional.ofNullable(shard.claimWith(portions.get(shard), nowMillis, isRoll))
+    for (Portion portion : portions) {
+      notices.addAll(portion.of().takeNotices());
+      Optional.ofNullable(portion.span()).ifPresent(spans::add);
+      Optional.ofNullable(portion.of().claimWith(portion, nowMillis, isRoll))
           .ifPresent(claims::add);
     }
-    FileSeries.Draft file = files.next(nowMillis, node.format(), notices, claims, spans);
-    send(new Upload(file, List.copyOf(portions.values()), reached));
+    send(
+        new Upload(
+            files.next(nowMillis, node.format(), notices, claims, spans), portions, reached));
   }
 
   /** A file that fails is sent again unchanged, since the first attempt may yet arrive. */
@@ -266,31 +349,25 @@ final class Uploader {
     upload = null;
     failure = "";
     uploadedBytes += bytes;
-    reachedNanos = done.reached == null ? reachedNanos : done.reached.nanos;
+    if (done.reached != null) {
+      reachedNanos = done.reached.nanos();
+      watch.onOwnFrontier(done.reached.millis());
+    }
     for (Portion portion : done.portions) {
       portion.of().onUploaded(portion, done.file.name().millis());
       review(portion.of());
     }
-    if (done.file.name().isRoll()) {
-      owned.values().forEach(this::review);
-    }
-    active.removeIf(ShardUpload::rests);
+    shards.letRest();
     boolean isLate = clock.nanos() - lastCutNanos > settings.periodNanos();
     dueNanos = hasBacklog || (cut == null && isLate) ? clock.nanos() : nextPeriodNanos();
   }
 
   private void review(ShardUpload shard) {
-    if (shard.isFenced()) {
-      return;
-    }
-    if (shard.needsBase(node.clock.last(), settings)) {
-      bases.want(shard, clock.nanos());
-    }
-    if (shard.isRecordUrgent()) {
-      unrecorded.remove(shard);
-      shard.record();
-    } else if (!shard.isRecorded()) {
-      unrecorded.putIfAbsent(shard, clock.nanos());
+    if (!shard.isFenced()) {
+      if (shard.needsBase(node.clock.last(), settings)) {
+        bases.want(shard);
+      }
+      shards.recordInTime(shard);
     }
   }
 
@@ -305,49 +382,10 @@ final class Uploader {
         why -> {
           isWorking = false;
           isMarkerInDoubt = true;
+          failingSinceNanos = failure.isEmpty() ? clock.nanos() : failingSinceNanos;
           failure = why;
           dueNanos = clock.nanos() + 2 * settings.periodNanos();
+          Optional.ofNullable(series).ifPresent(FileSeries::onFailure);
         });
-  }
-
-  /** Gathers one file's entries. It goes on later whenever some must be read from the archive. */
-  private final class Gathering {
-    private final Iterator<ShardUpload> shards;
-    private final Map<ShardUpload, Portion> portions = new LinkedHashMap<>();
-    private long bytes;
-    private boolean isRunning;
-    private boolean isWaiting;
-    private boolean wasArchived;
-
-    Gathering(Iterator<ShardUpload> shards) {
-      this.shards = shards;
-    }
-
-    void run() {
-      isRunning = true;
-      while (!isWaiting && shards.hasNext() && bytes < settings.fileBytes()) {
-        ShardUpload shard = shards.next();
-        if (active.remove(shard)) {
-          active.add(shard);
-          isWaiting = true;
-          shard.collect(settings.fileBytes() - bytes, this::add);
-        }
-      }
-      isRunning = false;
-      if (!isWaiting) {
-        hasBacklog = wasArchived || bytes >= settings.fileBytes();
-        compose(portions);
-      }
-    }
-
-    private void add(Portion portion) {
-      portions.put(portion.of(), portion);
-      bytes += portion.bytes();
-      isWaiting = false;
-      if (!isRunning) {
-        wasArchived = true;
-        run();
-      }
-    }
   }
 }

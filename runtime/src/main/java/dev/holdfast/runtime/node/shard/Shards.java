@@ -99,7 +99,7 @@ public final class Shards implements OwnershipListener.Factory, Reception {
     this.subscribers = subscribers;
     this.ports = ports;
     activations = new Activations(limits);
-    backup = new ContinuousBackup(self, map, ports);
+    backup = new ContinuousBackup(self, map, network.direct(), ports);
     rota = new Rota(ports.clock());
     refusalRoom = new RefusalRoom(limits.keyLifeNanos(), ports.clock().nanos());
     messages = new NodeMessages(limits, ports.clock().nanos());
