@@ -165,6 +165,7 @@ final class BackupWatch {
       readsSinceMillis = logClock.now();
       failure = "";
       latestNanos = clock.nanos();
+      earliestNanos = latestNanos;
       recountNanos = latestNanos;
     }
   }

@@ -91,6 +91,8 @@ final class Uploader {
     reachedNanos = clock.nanos();
     dueNanos = reachedNanos;
     lastCutNanos = reachedNanos;
+    choresNanos = reachedNanos;
+    toldNanos = reachedNanos;
     hurry();
   }
 
