@@ -170,7 +170,10 @@ final class BackupSimulation {
   }
 
   private void troubleBucket() {
-    Trouble trouble = dice.chance(0.3) ? Trouble.NONE : dice.pick(List.of(Trouble.values()));
+    Trouble trouble =
+        dice.chance(0.3)
+            ? Trouble.NONE
+            : dice.pick(List.of(Trouble.NONE, Trouble.AWAY, Trouble.SLOW, Trouble.FLAKY));
     for (Machine machine :
         dice.chance(0.2) ? cluster.machines() : List.of(dice.pick(cluster.machines()))) {
       story.tell(machine, () -> "finds the bucket " + trouble);

@@ -7,52 +7,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.log.LogPoint;
-import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
-import dev.holdfast.runtime.backup.upload.BackupStanding;
-import dev.holdfast.runtime.port.ObjectAddress;
-import dev.holdfast.simulator.backup.FakeSite;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.backup.RestoreAudit;
 import dev.holdfast.simulator.backup.Restored;
-import dev.holdfast.simulator.check.Clocks;
-import dev.holdfast.simulator.check.Oracle;
-import dev.holdfast.simulator.core.Dice;
-import dev.holdfast.simulator.core.Scheduler;
-import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.mail.Mail;
-import dev.holdfast.simulator.users.Correspondents;
-import dev.holdfast.simulator.users.Internet;
-import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import org.junit.jupiter.api.Test;
 
 /** What a continuous backup costs, and how it gets over each kind of trouble. */
-class BackupStoriesTest {
-  private static final long DAY_MILLIS = 86_400_000;
-  private static final List<String> MAILBOXES = List.of("m0", "m1", "m2", "m3", "m4", "m5");
-
-  private final Scheduler scheduler = new Scheduler();
-  private final Dice dice = new Dice(1);
-  private final Mail mail = new Mail();
-  private Cluster cluster;
-  private FakeSite site;
-  private RestoreAudit audit;
-  private Correspondents clients;
-
+class BackupStoriesTest extends BackupStory {
   @Test
   void aSiteThatBurnsLosesUnderASecond() throws IOException {
     start(Layout.ordinary(8), BackupSettings.keeping(DAY_MILLIS));
@@ -316,84 +292,5 @@ class BackupStoriesTest {
     write(seconds(2));
 
     assertThat(newest().millis()).isBetween(cluster.wallMillis() - 1_000, cluster.wallMillis());
-  }
-
-  private void start(Layout layout, BackupSettings settings) {
-    start(layout, settings, true);
-  }
-
-  private void start(Layout layout, BackupSettings settings, boolean forgivesNoLoss) {
-    AppDefinition application = AppDefinition.of(mail, Map.of());
-    cluster =
-        new Cluster(
-            layout,
-            scheduler,
-            dice.fork(),
-            new Story(scheduler, null, false),
-            application,
-            (_, _) -> {});
-    var oracle = new Oracle(cluster);
-    if (forgivesNoLoss) {
-      cluster.admit(oracle);
-    }
-    site = new FakeSite(scheduler, dice.fork(), settings);
-    cluster.backUpTo(site);
-    audit = new RestoreAudit(cluster, oracle, new Clocks(cluster));
-    clients =
-        new Correspondents(
-            new Internet(cluster, application.router(), dice.fork()), MAILBOXES, dice.fork());
-    cluster.machines().forEach(Machine::start);
-    assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(10))).isTrue();
-    scheduler.runFor(seconds(2));
-  }
-
-  private void write(long nanos) {
-    clients.arrive();
-    scheduler.runFor(nanos);
-    clients.leave();
-    scheduler.runFor(millis(100));
-  }
-
-  private void setAll(Trouble trouble) {
-    cluster.machines().forEach(it -> site.set(it.id(), trouble));
-  }
-
-  private Moments moments() throws IOException {
-    return Moments.of(site.bucket().open().orElseThrow());
-  }
-
-  private Restored newest() throws IOException {
-    var restored = new Restored(moments().newest(cluster.wallMillis()));
-    audit.check(restored);
-    return restored;
-  }
-
-  private Restored restoreDespiteDamage(long millis) throws IOException {
-    Moments moments = moments();
-    return Restored.despiteDamage(moments, moments.at(millis));
-  }
-
-  private void assertHasAll() throws IOException {
-    assertThat(RestoreAudit.mailboxesOf(newest())).isNotEmpty().isEqualTo(live());
-  }
-
-  private SortedMap<String, Mail.Contents> live() {
-    SortedMap<String, Mail.Contents> all = clients.readAll();
-    all.values().removeIf(it -> it.sent().isEmpty() && it.received().isEmpty());
-    return all;
-  }
-
-  private List<BackupStanding> standings() {
-    return cluster.nodes().stream()
-        .map(it -> it.shards().backup().standing().orElseThrow())
-        .toList();
-  }
-
-  private long entriesWritten() {
-    return cluster.nodes().stream().mapToLong(it -> it.replicator().entriesWritten()).sum();
-  }
-
-  private int shardOf(String mailbox) {
-    return cluster.shardOf(new ObjectAddress(Mail.TYPE, mailbox));
   }
 }

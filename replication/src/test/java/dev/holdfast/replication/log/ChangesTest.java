@@ -52,6 +52,15 @@ class ChangesTest {
   }
 
   @Test
+  void changesThatAreKeptBecomeAValueAndStillApply() {
+    byte[] rest = new Changes().put(bytes("k"), bytes("v")).toBytes();
+    byte[] changes = new Changes().delete(bytes("d")).keeping(bytes("copy"), rest);
+
+    assertThat(read(changes)).containsExactly("-d", "copy=" + text(rest), "k=v");
+    assertThat(changes.length).isLessThan(rest.length + 10);
+  }
+
+  @Test
   void anEmptyKeyUnderALabelIsMalformed() {
     byte[] changes = new Changes().section(bytes("<a>")).delete(bytes("")).toBytes();
 

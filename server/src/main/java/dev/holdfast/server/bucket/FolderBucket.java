@@ -1,6 +1,7 @@
 package dev.holdfast.server.bucket;
 
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,6 +31,9 @@ final class FolderBucket implements OpenBucket {
   private final Path given;
   private final Path root;
 
+  /** Identifies the folder that {@code given} was when it last had the marker. */
+  private volatile @Nullable Object knownKey;
+
   /** It makes {@code root}, but never {@code given}, in which that lies. */
   FolderBucket(Path given, Path root) {
     this.given = given;
@@ -57,7 +61,11 @@ final class FolderBucket implements OpenBucket {
 
   @Override
   public byte @Nullable [] get(String name, long offset, int length) throws IOException {
+    Object key = name.equals(Marker.NAME) ? keyOfGiven() : null;
     try (var file = FileChannel.open(root.resolve(name))) {
+      if (key != null) {
+        knownKey = key;
+      }
       var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
       while (bytes.hasRemaining()) {
         if (file.read(bytes, offset + bytes.position()) < 0) {
@@ -196,10 +204,23 @@ final class FolderBucket implements OpenBucket {
     }
   }
 
+  /** A bare mount point is a folder too, but it is not the place, and not an emptied one. */
   private void requireGiven() throws IOException {
+    Object key = keyOfGiven();
+    Object known = knownKey;
+    if (known != null && !known.equals(key) && !Files.exists(root.resolve(Marker.NAME))) {
+      throw new IOException(
+          given
+              + " is no longer the folder that has the backup. Mount that again, or restart the"
+              + " nodes to begin a new one here");
+    }
+  }
+
+  private Object keyOfGiven() throws IOException {
     try {
-      if (Files.readAttributes(given, BasicFileAttributes.class).isDirectory()) {
-        return;
+      BasicFileAttributes found = Files.readAttributes(given, BasicFileAttributes.class);
+      if (found.isDirectory()) {
+        return Objects.requireNonNullElse(found.fileKey(), given);
       }
     } catch (NoSuchFileException _) {
       // It is reported below.

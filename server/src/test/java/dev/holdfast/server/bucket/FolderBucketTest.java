@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.runtime.backup.file.Bucket;
+import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,29 @@ class FolderBucketTest extends BucketContract {
     assertThatThrownBy(() -> gone.get("a", 0, 1)).hasMessageContaining("no folder");
     assertThatThrownBy(() -> gone.list("log", "")).hasMessageContaining("no folder");
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aBareMountPointIsNeitherWrittenToNorTakenForAnEmptiedPlace() throws IOException {
+    Path share = Files.createDirectory(folder.resolve("share"));
+    Path bare = Files.createDirectory(folder.resolve("bare"));
+    Path mount = Files.createSymbolicLink(folder.resolve("mount"), share);
+    Bucket place = new Location.Folder(mount).open("cluster");
+    var marker = new Marker(Marker.LAYOUT, "cluster", 1, 7);
+    marker.settleIn(place);
+
+    Files.delete(mount);
+    Files.createSymbolicLink(mount, bare);
+    assertThatThrownBy(() -> place.put("log/a", new byte[1])).hasMessageContaining("Mount that");
+    assertThatThrownBy(() -> place.list("log", "")).hasMessageContaining("Mount that");
+    assertThatThrownBy(() -> marker.settleIn(place)).hasMessageContaining("Mount that");
+    assertThat(bare).isEmptyDirectory();
+
+    Files.delete(mount);
+    Files.createSymbolicLink(mount, share);
+    Files.delete(share.resolve("cluster").resolve(Marker.NAME));
+    Files.delete(share.resolve("cluster"));
+    assertThat(marker.settleIn(place)).isEqualTo(marker);
   }
 
   @Test

@@ -34,7 +34,9 @@ public final class FakeSite implements Cluster.Backups {
     AWAY,
     SLOW,
     /** Some requests fail. A write may take effect all the same, at once or seconds later. */
-    FLAKY
+    FLAKY,
+    /** The node finds an empty place of its own, as at a mount point with no mount. */
+    ELSEWHERE
   }
 
   public FakeSite(Scheduler scheduler, Dice dice, BackupSettings settings) {
@@ -81,6 +83,7 @@ public final class FakeSite implements Cluster.Backups {
   private final class Way implements Bucket {
     private final NodeId node;
     private final MemoryBucket bucket;
+    private final MemoryBucket elsewhere = new MemoryBucket();
 
     Way(NodeId node, MemoryBucket bucket) {
       this.node = node;
@@ -126,7 +129,7 @@ public final class FakeSite implements Cluster.Backups {
       if (trouble == Trouble.AWAY || (trouble == Trouble.FLAKY && dice.chance(0.1))) {
         throw new IOException("the bucket is away");
       }
-      return bucket;
+      return trouble == Trouble.ELSEWHERE ? elsewhere : bucket;
     }
   }
 }

@@ -1,13 +1,13 @@
 package dev.holdfast.simulator.backup;
 
-import java.util.List;
-import dev.holdfast.runtime.backup.upload.BackupStanding;
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 
+import dev.holdfast.runtime.backup.upload.BackupStanding;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.NodeProcess;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** No node may say that the backup is less far behind than a restore finds it. */
@@ -44,7 +44,9 @@ public final class LagAudit {
   }
 
   public List<BackupStanding> standings() {
-    return cluster.nodes().stream().map(it -> it.shards().backup().standing().orElseThrow()).toList();
+    return cluster.nodes().stream()
+        .map(it -> it.shards().backup().standing().orElseThrow())
+        .toList();
   }
 
   private static long lagOf(NodeProcess node) {

@@ -108,10 +108,10 @@ final class BackupWatch {
     peers.remove(peer);
   }
 
-  /** Whether some peer still reaches a marker. */
-  boolean isReachedByAPeer(long backup) {
+  /** Whether some peer reaches a backup, wherever that is. */
+  boolean isReachedByAPeer() {
     forgetSilentPeers();
-    return peers.values().stream().anyMatch(it -> it.backup == backup);
+    return peers.values().stream().anyMatch(it -> it.backup != 0);
   }
 
   void onMarker(Marker found) {

@@ -37,6 +37,8 @@ final class Uploader {
   /** After a write anywhere in the cluster, the node keeps its pace for so many periods. */
   private static final int BUSY_PERIODS = 4;
 
+  private static final int NEW_PERIODS = 3;
+
   private final ContinuousBackup node;
   private final Site site;
   private final BackupSettings settings;
@@ -48,6 +50,7 @@ final class Uploader {
   private final Bases bases;
   private final BackupWatch watch;
   private final OwnShards shards;
+  private final long startedNanos;
 
   private @Nullable FileSeries series;
   private @Nullable Upload upload;
@@ -56,6 +59,8 @@ final class Uploader {
   private boolean isWorking;
   private boolean hasBacklog;
   private boolean isMarkerInDoubt = true;
+  private boolean isMarkerAbsent;
+  private long toldBackup;
   private long markerReadNanos;
   private long dueNanos;
   private long choresNanos;
@@ -88,7 +93,8 @@ final class Uploader {
     bases = new Bases(store, site, errands, node.clock, this::review);
     watch = new BackupWatch(node.self().node(), site, errands, clock, node.clock, this::onFound);
     shards = new OwnShards(settings, clock);
-    reachedNanos = clock.nanos();
+    startedNanos = clock.nanos();
+    reachedNanos = startedNanos;
     dueNanos = reachedNanos;
     lastCutNanos = reachedNanos;
     choresNanos = reachedNanos;
@@ -184,7 +190,7 @@ final class Uploader {
   void tick(boolean isCutOff, Set<Integer> shortOfDisk) {
     long nowNanos = clock.nanos();
     shards.tick(node.format());
-    watch.tick(!isFailingFor(settings.idleNanos()));
+    watch.tick(!isMarkerAbsent && !isFailingFor(settings.idleNanos()));
     if (nowNanos >= choresNanos) {
       choresNanos = nowNanos + settings.periodNanos() / 2;
       doChores(nowNanos, shortOfDisk);
@@ -201,8 +207,7 @@ final class Uploader {
       return;
     }
     if (isMarkerInDoubt || nowNanos - markerReadNanos > MARKER_PERIODS * settings.periodNanos()) {
-      Marker proposed = proposals.get();
-      work(() -> proposed.settleIn(site.bucket()), this::onMarker);
+      readMarker(nowNanos);
     } else if (upload != null) {
       send(upload);
     } else if (cut == null && !isCutOff && isCutDue(nowNanos)) {
@@ -218,8 +223,11 @@ final class Uploader {
   private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
     watch.volunteer();
     shards.spare(shortOfDisk);
-    if (nowNanos - toldNanos > settings.idleNanos() + settings.periodNanos()) {
+    if (isNew(nowNanos)
+        || toldBackup != watch.word().backup()
+        || nowNanos - toldNanos > settings.idleNanos() + settings.periodNanos()) {
       toldNanos = nowNanos;
+      toldBackup = watch.word().backup();
       node.tellPeers(false, 0, watch.word());
       shards.noteIfStale(watch.verdict(), watch.lagMillis());
       if (isFailingFor(settings.awayNanos())) {
@@ -271,7 +279,35 @@ final class Uploader {
     return clock.nanos() + period - TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
+  /** A node whose mount is missing must not begin a backup of its own, and break the others'. */
+  private void readMarker(long nowNanos) {
+    Marker proposed = proposals.get();
+    boolean mayBegin = !isNew(nowNanos) && !watch.isReachedByAPeer();
+    work(
+        () ->
+            mayBegin || Marker.of(site.bucket()).isPresent()
+                ? Optional.of(proposed.settleIn(site.bucket()))
+                : Optional.<Marker>empty(),
+        found -> found.ifPresentOrElse(this::onMarker, this::onNoMarker));
+  }
+
+  /** Whether it may not have heard from its peers yet. */
+  private boolean isNew(long nowNanos) {
+    return nowNanos - startedNanos < NEW_PERIODS * settings.periodNanos();
+  }
+
+  private void onNoMarker() {
+    isMarkerAbsent = true;
+    if (watch.isReachedByAPeer()) {
+      onFailure(
+          "the place has no backup, though other nodes reach one. They must all see the same");
+    }
+    isMarkerInDoubt = true;
+    dueNanos = clock.nanos() + settings.periodNanos();
+  }
+
   private void onMarker(Marker marker) {
+    isMarkerAbsent = false;
     isMarkerInDoubt = false;
     markerReadNanos = clock.nanos();
     if (series == null || !series.backup().equals(marker)) {
@@ -383,11 +419,15 @@ final class Uploader {
         },
         why -> {
           isWorking = false;
-          isMarkerInDoubt = true;
-          failingSinceNanos = failure.isEmpty() ? clock.nanos() : failingSinceNanos;
-          failure = why;
-          dueNanos = clock.nanos() + 2 * settings.periodNanos();
-          Optional.ofNullable(series).ifPresent(FileSeries::onFailure);
+          onFailure(why);
         });
+  }
+
+  private void onFailure(String why) {
+    isMarkerInDoubt = true;
+    failingSinceNanos = failure.isEmpty() ? clock.nanos() : failingSinceNanos;
+    failure = why;
+    dueNanos = clock.nanos() + 2 * settings.periodNanos();
+    Optional.ofNullable(series).ifPresent(FileSeries::onFailure);
   }
 }

@@ -1,0 +1,151 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.holdfast.runtime.backup.file.Base;
+import dev.holdfast.runtime.backup.file.LogName;
+import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.runtime.backup.upload.BackupStanding;
+import dev.holdfast.simulator.backup.FakeSite.Trouble;
+import dev.holdfast.simulator.backup.Restored;
+import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Nodes believe only what can be read back from the backup's place, and mend what cannot. */
+class ReadBackStoriesTest extends BackupStory {
+  private static final BackupSettings USUAL = BackupSettings.keeping(DAY_MILLIS);
+
+  @Test
+  void aLostFileShowsInTheLagAndIsHealedWithinAMinute() throws IOException {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(8));
+    List<String> run = filesIn(LogName.FOLDER + "/" + ownerOf("m0").id());
+    site.bucket().lose(run.get(run.size() / 2));
+    assertThatThrownBy(this::newest).isInstanceOf(NoSuchMomentException.class);
+
+    assertThat(scheduler.runUntil(() -> worstLagMillis() > 15_000, seconds(40))).isTrue();
+    scheduler.runFor(seconds(15));
+    assertHasAll();
+    assertThat(worstLagMillis()).isLessThan(7_000);
+  }
+
+  @Test
+  void soIsTheLostBaseOfAnIdleShardWhileNothingElseIsRemoved() throws IOException {
+    start(Layout.ordinary(4), new BackupSettings(8_000, millis(200), 1 << 20, 1 << 20, 60_000));
+    write(seconds(3));
+    scheduler.runFor(seconds(7));
+    filesIn(Base.FOLDER + "/" + shardOf("m0") + "/").forEach(site.bucket()::lose);
+    assertThatThrownBy(this::newest).isInstanceOf(IOException.class);
+    scheduler.runFor(seconds(30));
+
+    assertHasAll();
+  }
+
+  @Test
+  void aPlaceThatWasCopiedEarlierIsMadeWhole() throws IOException {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(2));
+    Set<String> copied = Set.copyOf(filesIn(""));
+    write(seconds(3));
+    scheduler.runFor(seconds(7));
+    cluster.machines().forEach(Machine::kill);
+    filesIn("").stream().filter(it -> !copied.contains(it)).forEach(site.bucket()::lose);
+    cluster.machines().forEach(Machine::start);
+    scheduler.runFor(seconds(20));
+
+    assertHasAll();
+  }
+
+  @Test
+  void theLagGrowsOnEveryNodeWhileAShardHasNoOwner() {
+    start(Layout.ordinary(7).withShape(7, 3, 7), USUAL);
+    write(seconds(2));
+    cluster.coordinator().record(0).electors().forEach(it -> cluster.machine(it).kill());
+    scheduler.runFor(seconds(25));
+
+    assertThat(standings()).hasSize(4).allMatch(it -> it.lagMillis() >= 25_000);
+  }
+
+  @Test
+  void restartsDoNotResetTheLag() {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(2));
+    setAll(Trouble.AWAY);
+    scheduler.runFor(seconds(30));
+    for (Machine machine : cluster.machines()) {
+      machine.kill();
+      machine.start();
+      scheduler.runFor(seconds(3));
+    }
+    assertThat(standings()).allMatch(it -> it.lagMillis() >= 39_000 && it.lagMillis() < 42_000);
+
+    cluster.machines().forEach(Machine::cutPower);
+    cluster.machines().forEach(Machine::start);
+    scheduler.runFor(seconds(10));
+    assertThat(standings()).allMatch(it -> it.lagMillis() >= 49_000 && it.lagMillis() < 52_000);
+  }
+
+  @Test
+  void anotherNodeReadsOnWhenTheOneThatDidHasDied() {
+    start(Layout.ordinary(4).withShape(5, 3, 4), USUAL);
+    for (Machine machine : cluster.machines()) {
+      machine.kill();
+      write(seconds(6));
+      assertThat(worstLagMillis()).isLessThan(3_000);
+      machine.start();
+      scheduler.runFor(seconds(3));
+    }
+  }
+
+  @Test
+  void aNodeWhoseMountIsMissingBeginsNoBackupOfItsOwnAndLeavesNoGap() throws IOException {
+    start(Layout.ordinary(4), USUAL);
+    long from = cluster.wallMillis();
+    write(seconds(1));
+    Machine odd = ownerOf("m0");
+    site.set(odd.id(), Trouble.ELSEWHERE);
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(Machine::start);
+    scheduler.runFor(seconds(2));
+    cluster.machines().stream()
+        .filter(it -> it != odd)
+        .forEach(it -> it.node().orElseThrow().post(node -> node.replicator().handOverAll()));
+    write(seconds(20));
+
+    assertThat(standings()).allMatch(it -> it.lagMillis() > 15_000);
+    assertThat(standings()).anyMatch(it -> it.failure().contains("other nodes reach one"));
+    site.set(odd.id(), Trouble.NONE);
+    scheduler.runFor(seconds(8));
+    assertNoGapSince(from);
+  }
+
+  @Test
+  void momentsOutlastAPlaceThatWasSwappedForAWhile() throws IOException {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(20));
+    long before = cluster.wallMillis() - 2_000;
+    var kept = new TreeMap<>(site.bucket().files());
+    site.bucket().files().clear();
+    scheduler.runFor(seconds(20));
+    assertHasAll();
+    site.bucket().files().clear();
+    site.bucket().files().putAll(kept);
+    scheduler.runFor(seconds(20));
+
+    assertHasAll();
+    audit.check(new Restored(moments().at(before)));
+  }
+
+  private long worstLagMillis() {
+    return standings().stream().mapToLong(BackupStanding::lagMillis).max().orElseThrow();
+  }
+}
