@@ -85,9 +85,15 @@ class PlantsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"unheard-time", "ignored-notice", "unpassed-notice", "uncommitted-upload"})
+      strings = {"unheard-time", "uncommitted-upload", "unconfirmed-frontier", "uncounted-files", "unkept-backlog"})
   void restoresCatch(String plant) throws Exception {
     assertThat(with(plant, "huntInBackups", true)).startsWith("seed ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ignored-notice", "unpassed-notice"})
+  void restoresCatchAnEffectWithoutItsCause(String plant) throws Exception {
+    assertThat(with(plant, "huntForUncausedEffects", true)).startsWith("seed ");
   }
 
   @Test
@@ -138,6 +144,10 @@ class PlantsTest {
 
   static String huntInBackups(boolean omniscient) throws InterruptedException {
     return hunt(BackupSimulation::run, omniscient, Set.of(Promise.EVERY_MOMENT_RESTORES));
+  }
+
+  static String huntForUncausedEffects(boolean omniscient) throws InterruptedException {
+    return hunt(BackupSimulation::runExcusingDeposedOwners, omniscient, Set.of(Promise.EVERY_MOMENT_RESTORES));
   }
 
   private static String hunt(boolean omniscient, Set<Promise> wanted) throws InterruptedException {
