@@ -124,13 +124,6 @@ final class BackupSimulation {
     return Simulation.Outcome.of(seed, simulation.story, simulation.scheduler, simulation::play);
   }
 
-  /** The same without the check that owners vouch for no time after their own. */
-  static Simulation.Outcome runExcusingDeposedOwners(long seed, Options options) {
-    var simulation = new BackupSimulation(seed, options);
-    simulation.audit.excuseDeposedOwners();
-    return Simulation.Outcome.of(seed, simulation.story, simulation.scheduler, simulation::play);
-  }
-
   private void play() {
     if (hardship == Hardship.UPGRADE) {
       cluster.useFormat(FORMER_FORMAT);

@@ -4,13 +4,14 @@ import static dev.holdfast.runtime.state.Layout.UNSENT;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
+import dev.holdfast.simulator.backup.Restored;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import dev.holdfast.simulator.world.NodeProcess;
@@ -147,16 +148,50 @@ class BacklogStoriesTest extends BackupStory {
     scheduler.runFor(millis(1200));
     Machine deposed = ownerOf("m0");
     Runnable wake = deposed.pause();
+    cluster.network().intercept(frame -> frame.to().equals(deposed.id()));
+    cluster.coordinator().cutOff(deposed.id());
     setAll(Trouble.AWAY);
-    write(seconds(3));
+    scheduler.runFor(seconds(3));
+    assertThat(ownerOf("m0")).isNotSameAs(deposed);
     long during = cluster.wallMillis();
     site.set(deposed.id(), Trouble.NONE);
-    cluster.network().intercept(frame -> frame.to().equals(deposed.id()));
     wake.run();
     scheduler.runFor(seconds(1));
 
     var shard = new Moments(site.bucket().open().orElseThrow(), List.of(shardOf("m0")));
-    assertThatThrownBy(() -> shard.at(during)).hasMessageContaining("uploads end before it");
+    assertThat(shard.newest(cluster.wallMillis()).millis()).as("the newest moment").isLessThan(during - 2_000);
+  }
+
+  /** No node hears another's time, and the successor cannot reach the bucket. */
+  @Test
+  void aSuccessorWhoseClockIsBehindSendsNoEffectIntoAnEarlierMoment() throws IOException {
+    start(Layout.ordinary(2), USUAL);
+    Machine fast = cluster.candidateOf(0).orElseThrow();
+    Machine receiver = cluster.candidateOf(1).orElseThrow();
+    Machine successor =
+        cluster.machines().stream()
+            .filter(it -> it != fast && it != receiver)
+            .findFirst()
+            .orElseThrow();
+    cluster.network().intercept(frame -> frame.bytes()[0] == ContinuousBackup.PROTOCOL);
+    clocks.set(fast, 4_900);
+    scheduler.runFor(seconds(6));
+    scheduler.runUntil(
+        () ->
+            (cluster.wallMillis() + 4_900) % 5_000 > 1_000
+                && (cluster.wallMillis() + 4_900) % 5_000 < 1_500,
+        seconds(6));
+    site.set(successor.id(), Trouble.AWAY);
+    site.set(fast.id(), Trouble.AWAY);
+    fast.node().orElseThrow().post(node -> node.replicator().handOver(0, successor.id()));
+    scheduler.runFor(millis(200));
+    assertThat(cluster.candidateOf(0)).contains(successor);
+    fast.kill();
+    long began = cluster.wallMillis();
+    write(seconds(2));
+    scheduler.runFor(seconds(1));
+
+    assertThat(newest().millis()).isLessThan(began + 1_000);
   }
 
   /** The put that failed arrives seconds later, and must not take the place of a later file. */

@@ -40,6 +40,7 @@ abstract class BackupStory {
   int format = Integer.MAX_VALUE;
   Cluster cluster;
   FakeSite site;
+  Clocks clocks;
   RestoreAudit audit;
   Correspondents clients;
 
@@ -64,7 +65,8 @@ abstract class BackupStory {
     }
     site = new FakeSite(scheduler, dice.fork(), settings);
     cluster.backUpTo(site);
-    audit = new RestoreAudit(cluster, oracle, new Clocks(cluster));
+    clocks = new Clocks(cluster);
+    audit = new RestoreAudit(cluster, oracle, clocks);
     clients =
         new Correspondents(
             new Internet(cluster, application.router(), dice.fork()), MAILBOXES, dice.fork());

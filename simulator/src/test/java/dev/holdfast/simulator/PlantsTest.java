@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.simulator.core.Promise;
+import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -85,7 +86,7 @@ class PlantsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"unheard-time", "uncommitted-upload", "unconfirmed-frontier", "uncounted-files", "unkept-backlog"})
+      strings = {"unheard-time", "uncommitted-upload", "uncounted-files", "unkept-backlog"})
   void restoresCatch(String plant) throws Exception {
     assertThat(with(plant, "huntInBackups", true)).startsWith("seed ");
   }
@@ -93,7 +94,12 @@ class PlantsTest {
   @ParameterizedTest
   @ValueSource(strings = {"ignored-notice", "unpassed-notice"})
   void restoresCatchAnEffectWithoutItsCause(String plant) throws Exception {
-    assertThat(with(plant, "huntForUncausedEffects", true)).startsWith("seed ");
+    assertThat(with(plant, "slowSuccessor", true)).contains("was handled, and never sent");
+  }
+
+  @Test
+  void restoresCatchAnOwnerThatVouchesForItsSuccessorsTime() throws Exception {
+    assertThat(with("unconfirmed-frontier", "pausedOwner", true)).contains("the newest moment");
   }
 
   @Test
@@ -146,8 +152,24 @@ class PlantsTest {
     return hunt(BackupSimulation::run, omniscient, Set.of(Promise.EVERY_MOMENT_RESTORES));
   }
 
-  static String huntForUncausedEffects(boolean omniscient) throws InterruptedException {
-    return hunt(BackupSimulation::runExcusingDeposedOwners, omniscient, Set.of(Promise.EVERY_MOMENT_RESTORES));
+  @SuppressWarnings("JUnitMethodInvoked")
+  static String slowSuccessor(boolean omniscient) throws IOException {
+    try {
+      new BacklogStoriesTest().aSuccessorWhoseClockIsBehindSendsNoEffectIntoAnEarlierMoment();
+      return "not caught";
+    } catch (Promise.Broken broken) {
+      return broken.getMessage();
+    }
+  }
+
+  @SuppressWarnings("JUnitMethodInvoked")
+  static String pausedOwner(boolean omniscient) throws IOException {
+    try {
+      new BacklogStoriesTest().anOwnerThatWasPausedVouchesForNoneOfThatTime();
+      return "not caught";
+    } catch (AssertionError broken) {
+      return broken.getMessage();
+    }
   }
 
   private static String hunt(boolean omniscient, Set<Promise> wanted) throws InterruptedException {

@@ -34,7 +34,6 @@ public final class RestoreAudit {
   private final Cluster cluster;
   private final Oracle oracle;
   private final Clocks clocks;
-  private boolean excusesDeposedOwners;
 
   /** By true time: the last letter that had been written. */
   private final NavigableMap<Long, Long> serials = new TreeMap<>();
@@ -43,10 +42,6 @@ public final class RestoreAudit {
     this.cluster = cluster;
     this.oracle = oracle;
     this.clocks = clocks;
-  }
-
-  public void excuseDeposedOwners() {
-    excusesDeposedOwners = true;
   }
 
   public void note(long lastSerial) {
@@ -149,7 +144,7 @@ public final class RestoreAudit {
   private boolean isSucceededLate(Restored restored, int shard) {
     long fastestMillis = clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMax();
     long beganNanos = oracle.succeededAt(shard, restored.epochOf(shard)).orElseThrow();
-    return excusesDeposedOwners || wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.millis();
+    return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.millis();
   }
 
   private long wallMillisAt(long nanos) {

@@ -108,6 +108,10 @@ final class BackupWatch {
     peers.remove(peer);
   }
 
+  int peersHeard() {
+    return peers.size();
+  }
+
   /** Whether some peer reaches a backup, wherever that is. */
   boolean isReachedByAPeer() {
     forgetSilentPeers();

@@ -173,6 +173,10 @@ public final class ContinuousBackup {
     return self;
   }
 
+  int peerCount() {
+    return members.get().size() - 1;
+  }
+
   int shardOf(ObjectAddress object) {
     return object.shard(map);
   }
@@ -200,7 +204,7 @@ public final class ContinuousBackup {
           timeFrame(false).tag(ANSWER).number(cutMillis).number(voters.sumFor(from)).toBytes());
     }
     if (uploader != null) {
-      if (uploader.watch().hear(from, word)) {
+      if (uploader.watch().hear(from, word) && uploader.hasLooked()) {
         send(from, wordFrame(false, 0, uploader.watch().word()));
       }
       uploader.heal(word);

@@ -223,6 +223,9 @@ final class Uploader {
   private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
     watch.volunteer();
     shards.spare(shortOfDisk);
+    if (!hasLooked()) {
+      return;
+    }
     if (isNew(nowNanos)
         || toldBackup != watch.word().backup()
         || nowNanos - toldNanos > settings.idleNanos() + settings.periodNanos()) {
@@ -282,13 +285,20 @@ final class Uploader {
   /** A node whose mount is missing must not begin a backup of its own, and break the others'. */
   private void readMarker(long nowNanos) {
     Marker proposed = proposals.get();
-    boolean mayBegin = !isNew(nowNanos) && !watch.isReachedByAPeer();
+    boolean hasHeard = !isNew(nowNanos) || watch.peersHeard() >= node.peerCount();
+    boolean isElsewhere = watch.isReachedByAPeer();
+    boolean mayBegin = hasHeard && !isElsewhere;
     work(
         () ->
             mayBegin || Marker.of(site.bucket()).isPresent()
                 ? Optional.of(proposed.settleIn(site.bucket()))
                 : Optional.<Marker>empty(),
-        found -> found.ifPresentOrElse(this::onMarker, this::onNoMarker));
+        found -> found.ifPresentOrElse(this::onMarker, () -> onNoMarker(isElsewhere)));
+  }
+
+  /** Until then, its word would make peers think that it finds no backup. */
+  boolean hasLooked() {
+    return series != null || isMarkerAbsent || !failure.isEmpty();
   }
 
   /** Whether it may not have heard from its peers yet. */
@@ -296,14 +306,14 @@ final class Uploader {
     return nowNanos - startedNanos < NEW_PERIODS * settings.periodNanos();
   }
 
-  private void onNoMarker() {
+  private void onNoMarker(boolean isElsewhere) {
     isMarkerAbsent = true;
-    if (watch.isReachedByAPeer()) {
+    isMarkerInDoubt = true;
+    dueNanos = clock.nanos() + settings.periodNanos() / 5;
+    if (isElsewhere) {
       onFailure(
           "the place has no backup, though other nodes reach one. They must all see the same");
     }
-    isMarkerInDoubt = true;
-    dueNanos = clock.nanos() + settings.periodNanos();
   }
 
   private void onMarker(Marker marker) {
