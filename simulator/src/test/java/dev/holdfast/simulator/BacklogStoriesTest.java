@@ -11,7 +11,6 @@ import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.ContinuousBackup;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
-import dev.holdfast.simulator.backup.Restored;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import dev.holdfast.simulator.world.NodeProcess;
@@ -159,7 +158,9 @@ class BacklogStoriesTest extends BackupStory {
     scheduler.runFor(seconds(1));
 
     var shard = new Moments(site.bucket().open().orElseThrow(), List.of(shardOf("m0")));
-    assertThat(shard.newest(cluster.wallMillis()).millis()).as("the newest moment").isLessThan(during - 2_000);
+    assertThat(shard.newest(cluster.wallMillis()).millis())
+        .as("the newest moment")
+        .isLessThan(during - 2_000);
   }
 
   /** No node hears another's time, and the successor cannot reach the bucket. */
