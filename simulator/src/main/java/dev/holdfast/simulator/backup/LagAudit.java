@@ -6,7 +6,7 @@ import dev.holdfast.runtime.backup.upload.BackupStanding;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.NodeProcess;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -17,7 +17,7 @@ public final class LagAudit {
 
   private final Cluster cluster;
   private final Clocks clocks;
-  private final Map<NodeProcess, Long> firstSeenMillis = new IdentityHashMap<>();
+  private final Map<NodeProcess, Long> firstSeenMillis = new HashMap<>();
 
   public LagAudit(Cluster cluster, Clocks clocks) {
     this.cluster = cluster;
