@@ -12,4 +12,4 @@
 
 **A fix to try.** End a read whose `response.type` is `opaqueredirect` in `UnreadableAnswer`, or let reads ask for `Holdfast-Status` too.
 
-**Script.** [a-browser-takes-a-redirect-for-a-refusal.py](../../faults/outside/open/slow/a-browser-takes-a-redirect-for-a-refusal.py). It failed, as did three reads by hand behind proxies, and its control passed.
+**Script.** [a-browser-takes-a-redirect-for-a-refusal.py](../../faults/outside/open/slow/a-browser-takes-a-redirect-for-a-refusal.py). It failed twice of two, and its control passed.

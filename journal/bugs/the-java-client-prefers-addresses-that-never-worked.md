@@ -14,4 +14,4 @@ With up to 2 s between attempts, each has about one chance in as many as there a
 
 **A fix to try.** After a mapped address has been silent, send the next attempt to an address that has answered, or to a seed. Find out in the background whether a silent one is back, as by its greeting.
 
-**Script.** [a-public-certificate-fails-the-java-clients-calls.py](../../faults/outside/open/slow/a-public-certificate-fails-the-java-clients-calls.py). Its control uses `onlyTheseNodes()`.
+**Script.** [a-public-certificate-fails-the-java-clients-calls.py](../../faults/outside/open/slow/a-public-certificate-fails-the-java-clients-calls.py). It failed twice of two, the second time with 4 of 813 calls. Its control, with `onlyTheseNodes()`, had all 1,299 calls answered, and none took 5 s.

@@ -13,4 +13,4 @@ It said "Live", and "1A Paid. It's yours.", and went on saying so.
 
 **A fix to try.** End the order on a `Refused` with 404, and say that the hold is gone. Compare versions only within one load of the page.
 
-**Script.** [the-page-keeps-a-seat-that-a-restore-lost.py](../../faults/outside/open/slow/the-page-keeps-a-seat-that-a-restore-lost.py). It failed twice of two, and its control passed.
+**Script.** [the-page-keeps-a-seat-that-a-restore-lost.py](../../faults/outside/open/slow/the-page-keeps-a-seat-that-a-restore-lost.py). It failed three times of three, and its control passed twice.

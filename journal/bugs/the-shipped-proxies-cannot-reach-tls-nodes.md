@@ -10,4 +10,4 @@
 
 **A fix to try.** HAProxy worked with `ssl ca-file ca.pem check-ssl` on each server, and nginx with `proxy_pass https://`. But nginx checks no certificate by default, and with `proxy_ssl_verify` it expects one name of all the nodes, which `holdfast certs` must then be given.
 
-**Script.** [the-shipped-proxies-cannot-reach-tls-nodes.py](../../faults/outside/open/slow/the-shipped-proxies-cannot-reach-tls-nodes.py). It failed, as did two runs by hand, and its control passed.
+**Script.** [the-shipped-proxies-cannot-reach-tls-nodes.py](../../faults/outside/open/slow/the-shipped-proxies-cannot-reach-tls-nodes.py). It failed twice of two, and its control passed.

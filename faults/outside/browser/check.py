@@ -34,7 +34,7 @@ def drop_for(seconds: float, ports: list[int], percent: int = 100) -> None:
 
 
 def hurt(rig: Rig, dice: random.Random, jars: list[str]) -> str:
-    kind, node = dice.choice(["node", "node", "node", "clients", "peers", "lossy", "deploy"]), dice.choice(rig.up())
+    kind, node = dice.choice(["node", "node", "node", "clients", "peers", "lossy", "deploy" if jars else "node"]), dice.choice(rig.up())
     if kind == "node":
         staged(rig.hurt(dice), "the cluster did not come back")
     elif kind == "deploy":

@@ -3,22 +3,13 @@
 
 --control takes the backup after the purchase. See journal/bugs/the-page-keeps-a-seat-that-a-restore-lost.md.
 """
-import http.server
 import sys
-import threading
 
 from staging.lib import scratch
 from staging.rig import Rig, holdfast, staged, verdict, within
-from staging.web import Browser
+from staging.web import Browser, larkfield
 
 PAID = "Paid. It’s yours."
-
-
-class Approver(http.server.BaseHTTPRequestHandler):
-    def do_POST(self) -> None:
-        self.rfile.read(int(self.headers["Content-Length"]))
-        answer = b'{"status":"approved"}'
-        self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (len(answer), answer))
 
 
 def says(page: Browser, selector: str, text: str) -> bool:
@@ -31,9 +22,7 @@ def back_up(rig: Rig) -> str:
     return folder
 
 
-threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", 24699), Approver).serve_forever, daemon=True).start()
-with Rig("examples/larkfield/target/holdfast-larkfield.jar", 24600, "--payments", "http://127.0.0.1:24699") as rig:
-    staged(within(30, lambda: rig.ask("n1", "PUT", "/shows/s", {"seats": 100})[0] in (200, 201)), "no show")
+with larkfield(24600, lambda: "approved") as rig:
     before, page = back_up(rig), Browser()
     page.open(rig.urls()[0] + "/?show=s")
     staged(within(20, lambda: says(page, "#connection", "Live")), "the page is not live")

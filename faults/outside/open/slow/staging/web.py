@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import glob
+import http.server
 import itertools
 import json
 import os
@@ -13,6 +14,7 @@ import subprocess
 import threading
 import time
 import zipfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -33,6 +35,23 @@ def desks(mark: str = "") -> str:
 def open_desk(rig: Rig, desk: str, op: int = 0, pad: str = "") -> Any:
     entry, headers = {"op": op, "pad": pad, "refuse": False, "mute": False}, {**SIGNED_IN, "Idempotency-Key": os.urandom(8).hex()}
     return staged(within(60, lambda: next((it for n in rig.up() if (it := rig.ask(n, "POST", f"/desks/{desk}", entry, headers))[0] == 200), None)), desk)[1]
+
+
+def larkfield(port: int, decide: Callable[[], str], *flags: str) -> Rig:
+    """Starts Larkfield with the show "s", and a provider that answers each charge as `decide` says at its first attempt."""
+    decisions: dict[str, str] = {}
+
+    class Provider(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            hold = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["hold"]
+            answer = json.dumps({"status": decisions.setdefault(hold, decide()) if self.path == "/charges" else "refunded"}).encode()
+            with contextlib.suppress(OSError):
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (len(answer), answer))
+
+    threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", port + 99), Provider).serve_forever, daemon=True).start()
+    rig = Rig("examples/larkfield/target/holdfast-larkfield.jar", port, "--payments", f"http://127.0.0.1:{port + 99}", *flags)
+    within(30, lambda: rig.ask("n1", "PUT", "/shows/s", {"seats": 400, "holdMillis": 1500})[0] in (200, 201))
+    return rig
 
 
 def certificate(name: str) -> Path:
