@@ -4,7 +4,6 @@ import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.object.turn.Instance;
 import dev.holdfast.runtime.object.turn.Turn;
 import dev.holdfast.runtime.port.Clock;
-import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimeMetrics;
 import dev.holdfast.runtime.queue.Lane;
@@ -16,6 +15,7 @@ import dev.holdfast.runtime.queue.parking.Keepers;
 import dev.holdfast.runtime.queue.parking.Notice;
 import dev.holdfast.runtime.queue.parking.ParkedEvents;
 import dev.holdfast.runtime.state.Key;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,11 +34,9 @@ public final class ShardTimers implements QueueConsumer.Factory {
   private final AtomicInteger fired = new AtomicInteger();
   private final ParkedEvents parked;
   private final long openedAtMillis;
-  private final long youngBytesMax;
 
   /** Makes the timers of a shard that this node begins to serve now. */
-  public ShardTimers(ParkedEvents parked, Clock clock, Limits limits) {
-    youngBytesMax = limits.objectYoungTimerBytes();
+  public ShardTimers(ParkedEvents parked, Clock clock) {
     this.parked = parked;
     openedAtMillis = clock.wallMillis();
   }
@@ -53,6 +51,13 @@ public final class ShardTimers implements QueueConsumer.Factory {
   /** Within a turn: returns a family of timers, without running the object's constructor. */
   public static Timers family(Turn turn, String family) {
     return new TimerFamily(turn, family);
+  }
+
+  /** Within a turn: returns whether a timer is set for more than so long from now. */
+  public static boolean isSetBeyond(Turn turn, String family, String name, Duration delay) {
+    Key key = TimerId.prefixOf(family).text(name);
+    long millis = turn.wallMillis() + delay.toMillis();
+    return turn.state().callEngine(() -> TimerLane.of(turn).isSetAfter(key, millis));
   }
 
   /** Within a turn that deletes its object: has the timers go too. */
@@ -95,10 +100,6 @@ public final class ShardTimers implements QueueConsumer.Factory {
 
   void countDue() {
     fired.incrementAndGet();
-  }
-
-  long youngBytesMax() {
-    return youngBytesMax;
   }
 
   long openedAtMillis() {
