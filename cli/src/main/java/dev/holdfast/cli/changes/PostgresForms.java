@@ -1,9 +1,6 @@
 package dev.holdfast.cli.changes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.holdfast.codec.PlainValues.Pair;
-import dev.holdfast.replication.wire.Wtf8;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -18,23 +15,14 @@ final class PostgresForms {
   private static final Pattern UNSTORABLE =
       Pattern.compile("[\\x00\\p{Cs}]|\\\\(?=u(?:0000|005c|d[89a-f][0-9a-f]{2}))");
 
-  /** A row of an index has at most 2,704 bytes, with the id and the map's name. */
-  private static final int KEY_BYTES_MAX = 2_100;
-
-  /** In any other key, this escape is followed by a u. */
-  private static final String HEXADECIMAL = "\\u005cx";
-
   private static final int WHOLE_DIGITS_MAX = 131_072;
   private static final int DECIMALS_MAX = 16_383;
 
   private PostgresForms() {}
 
+  /** Escapes can make it longer than a row of an index, but the server compresses them away. */
   static String ofKey(Object key) {
-    String text = key.toString();
-    String form = ofText(text);
-    return form.equals(text) || form.getBytes(UTF_8).length <= KEY_BYTES_MAX
-        ? form
-        : HEXADECIMAL + HexFormat.of().formatHex(Wtf8.encode(text));
+    return ofText(key.toString());
   }
 
   /** Takes what {@link dev.holdfast.codec.PlainValues} has read. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.codec.PlainValues.Pair;
-import dev.holdfast.replication.wire.Wtf8;
 import dev.holdfast.runtime.node.inspect.Change;
 import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -165,10 +164,6 @@ class PostgresFormsIT extends PostgresRig {
   }
 
   private static String original(String form) {
-    if (form.startsWith("\\u005cx")) {
-      byte[] bytes = HexFormat.of().parseHex(form, "\\u005cx".length(), form.length());
-      return Wtf8.decode(bytes, 0, bytes.length);
-    }
     return ESCAPE
         .matcher(form)
         .replaceAll(
