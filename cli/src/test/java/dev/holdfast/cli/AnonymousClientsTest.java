@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.api.Definition;
-import java.io.IOException;
+import dev.holdfast.coordinator.ClusterSettings;
+import dev.holdfast.coordinator.Founding;
+import dev.holdfast.coordinator.ensemble.TestEnsemble;
+import dev.holdfast.faults.cluster.FreePorts;
+import dev.holdfast.host.security.Security;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -22,8 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The test holds the admin port, so a node that is let start gets no further than that. */
-@Timeout(60)
+/** The test holds the peer port, so a node that is let start gets no further than that. */
+@Timeout(120)
 class AnonymousClientsTest {
   @TempDir Path folder;
   private final StringWriter errors = new StringWriter();
@@ -45,11 +49,11 @@ class AnonymousClientsTest {
 
   @BeforeEach
   void makeCertificates() {
-    assertThat(run("certs --dir @ localhost")).isZero();
+    assertThat(run("certs --dir @ localhost,127.0.0.1")).isZero();
   }
 
   @Test
-  void aNodeWithNoAuthenticatorRefusesToListenBeyondLoopbackEvenWithTls() throws IOException {
+  void aNodeWithNoAuthenticatorRefusesToListenBeyondLoopbackEvenWithTls() throws Exception {
     assertThat(start(Open.class, "0.0.0.0", "--tls @/localhost")).isEqualTo(2);
 
     assertThat(errors.toString()).contains("no authenticator", "--allow-anonymous");
@@ -63,31 +67,35 @@ class AnonymousClientsTest {
     "127.0.0.1, --tls @/localhost"
   })
   void aNodeWithNoAuthenticatorListensIfToldToOrOnLoopback(String bind, String flags)
-      throws IOException {
+      throws Exception {
     start(Open.class, bind, flags);
 
     assertThat(errors.toString()).contains("cannot listen");
   }
 
   @Test
-  void aNodeWithAnAuthenticatorNeedsNoFlagToListenBeyondLoopback() throws IOException {
+  void aNodeWithAnAuthenticatorNeedsNoFlagToListenBeyondLoopback() throws Exception {
     start(Guarded.class, "0.0.0.0", "--tls @/localhost");
 
     assertThat(errors.toString()).contains("cannot listen");
   }
 
-  private int start(Class<? extends Application> app, String bind, String flags)
-      throws IOException {
+  private int start(Class<? extends Application> app, String bind, String flags) throws Exception {
     try (var jar = new JarOutputStream(Files.newOutputStream(folder.resolve("app.jar")))) {
       jar.putNextEntry(new JarEntry("META-INF/services/" + Application.class.getName()));
       jar.write(app.getName().getBytes(UTF_8));
     }
-    try (var taken = new ServerSocket(0, 1, InetAddress.getByName(bind))) {
-      int port = taken.getLocalPort();
+    Security security =
+        flags.contains("--tls") ? Security.load(folder.resolve("localhost")) : Security.OFF;
+    int port = FreePorts.run(3);
+    try (var ensemble = new TestEnsemble(folder.resolve("coordinator"), 1, security);
+        var _ = new ServerSocket(port + 2, 1, InetAddress.getByName(bind))) {
+      Founding.initialise(
+          ensemble.connectString(), security, ClusterSettings.ofNewCluster(3, 3, 3));
       return run(
           ("node --name a --data @/data --app @/app.jar --host localhost --bind %s --port %d"
-                  + " --coordinator 127.0.0.1:%d %s")
-              .formatted(bind, port - 1, port, flags));
+                  + " --coordinator %s %s")
+              .formatted(bind, port, ensemble.connectString(), flags));
     }
   }
 

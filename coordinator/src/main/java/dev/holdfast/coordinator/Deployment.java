@@ -1,10 +1,15 @@
 package dev.holdfast.coordinator;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +22,26 @@ import org.jspecify.annotations.Nullable;
  * @param settled the last deploy that came to its end, or the return from one that was undone
  * @param trial the one that is under way
  * @param stop why the latest one did not come to its end
+ * @param restarts for each node that has been restarted on another jar since the settled deploy,
+ *     that jar's digest
  */
 public record Deployment(
-    long revision, @Nullable Settled settled, @Nullable Trial trial, @Nullable Stop stop) {
+    long revision,
+    @Nullable Settled settled,
+    @Nullable Trial trial,
+    @Nullable Stop stop,
+    Map<String, String> restarts) {
   /** That of a cluster whose nodes all run their own {@code --app}. */
-  public static final Deployment NONE = new Deployment(0, null, null, null);
+  public static final Deployment NONE = new Deployment(0, null, null, null, Map.of());
 
   private static final int NODES_PER_FIRST = 10;
   private static final int FIRST_MAX = 5;
+  private static final String ROLLBACK_FAILED = "no node can go back to it, and ";
+
+  /** A node of an earlier release tells of no restarts. */
+  public Deployment {
+    restarts = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(restarts, Map.of())));
+  }
 
   /** A jar with its libraries, by its file's name and the digest of its contents. */
   public record Jar(String name, String digest) {
@@ -61,25 +78,25 @@ public record Deployment(
   public enum Stage {
     /** The first nodes load the jar and check it. */
     CHECK,
-    /** All do, and rehearse it. */
+    /** They rehearse it. The others fetch it, and run none of its code. */
     WARM,
     /** The first nodes run it, and watch their turns. */
     FIRST,
-    /** All do. */
+    /** The others check it, rehearse it and do the same. */
     ALL
   }
 
   /**
    * @param id the revision at which it began
    * @param replaces what a later rollback goes back to
-   * @param isRollback such a deploy is not tried on the first nodes, and no failing turn stops it
+   * @param isRollback such a deploy is settled as soon as any one node has checked its jar
    */
   public record Trial(
       long id, Jar jar, @Nullable Jar replaces, boolean isRollback, List<Run> first, Stage stage) {
     /** Returns how many stages a node must have finished before the deploy moves on. */
     public int stagesDueOf(Run node) {
       boolean waits = !first.contains(node) && (stage == Stage.CHECK || stage == Stage.FIRST);
-      return stage.ordinal() + (waits ? 0 : 1);
+      return isRollback ? 1 : stage.ordinal() + (waits ? 0 : 1);
     }
 
     static Trial read(Decoder in) {
@@ -99,7 +116,9 @@ public record Deployment(
     }
   }
 
-  /** The fields are those of its {@link Trial}. */
+  /**
+   * The fields are those of its {@link Trial}. Restarts of all nodes change its jar, not its id.
+   */
   public record Settled(long id, Jar jar, @Nullable Jar replaces, boolean isRollback) {
     static Settled read(Decoder in) {
       return new Settled(in.number(), Jar.read(in), readIfAny(in, Jar::read), in.flag());
@@ -124,9 +143,15 @@ public record Deployment(
     }
   }
 
+  /** Returns the id of the settled deploy, or 0. */
+  public long settledId() {
+    return settled == null ? 0 : settled.id;
+  }
+
   /**
-   * Begins a deploy, unless it is under way or every node runs that jar by an earlier one.
+   * Begins a deploy, unless it is under way. A jar that every node runs needs no trial.
    *
+   * @param replaces the jar that this record has for the node that was told, if that can lend it
    * @param told the node that has the jar
    * @throws IllegalArgumentException if another is under way
    */
@@ -141,7 +166,8 @@ public record Deployment(
     }
     boolean isSettled = settled != null && settled.jar.isSameAs(jar);
     if (isSettled && nodes.stream().allMatch(it -> it.runs().isSameAs(jar))) {
-      return stop == null ? this : new Deployment(revision + 1, settled, null, null);
+      // Anew, for the nodes that are away.
+      return settle(new Settled(revision + 1, jar, settled.replaces, settled.isRollback), null);
     }
     Jar earlier = settled == null ? null : isSettled ? settled.replaces : settled.jar;
     return begin(jar, jar.isSameAs(replaces) ? earlier : replaces, false, told, nodes);
@@ -151,25 +177,55 @@ public record Deployment(
    * Ends the deploy that is under way, or else begins to undo the last. It is safe to repeat, since
    * it never goes back twice in a row.
    *
-   * @throws IllegalArgumentException if there is nothing to go back to
+   * @throws IllegalArgumentException if the last thing that the nodes were given cannot be undone
    */
   public Deployment rollBack(Run told, List<JarReport> nodes) {
     if (trial != null) {
       return trial.isRollback ? this : undone(trial, "an operator rolled it back", true, nodes);
     }
-    if ((stop != null && stop.isRollback) || (settled != null && settled.isRollback)) {
+    if (!restarts.isEmpty() || nodes.stream().anyMatch(JarReport::prefersOwn)) {
+      throw cannotGoBack("nodes have been restarted on another jar since the last deploy");
+    }
+    if (settled != null && stop != null && !stop.why.startsWith(ROLLBACK_FAILED)) {
+      if (stop.isRollback) {
+        return this;
+      }
+      throw cannotGoBack(
+          "the deploy of %s has stopped by itself, and the nodes have the jar before it"
+              .formatted(stop.jar.label()));
+    }
+    if (settled != null && settled.isRollback) {
       return this;
     }
     if (settled == null || settled.replaces == null) {
-      throw new IllegalArgumentException(
-          "no earlier jar is kept, so deploy the one that you want by its name");
-    }
-    if (nodes.stream().anyMatch(JarReport::prefersOwn)) {
-      throw new IllegalArgumentException(
-          "nodes have been restarted on another jar since the last deploy, so deploy the one that"
-              + " you want by its name");
+      throw cannotGoBack("no earlier jar is kept");
     }
     return begin(settled.replaces, null, true, told, nodes);
+  }
+
+  /**
+   * Notes which jar a node was started on. Once all have the same, it is the cluster's.
+   *
+   * @param jar null if it runs the cluster's
+   * @param afterId the settled deploy that it knew of. A later one has overruled it.
+   * @param members the names of all nodes, running or not
+   */
+  public Deployment restarted(String node, @Nullable Jar jar, long afterId, List<String> members) {
+    if (settled == null || settled.id != afterId) {
+      return this;
+    }
+    var next = new TreeMap<>(restarts);
+    next.remove(node);
+    if (jar != null && !jar.isSameAs(settled.jar)) {
+      next.put(node, jar.digest);
+      next.keySet().retainAll(Set.copyOf(members));
+      if (trial == null
+          && next.containsKey(node)
+          && members.stream().allMatch(it -> jar.digest.equals(next.get(it)))) {
+        return settle(new Settled(settled.id, jar, null, false), null);
+      }
+    }
+    return next.equals(restarts) ? this : new Deployment(revision + 1, settled, trial, stop, next);
   }
 
   /** Returns what follows from the reports of the nodes that are running. */
@@ -178,14 +234,15 @@ public record Deployment(
       return this;
     }
     Trial now = trial;
-    Optional<JarReport> failed =
-        nodes.stream().filter(it -> it.deploy() == now.id && !it.problem().isEmpty()).findFirst();
-    if (failed.isPresent()) {
-      String why = failed.get().self().node + " says: " + failed.get().problem();
-      // A jar that is refused before it has run may be one that needs restarts.
-      return now.stage.compareTo(Stage.FIRST) < 0
-          ? stopped(now, why, false, settled)
-          : undone(now, why, false, nodes);
+    List<JarReport> failed =
+        nodes.stream().filter(it -> it.deploy() == now.id && !it.problem().isEmpty()).toList();
+    if (now.isRollback) {
+      return advanceRollback(now, nodes, failed);
+    }
+    if (!failed.isEmpty()) {
+      String why = complaintOf(failed.getFirst());
+      // A jar that is refused at its check may be one that needs restarts.
+      return now.stage == Stage.CHECK ? stopped(now, why, false) : undone(now, why, false, nodes);
     }
     // The jar may be what ended it, and must not go on to end the others.
     for (Run first : now.first) {
@@ -197,30 +254,62 @@ public record Deployment(
       return this;
     }
     if (now.stage == Stage.ALL) {
-      var done = new Settled(now.id, now.jar, now.replaces, now.isRollback);
-      return new Deployment(revision + 1, done, null, null);
+      return settle(new Settled(now.id, now.jar, now.replaces, false), null);
     }
-    Stage next =
-        now.isRollback && now.stage == Stage.WARM
-            ? Stage.ALL
-            : Stage.values()[now.stage.ordinal() + 1];
-    var further = new Trial(now.id, now.jar, now.replaces, now.isRollback, now.first, next);
-    return new Deployment(revision + 1, settled, further, null);
+    Stage next = Stage.values()[now.stage.ordinal() + 1];
+    var further = new Trial(now.id, now.jar, now.replaces, false, now.first, next);
+    return new Deployment(revision + 1, settled, further, null, restarts);
   }
 
+  /** Reads all but the restarts, which each node remembers for itself. */
   public static Deployment read(Decoder in) {
     return new Deployment(
         in.number(),
         readIfAny(in, Settled::read),
         readIfAny(in, Trial::read),
-        readIfAny(in, Stop::read));
+        readIfAny(in, Stop::read),
+        Map.of());
   }
 
+  /** Writes all but the restarts. */
   public void write(Encoder out) {
     out.number(revision);
     writeIfAny(settled, out, Settled::write);
     writeIfAny(trial, out, Trial::write);
     writeIfAny(stop, out, Stop::write);
+  }
+
+  static Deployment readWhole(Decoder in) {
+    Deployment it = read(in);
+    var restarts = new TreeMap<String, String>();
+    while (in.hasMore()) {
+      restarts.put(in.text(), in.text());
+    }
+    return new Deployment(it.revision, it.settled, it.trial, it.stop, restarts);
+  }
+
+  void writeWhole(Encoder out) {
+    write(out);
+    restarts.forEach((node, digest) -> out.text(node).text(digest));
+  }
+
+  /** It waits for no one node, since the jar that it leaves may be killing them. */
+  private Deployment advanceRollback(Trial now, List<JarReport> nodes, List<JarReport> failed) {
+    if (nodes.stream().anyMatch(it -> it.hasKeptUpWith(now))) {
+      return settle(new Settled(now.id, now.jar, null, true), null);
+    }
+    return failed.isEmpty() || failed.size() < nodes.size()
+        ? this
+        : stopped(now, ROLLBACK_FAILED + complaintOf(failed.getFirst()), false);
+  }
+
+  private static String complaintOf(JarReport node) {
+    return node.self().node + " says: " + node.problem();
+  }
+
+  private static IllegalArgumentException cannotGoBack(String why) {
+    return new IllegalArgumentException(
+        why + ", so this changes nothing. Deploy the jar that you want by its name");
   }
 
   private Deployment begin(
@@ -232,31 +321,38 @@ public record Deployment(
             .limit(Math.clamp(nodes.size() / NODES_PER_FIRST, 1, FIRST_MAX))
             .toList();
     var begun = new Trial(revision + 1, jar, replaces, isRollback, first, Stage.CHECK);
-    return new Deployment(revision + 1, settled, begun, null);
+    return new Deployment(revision + 1, settled, begun, null, restarts);
   }
 
   /**
    * Settles on the jar that a trial was to replace, as if that had been deployed again. So a
    * restart does not run the jar that failed, though it has been copied over the node's own. Nodes
-   * that are being restarted in turn on a third jar are left as they are.
+   * that are being restarted in turn go back each to the jar that it had.
    */
   private Deployment undone(Trial ended, String why, boolean isRollback, List<JarReport> nodes) {
     Jar before = ended.replaces;
-    if (before == null
-        || (settled != null && settled.jar.isSameAs(ended.jar))
-        || !nodes.stream()
-            .allMatch(it -> it.runs().isSameAs(before) || it.runs().isSameAs(ended.jar))) {
-      return stopped(ended, why, isRollback, settled);
+    boolean hadOneJar =
+        nodes.stream().map(JarReport::prefersOwn).distinct().count() <= 1
+            && nodes.stream()
+                .allMatch(it -> it.runs().isSameAs(before) || it.runs().isSameAs(ended.jar));
+    if (before == null || !hadOneJar || (settled != null && settled.jar.isSameAs(ended.jar))) {
+      return stopped(ended, why, isRollback);
     }
     var again =
         settled != null && settled.jar.isSameAs(before)
             ? new Settled(revision + 1, before, settled.replaces, settled.isRollback)
             : new Settled(revision + 1, before, null, false);
-    return stopped(ended, why, isRollback, again);
+    return settle(again, new Stop(ended.id, ended.jar, why, isRollback));
   }
 
-  private Deployment stopped(Trial ended, String why, boolean isRollback, @Nullable Settled on) {
-    return new Deployment(revision + 1, on, null, new Stop(ended.id, ended.jar, why, isRollback));
+  private Deployment stopped(Trial ended, String why, boolean isRollback) {
+    var end = new Stop(ended.id, ended.jar, why, isRollback);
+    return new Deployment(revision + 1, settled, null, end, restarts);
+  }
+
+  /** Gives every node that jar. */
+  private Deployment settle(Settled on, @Nullable Stop after) {
+    return new Deployment(revision + 1, on, null, after, Map.of());
   }
 
   private static <T> @Nullable T readIfAny(Decoder in, Function<Decoder, T> reader) {

@@ -1,6 +1,8 @@
 package dev.holdfast.coordinator;
 
+import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.Deployment.Run;
+import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +10,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's copy of the cluster's {@link Deployment}, and of each node's {@link JarReport}.
@@ -31,6 +35,17 @@ public final class DeploymentRecord {
       return nodes.stream().filter(it -> it.self().node().equals(node)).findFirst();
     }
 
+    /** Returns the nodes that do not run what the record has for them, unless a deploy is on. */
+    public List<JarReport> astray() {
+      Deployment.Settled settled = deployment.settled();
+      return nodes.stream()
+          .filter(_ -> deployment.trial() == null)
+          .filter(it ->
+              (it.deploy() == deployment.settledId() && !it.problem().isEmpty())
+                  || (settled != null && !it.prefersOwn() && !it.runs().isSameAs(settled.jar())))
+          .toList();
+    }
+
     /** Returns what an operator should know of it, in sentences. */
     public List<String> remarks() {
       var remarks = new ArrayList<String>();
@@ -42,17 +57,20 @@ public final class DeploymentRecord {
       if (stop != null && !stop.isRollback()) {
         remarks.add("The deploy of %s stopped: %s".formatted(stop.jar().label(), stop.why()));
       }
-      Deployment.Settled settled = deployment.settled();
-      if (settled != null) {
-        for (JarReport node : nodes) {
-          if (node.deploy() == settled.id() && !node.problem().isEmpty()) {
-            remarks.add(
-                "%s does not run %s: %s"
-                    .formatted(node.self().node(), settled.jar().label(), node.problem()));
-          }
-        }
-      }
+      remarks.addAll(remarksOnNodes());
       return remarks;
+    }
+
+    /** Returns a sentence on each node that is {@link #astray}. */
+    public List<String> remarksOnNodes() {
+      return astray().stream()
+          .map(it ->
+              "%s still runs %s%s"
+                  .formatted(
+                      it.self().node(),
+                      it.runs().label(),
+                      it.problem().isEmpty() ? "." : ": " + it.problem()))
+          .toList();
     }
   }
 
@@ -83,6 +101,20 @@ public final class DeploymentRecord {
           }
         })
         .thenCompose(it -> it);
+  }
+
+  /** Saves {@link Deployment#restarted}. The cluster must have a format that keeps restarts. */
+  public CompletableFuture<?> noteRestart(String node, @Nullable Jar jar, long afterId) {
+    return connection.ask(znodes -> {
+      znodes.barrier(layout);
+      List<String> members =
+          new Registry(layout)
+              .readAll(znodes).stream()
+                  .filter(it -> it.member().state() != Member.State.BARRED)
+                  .map(it -> it.node().name())
+                  .toList();
+      return change(znodes, (now, _) -> now.restarted(node, jar, afterId, members));
+    });
   }
 
   /** Stores a node's report, and moves a deploy on if it can. */
@@ -135,8 +167,8 @@ public final class DeploymentRecord {
       Deployment next = order.apply(now.deployment, now.nodes);
       Op write =
           found == null
-              ? Znodes.create(layout.deployment(), next::write)
-              : Znodes.replace(layout.deployment(), found.getVersion(), next::write);
+              ? Znodes.create(layout.deployment(), next::writeWhole)
+              : Znodes.replace(layout.deployment(), found.getVersion(), next::writeWhole);
       if (next.equals(now.deployment) || znodes.commit(List.of(write))) {
         return new Survey(next, now.nodes, now.starting);
       }
@@ -144,7 +176,7 @@ public final class DeploymentRecord {
   }
 
   private Deployment read(Znodes znodes) throws KeeperException, InterruptedException {
-    return znodes.find(layout.deployment(), Deployment::read).orElse(Deployment.NONE);
+    return znodes.find(layout.deployment(), Deployment::readWhole).orElse(Deployment.NONE);
   }
 
   private Survey withReports(Znodes znodes, Deployment deployment)
@@ -155,10 +187,15 @@ public final class DeploymentRecord {
         znodes.findAll(sessions, Session::read).stream()
             .map(it -> new Run(it.self().node().name(), it.self().run()))
             .toList();
-    List<JarReport> reports =
-        znodes.findAll(names.stream().map(layout::jarReport).toList(), JarReport::read).stream()
-            .filter(it -> runs.contains(it.self()))
-            .toList();
+    var reports = new ArrayList<JarReport>();
+    for (List<String> batch :
+        names.stream()
+            .map(layout::jarReport)
+            .gather(Gatherers.windowFixed(JarReport.PER_BATCH_MAX))
+            .toList()) {
+      reports.addAll(znodes.findAll(batch, JarReport::read));
+    }
+    reports.removeIf(it -> !runs.contains(it.self()));
     List<Run> reported = reports.stream().map(JarReport::self).toList();
     return new Survey(
         deployment,

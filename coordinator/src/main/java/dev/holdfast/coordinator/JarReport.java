@@ -16,6 +16,8 @@ import java.util.List;
  * @param deploy the id of the deploy that the remaining fields are about
  * @param problem why it does not run that deploy's jar, or nothing
  * @param rollbackRisks when an object would wait for that jar after a rollback
+ * @param hasRehearsed whether it has rehearsed that jar to the end. It is null in the answer of an
+ *     earlier release.
  */
 public record JarReport(
     Run self,
@@ -27,7 +29,22 @@ public record JarReport(
     long deploy,
     int stagesDone,
     String problem,
-    List<String> rollbackRisks) {
+    List<String> rollbackRisks,
+    Boolean hasRehearsed) {
+  /** So many of them fit in the 1 MiB that ZooKeeper answers at once. */
+  static final int PER_BATCH_MAX = 40;
+
+  private static final int PROBLEM_LENGTH_MAX = 2_000;
+  private static final int RISKS_MAX = 20;
+  private static final int RISK_LENGTH_MAX = 250;
+
+  /** It shortens the texts, to some 23 KiB in all at three bytes a character. */
+  public JarReport {
+    problem = shortened(problem, PROBLEM_LENGTH_MAX);
+    rollbackRisks =
+        rollbackRisks.stream().limit(RISKS_MAX).map(it -> shortened(it, RISK_LENGTH_MAX)).toList();
+    hasRehearsed = Boolean.TRUE.equals(hasRehearsed);
+  }
 
   public boolean hasKeptUpWith(Trial trial) {
     return (deploy == trial.id() ? stagesDone : 0) >= trial.stagesDueOf(self);
@@ -44,7 +61,8 @@ public record JarReport(
         in.number(),
         in.count(),
         in.text(),
-        in.list(Decoder::text));
+        in.list(Decoder::text),
+        in.hasMore() && in.flag());
   }
 
   void write(Encoder out) {
@@ -52,5 +70,12 @@ public record JarReport(
     runs.write(out.text(host).number(port).list(lends, (it, _) -> out.text(it)));
     out.flag(prefersOwn).number(deploy).number(stagesDone).text(problem);
     out.list(rollbackRisks, (it, _) -> out.text(it));
+    if (hasRehearsed) {
+      out.flag(true);
+    }
+  }
+
+  private static String shortened(String text, int lengthMax) {
+    return text.length() <= lengthMax ? text : text.substring(0, lengthMax - 3) + "...";
   }
 }

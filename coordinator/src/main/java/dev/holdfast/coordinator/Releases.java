@@ -55,10 +55,10 @@ public final class Releases {
   }
 
   /**
-   * Fails unless this build can join the cluster. It changes nothing, so ask before opening the
-   * disk.
+   * Returns the cluster's format, and fails unless this build can join it. It changes nothing, so
+   * ask before opening the disk.
    */
-  public void requireCompatible(NodeId self) throws JoinRefusedException, InterruptedException {
+  public int requireCompatible(NodeId self) throws JoinRefusedException, InterruptedException {
     long deadlineNanos = System.nanoTime() + SESSION_END.toNanos();
     while (true) {
       Rollout rollout = connection.retry(this::read);
@@ -68,7 +68,7 @@ public final class Releases {
               .filter(it -> !it.name().equals(self.name()))
               .toList();
       if (strangers.isEmpty()) {
-        return;
+        return rollout.format();
       }
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new JoinRefusedException(
@@ -204,7 +204,14 @@ public final class Releases {
         running.add(new Rollout.Node(name, session.build(), jar));
       }
     }
-    return new Rollout(readFormat(znodes, layout), running, absent, deployed.remarks());
+    Deployment.Settled settled = deployed.deployment().settled();
+    return new Rollout(
+        readFormat(znodes, layout),
+        running,
+        absent,
+        deployed.remarks(),
+        settled == null ? null : settled.jar().label(),
+        deployed.astray().stream().map(it -> it.self().node()).toList());
   }
 
   private List<Registrant> members(Znodes znodes) throws KeeperException, InterruptedException {

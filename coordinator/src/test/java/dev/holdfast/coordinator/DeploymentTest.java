@@ -11,9 +11,12 @@ import dev.holdfast.coordinator.Deployment.Trial;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeploymentTest {
   private static final Jar OLD = new Jar("old.jar", "0".repeat(64));
@@ -106,7 +109,7 @@ class DeploymentTest {
 
     now = now.rollBack(TOLD, reports(0, 0, ""));
     assertThat(now.rollBack(TOLD, reports(0, 0, ""))).isEqualTo(now);
-    assertThat(finish()).containsExactly(Stage.CHECK, Stage.WARM, Stage.ALL);
+    assertThat(finish()).containsExactly(Stage.CHECK);
 
     assertThat(requireNonNull(now.settled()).jar()).isEqualTo(OLD);
     assertThat(now.rollBack(TOLD, reports(0, 0, ""))).isEqualTo(now);
@@ -121,6 +124,84 @@ class DeploymentTest {
 
     assertThat(now.trial()).isNull();
     assertThat(requireNonNull(now.settled()).jar()).isEqualTo(NEW);
+  }
+
+  @Test
+  void aRollbackNeedsOneNodeThatLivesAndTakesTheJar() {
+    finish();
+    now = now.rollBack(TOLD, reports(0, 0, ""));
+    long id = trial().id();
+    JarReport refusing = report(new Run("n1", 2), id, 0, "its secret is wrong");
+
+    assertThat(now.advance(List.of())).isEqualTo(now);
+    assertThat(now.advance(List.of(refusing, report(new Run("n2", 2), 0, 0, "")))).isEqualTo(now);
+    now = now.advance(List.of(refusing, report(new Run("n2", 2), id, 1, "")));
+
+    assertThat(requireNonNull(now.settled()).jar()).isEqualTo(OLD);
+  }
+
+  @Test
+  void oneThatAllNodesRefuseChangesNothingAndMayBeRepeated() {
+    finish();
+    now = now.rollBack(TOLD, reports(0, 0, ""));
+
+    now = now.advance(reports(trial().id(), 0, "its secret is wrong"));
+
+    assertThat(requireNonNull(now.settled()).jar()).isEqualTo(NEW);
+    assertThat(requireNonNull(now.rollBack(TOLD, reports(0, 0, "")).trial()).jar()).isEqualTo(OLD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aRollbackAfterADeployThatStoppedByItselfSaysSo(int steps) {
+    now = Deployment.NONE.deploy(OLD, OTHER, TOLD, reports(0, 0, ""));
+    finish();
+    now = now.deploy(NEW, OLD, TOLD, reports(0, 0, ""));
+    IntStream.range(0, steps).forEach(_ -> step());
+    now = now.advance(reports(trial().id(), steps, "it fails"));
+
+    assertThatThrownBy(() -> now.rollBack(TOLD, reports(0, 0, "")))
+        .hasMessageContaining("new.jar 11111111 has stopped by itself");
+  }
+
+  @Test
+  void aJarThatAllNodesWereRestartedOnIsTheClustersAndCannotBeRolledBack() {
+    finish();
+    now = now.rollBack(TOLD, reports(0, 0, ""));
+    finish();
+    List<String> members = List.of("a", "b");
+
+    now = now.restarted("a", OTHER, now.settledId(), members);
+    assertThat(copyOf(now).restarts()).containsOnlyKeys("a");
+    assertThat(requireNonNull(now.settled()).jar()).isEqualTo(OLD);
+    assertThat(now.restarted("b", OTHER, now.settledId() - 1, members)).isEqualTo(now);
+    assertThatThrownBy(() -> now.rollBack(TOLD, List.of())).hasMessageContaining("restarted");
+
+    now = now.restarted("b", OTHER, now.settledId(), members);
+    assertThat(now.restarts()).isEmpty();
+    assertThat(requireNonNull(now.settled()).jar()).isEqualTo(OTHER);
+    assertThatThrownBy(() -> now.rollBack(TOLD, List.of())).hasMessageContaining("no earlier jar");
+  }
+
+  @Test
+  void aBatchOfTheLargestReportsFitsInOneAnswerOfZooKeeper() {
+    String wide = "\u20ac".repeat(20_000);
+    var largest =
+        new JarReport(
+            new Run("n".repeat(255), 1),
+            "h".repeat(255),
+            65_535,
+            Collections.nCopies(16, OLD.digest()),
+            new Jar(wide.substring(0, 255), OLD.digest()),
+            true,
+            1,
+            4,
+            wide,
+            Collections.nCopies(500, wide),
+            true);
+
+    assertThat(JarReport.PER_BATCH_MAX * (Znodes.encode(largest::write).length + 100))
+        .isLessThan(1 << 20);
   }
 
   private List<Stage> finish() {
@@ -148,12 +229,13 @@ class DeploymentTest {
   }
 
   private static JarReport report(Run run, long deploy, int stagesDone, String problem) {
-    return new JarReport(run, "", 0, List.of(), OLD, false, deploy, stagesDone, problem, List.of());
+    return new JarReport(
+        run, "", 0, List.of(), OLD, false, deploy, stagesDone, problem, List.of(), false);
   }
 
   private static Deployment copyOf(Deployment original) {
     var out = new Encoder();
-    original.write(out);
-    return Deployment.read(new Decoder(out.toBytes()));
+    original.writeWhole(out);
+    return Deployment.readWhole(new Decoder(out.toBytes()));
   }
 }

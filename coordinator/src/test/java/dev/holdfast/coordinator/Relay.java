@@ -17,7 +17,7 @@ import org.apache.zookeeper.ZooDefs.OpCode;
 
 /** Stands between clients and a ZooKeeper server, to count their traffic and to lose some. */
 @SuppressWarnings("ByteBufferBackingArray") // Each frame has a whole array of its own.
-final class Relay implements AutoCloseable {
+public final class Relay implements AutoCloseable {
   enum Loss {
     REQUEST,
     REPLY
@@ -34,7 +34,7 @@ final class Relay implements AutoCloseable {
   private final AtomicReference<Trap> trap = new AtomicReference<>();
   private volatile boolean cut;
 
-  Relay(int serverPort) throws IOException {
+  public Relay(int serverPort) throws IOException {
     quietly(() -> {
       while (true) {
         Socket client = listener.accept();
@@ -43,7 +43,7 @@ final class Relay implements AutoCloseable {
     });
   }
 
-  String connectString() {
+  public String connectString() {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
@@ -52,7 +52,7 @@ final class Relay implements AutoCloseable {
     trap.set(new Trap(path, loss));
   }
 
-  void cut(boolean isCut) throws IOException {
+  public void cut(boolean isCut) throws IOException {
     cut = isCut;
     for (Socket socket : sockets) {
       socket.close();

@@ -40,6 +40,8 @@ public final class ApplicationLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
+  private static final String NAME = "application";
+
   /** Waits of a second are counted, so that a pause of the whole process uses up only one. */
   private static final int WAITS_FOR_RETIREMENT_MAX = 60;
 
@@ -54,18 +56,20 @@ public final class ApplicationLoader extends URLClassLoader {
   /** The call of the authenticator that has overflowed its stack here, or this if several have. */
   private volatile @Nullable Object spoiler;
 
+  private volatile boolean isBanished;
+
   /** Reads only these jars and folders, whatever else their manifests name. */
   public ApplicationLoader(List<URL> classPath, ClassLoader parent) {
     this(new URLClassLoader(classPath.toArray(URL[]::new), null), parent, true);
   }
 
   private ApplicationLoader(URLClassLoader files, ClassLoader parent, boolean needsSuccessor) {
-    super("application", files.getURLs(), parent);
+    super(NAME, files.getURLs(), parent);
     this.files = files;
     retired = needsSuccessor ? new CountDownLatch(1) : stopWanted;
   }
 
-  /** Returns how many loaders this process has retired. */
+  /** Returns how many loads have ceased to serve in this process. */
   public static int retirements() {
     return RETIREMENTS.get();
   }
@@ -85,10 +89,38 @@ public final class ApplicationLoader extends URLClassLoader {
     return stopWanted.await(patience.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** Has the node let go of what it has made of classes that served until now. */
+  static void countRetirement() {
+    RETIREMENTS.incrementAndGet();
+  }
+
   /** Declares that nothing which these classes compute from now on is used. */
   void retire() {
-    RETIREMENTS.incrementAndGet();
     retired.countDown();
+  }
+
+  /** Whether some of its code waits to be stopped, or may have left something half changed. */
+  boolean isInDoubt() {
+    return stopWanted.getCount() == 0 || isSpoiled();
+  }
+
+  /**
+   * For a load that is discarded, and has been closed: ends the threads that it has started, at
+   * their next checkpoint or wait. They have inherited this as their context class loader.
+   */
+  void banish() {
+    isBanished = true;
+    Thread.getAllStackTraces()
+        .forEach((thread, frames) -> {
+          if (thread.getContextClassLoader() == this
+              && Stream.of(frames).anyMatch(it -> NAME.equals(it.getClassLoaderName()))) {
+            thread.interrupt();
+          }
+        });
+  }
+
+  boolean isBanished() {
+    return isBanished;
   }
 
   boolean isRetired() {

@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 /**
  * What an application's classes call once the {@link ApplicationLoader} has rewritten them. At a
  * checkpoint, a {@link HelperThread} that has taken too long or too much memory throws, and so does
- * a {@link TurnThread} whose turn has been given up. On any other thread it does nothing.
+ * a {@link TurnThread} whose turn has been given up. Any other thread throws only in a load that
+ * has been discarded.
  */
 public final class CancellationPoints {
   private static final String MAY_NOT_EXIT = "an application may not end the node's process";
@@ -25,6 +26,8 @@ public final class CancellationPoints {
   public static void pass() {
     if (Thread.currentThread() instanceof CheckedThread thread) {
       thread.checkpoint();
+    } else {
+      CheckedThread.abortIfBanished();
     }
   }
 

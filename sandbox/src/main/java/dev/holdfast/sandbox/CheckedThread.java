@@ -70,9 +70,19 @@ public abstract class CheckedThread extends Thread {
    * interrupt, which may end a wait in the middle of a change.
    */
   public final void retireItsLoad() {
-    ApplicationLoader loader = entered;
-    if (loader != null) {
+    if ((entered != null ? entered : getContextClassLoader()) instanceof ApplicationLoader loader) {
       loader.awaitRetirement();
+    }
+  }
+
+  /** For the threads that an application starts. One of a shared pool may run another load. */
+  static void abortIfBanished() {
+    if (currentThread().getContextClassLoader() instanceof ApplicationLoader loader
+        && loader.isBanished()
+        && STACK.walk(
+            frames -> frames.anyMatch(it -> it.getDeclaringClass().getClassLoader() == loader))) {
+      currentThread().interrupt(); // Or it could catch this, and wait for ever.
+      throw new Aborted("Its jar has been discarded.");
     }
   }
 

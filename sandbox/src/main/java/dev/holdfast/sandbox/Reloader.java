@@ -2,22 +2,17 @@ package dev.holdfast.sandbox;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.host.thread.Errands;
-import dev.holdfast.json.Json;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Loads;
 import dev.holdfast.runtime.guard.ApplicationException;
-import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.runtime.guard.Guard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,11 +83,12 @@ public final class Reloader implements AutoCloseable {
   private final LeakWatch leaks =
       new LeakWatch(StoppableThread::keptBytes, HeapReserve.INSTANCE::shortages);
   private final Thread thread;
-  private final Set<ApplicationLoader> lingering =
-      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+  private final RetiredLoads retired = new RetiredLoads();
   private final SideLoad side =
       new SideLoad(this::tryToLoadAside, this::isUsableAside, this::retire);
+  private final AtomicReference<@Nullable Load> wayBack = new AtomicReference<>();
   private volatile Load newest;
+  private volatile Map<String, String> wanted;
 
   /**
    * Has {@code application}, which is of {@code loader}'s classes, declare itself.
@@ -105,6 +101,7 @@ public final class Reloader implements AutoCloseable {
       Finder finder,
       Map<String, String> settings,
       String digest) {
+    wanted = settings;
     AppDefinition declared = AppDefinition.of(application, settings, digest);
     newest = new Load(new Code(finder, digest), loader, application, declared, settings);
     first =
@@ -125,7 +122,13 @@ public final class Reloader implements AutoCloseable {
 
   /** Reloads within a few seconds. A setting that the application refuses keeps its old value. */
   public void changeSettings(Map<String, String> settings) {
+    wanted = settings;
     nextSettings.set(settings);
+  }
+
+  /** Returns the settings as they were last given, though the application may have refused some. */
+  public Map<String, String> wantedSettings() {
+    return wanted;
   }
 
   /** Returns the settings that are in force. */
@@ -138,10 +141,15 @@ public final class Reloader implements AutoCloseable {
     return Fixtures.changedBetween(newest.appDefinition, next.newest.appDefinition);
   }
 
+  /** Fails if earlier loads have stayed in memory, and left no room for another jar's. */
+  public void requireRoom() throws ApplicationException {
+    retired.requireRoom();
+  }
+
   /**
    * Has another jar's classes serve from now on, with all that has been compiled of them. Nothing
    * may use {@code next} afterwards, and it must have {@linkplain #fixturesChangedBy changed no
-   * fixture}.
+   * fixture}. The load that served is set aside, as the {@linkplain #goBack way back}.
    *
    * @throws ApplicationException if it refuses a secret that has changed since it was loaded
    */
@@ -151,30 +159,96 @@ public final class Reloader implements AutoCloseable {
     synchronized (replacing) {
       Load load = next.newest;
       Map<String, String> settings = newest.settings;
-      if (load.settings.equals(settings)) {
-        replaceWith(load);
-      } else {
-        replaceWith(Guard.call(() -> loadAfresh(load, load.loader.successor(), settings)));
-        retire(load);
+      if (!load.settings.equals(settings) && !load.settings.equals(wanted)) {
+        Load stale = load;
+        load = Guard.call(() -> loadAfresh(stale, stale.loader.successor(), settings));
+        RetiredLoads.discard(stale.loader, stale.application);
       }
+      forgetWayBack();
+      Load old = newest;
+      newest = load;
+      wayBack.set(old);
+      ApplicationLoader.countRetirement();
+      offerWanted();
+    }
+  }
+
+  /**
+   * Has the load serve again that the last switch set aside. Returns false if that is gone, since
+   * some of its code had to be stopped or a secret has changed.
+   */
+  public boolean goBack() {
+    synchronized (replacing) {
+      Load former = wayBack.getAndSet(null);
+      if (former == null) {
+        return false;
+      }
+      if (former.loader.isInDoubt()) {
+        retired.add(former.loader, former.application);
+        return false;
+      }
+      Load tried = newest;
+      newest = former;
+      ApplicationLoader.countRetirement();
+      RetiredLoads.discard(tried.loader, tried.application);
+      offerWanted();
+      return true;
+    }
+  }
+
+  /** Retires the load that the last switch set aside. Any thread may ask. */
+  public void forgetWayBack() {
+    Load former = wayBack.getAndSet(null);
+    if (former != null) {
+      retired.add(former.loader, former.application);
     }
   }
 
   /** Gives up a jar that was loaded for a deploy, and has not served. */
   public void discard() {
-    close();
-    Json.forgetClasses();
-    closeInBackground(newest.application);
+    end(() -> RetiredLoads.discard(newest.loader, newest.application));
   }
 
+  /** Gives up the classes of a jar that has yet to declare itself. */
+  public static void discard(ApplicationLoader loader, @Nullable Application application) {
+    RetiredLoads.discard(loader, application);
+  }
+
+  /** Nothing that the application computes afterwards may be used. */
   @Override
   public void close() {
+    end(() -> newest.loader.retire());
+  }
+
+  /** No reload will come afterwards, and code that waited for one would halt the process. */
+  private void end(Runnable retireNewest) {
     thread.interrupt();
+    side.condemn();
+    forgetWayBack();
+    newest.loader.retire();
+    Errands.start(
+        "close-application",
+        () -> {
+          try {
+            thread.join(); // It may be making one more load.
+            retireNewest.run();
+          } catch (InterruptedException _) {
+            // Nobody knows this thread.
+          }
+        });
+  }
+
+  /** One jar may take a secret that another has refused. */
+  private void offerWanted() {
+    if (!wanted.equals(newest.settings)) {
+      nextSettings.compareAndSet(null, wanted);
+    }
   }
 
   private Load enterNewest() {
     Load aside = null;
     if (Thread.currentThread() instanceof TurnThread worker) {
+      worker.requireWanted();
       leaks.awaitRoom();
       aside = worker.sideLoad;
     }
@@ -191,7 +265,7 @@ public final class Reloader implements AutoCloseable {
 
   private @Nullable Load tryToLoadAside() {
     try {
-      requireFewLingering(LINGERING_MAX);
+      retired.requireFewerThan(LINGERING_MAX);
       Load model = newest;
       Load load = Guard.call(() -> loadAfresh(model, model.loader.sibling(), model.settings));
       log.warn("Loaded the application once more, for a long turn that reloads keep overtaking");
@@ -207,6 +281,10 @@ public final class Reloader implements AutoCloseable {
     long overflowDueNanos = System.nanoTime();
     try {
       while (true) {
+        Load former = wayBack.get();
+        if (former != null && former.loader.isInDoubt()) {
+          forgetWayBack();
+        }
         Map<String, String> changed = nextSettings.getAndSet(null);
         if (changed != null) {
           adopt(changed);
@@ -222,18 +300,20 @@ public final class Reloader implements AutoCloseable {
         }
       }
     } catch (InterruptedException _) {
-      // The node is stopping.
+      // The node is stopping, or another has taken this jar over.
     }
   }
 
   private void reloadForLeak() throws InterruptedException {
     side.condemn();
+    forgetWayBack();
     tryToReload(
         "the heap has filled. Does a static field keep growing?", LINGERING_MAX, newest.settings);
   }
 
   /** A value that is refused must not keep another secret's stolen value in force. */
   private void adopt(Map<String, String> wanted) throws InterruptedException {
+    forgetWayBack();
     tryToReload("a secret has changed", LINGERING_MAX, wanted);
     List<String> names = namesNotAsIn(wanted);
     if (names.size() > 2) {
@@ -269,7 +349,7 @@ public final class Reloader implements AutoCloseable {
       throws InterruptedException {
     long beganAtNanos = System.nanoTime();
     try {
-      requireFewLingering(lingeringMax);
+      retired.requireFewerThan(lingeringMax);
       synchronized (replacing) {
         replaceWith(Guard.call(() -> loadAfresh(newest, newest.loader.successor(), settings)));
       }
@@ -280,16 +360,6 @@ public final class Reloader implements AutoCloseable {
     }
     long tookNanos = System.nanoTime() - beganAtNanos;
     Thread.sleep(Duration.ofNanos(Math.max(SERVICE_MIN.toNanos(), tookNanos)));
-  }
-
-  private void requireFewLingering(int most) throws ApplicationException {
-    if (lingering.size() >= most) {
-      System.gc();
-    }
-    if (List.copyOf(lingering).size() >= most) {
-      throw ApplicationException.of(
-          most + " earlier loads are still in memory. Does its close() end the threads it starts?");
-    }
   }
 
   private static Load loadAfresh(
@@ -312,7 +382,7 @@ public final class Reloader implements AutoCloseable {
       }
       return new Load(model.code, loader, application, appDefinition, settings);
     } catch (RuntimeException | Error failure) {
-      closeInBackground(application);
+      RetiredLoads.discard(loader, application);
       throw failure;
     }
   }
@@ -338,33 +408,8 @@ public final class Reloader implements AutoCloseable {
   }
 
   private void retire(Load old) {
-    old.loader.retire();
-    lingering.add(old.loader);
-    Json.forgetClasses();
-    closeInBackground(old.application);
-  }
-
-  /** It may wait for ever for a lock that stopped code has left held. */
-  private static void closeInBackground(Application application) {
-    if (application instanceof AutoCloseable closeable) {
-      Errands.start(
-          "close-application",
-          () -> {
-            try {
-              Guard.run(() -> closeUnchecked(closeable));
-            } catch (ApplicationException failure) {
-              log.warn("Failed to close an earlier load of the application", failure);
-            }
-          });
-    }
-  }
-
-  private static void closeUnchecked(AutoCloseable application) {
-    try (var _ = ContextLoader.enter(application.getClass().getClassLoader())) {
-      application.close();
-    } catch (Exception failure) {
-      throw new IllegalStateException(failure);
-    }
+    ApplicationLoader.countRetirement();
+    retired.add(old.loader, old.application);
   }
 
   private final class ThreadsLoads implements Loads {

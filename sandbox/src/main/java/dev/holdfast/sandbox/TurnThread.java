@@ -1,5 +1,7 @@
 package dev.holdfast.sandbox;
 
+import dev.holdfast.host.thread.Errands;
+import dev.holdfast.runtime.guard.Guard;
 import dev.holdfast.runtime.port.TurnTask;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ public final class TurnThread extends CheckedThread {
   Reloader.@Nullable Load sideLoad;
 
   private volatile boolean stopped;
+  private volatile boolean isDismissed;
 
   /** The task, until it has been found greedy. */
   private @Nullable TurnTask metered;
@@ -62,6 +65,23 @@ public final class TurnThread extends CheckedThread {
     }
   }
 
+  /** Stops the present task, and keeps it from trying again. It does not wait. */
+  public void dismiss() {
+    isDismissed = true;
+    Errands.start("watchdog", this::stopTask);
+  }
+
+  public boolean isDismissed() {
+    return isDismissed;
+  }
+
+  /** Call it on this thread, before it enters a load. */
+  void requireWanted() {
+    if (isDismissed) {
+      throw new Dismissed();
+    }
+  }
+
   @Override
   void checkpoint() {
     if (--untilReading <= 0) {
@@ -98,5 +118,11 @@ public final class TurnThread extends CheckedThread {
     var proceed = new CompletableFuture<Boolean>();
     task.onGreedy(() -> proceed.complete(true));
     proceed.completeOnTimeout(false, TurnTask.GREEDY_WAIT_NANOS_MAX, TimeUnit.NANOSECONDS).join();
+  }
+
+  private static final class Dismissed extends Guard.RuntimeError {
+    Dismissed() {
+      super("this thread has been dismissed", null);
+    }
   }
 }

@@ -45,9 +45,13 @@ class ReloaderTest {
 
   @BeforeEach
   void start() throws IOException {
+    reloader = load(Map.of(), "code");
+  }
+
+  private Reloader load(Map<String, String> settings, String digest) throws IOException {
     URL classes = Careful.class.getProtectionDomain().getCodeSource().getLocation();
     ApplicationLoader loader = ApplicationLoaderTest.loader(classes, Careful.class.getName());
-    reloader = new Reloader(loader, new Load(loader), Load::new, Map.of(), "code");
+    return new Reloader(loader, new Load(loader), Load::new, settings, digest);
   }
 
   /** A feed's view may depend on a setting, so relays must not take the new views for the old. */
@@ -254,6 +258,40 @@ class ReloaderTest {
       await().atMost(Duration.ofMinutes(1)).until(() -> running.build() != before);
       assertThat(running.newest().build()).isNotEqualTo(before);
     });
+  }
+
+  @Test
+  void codeOfADiscardedJarIsStoppedWithNoWaitForAReload() throws IOException {
+    Reloader candidate = load(Map.of(), "next");
+    var loader = (ApplicationLoader) candidate.appDefinition().classLoader();
+
+    candidate.discard();
+
+    assertThat(loader.isRetired()).isTrue();
+    await().untilAsserted(() -> assertThat(closed).containsExactly(2));
+  }
+
+  @Test
+  void theWayBackIsTheLoadThatWasServing() throws Exception {
+    AppDefinition serving = reloader.appDefinition().newest();
+    reloader.switchTo(load(Map.of(), "next"));
+
+    assertThat(reloader.goBack()).isTrue();
+
+    assertThat(reloader.appDefinition().newest()).isSameAs(serving);
+    assertThat(statusOf("check")).isEqualTo(200);
+    await().untilAsserted(() -> assertThat(closed).containsExactly(2));
+  }
+
+  @Test
+  void butNotOnceSomeOfItsCodeHasBeenStopped() throws Exception {
+    var loader = (ApplicationLoader) reloader.appDefinition().classLoader();
+    reloader.switchTo(load(Map.of(), "next"));
+
+    loader.awaitRetirement();
+
+    assertThat(reloader.goBack()).isFalse();
+    await().untilAsserted(() -> assertThat(closed).containsExactly(1));
   }
 
   private void runAside(Runnable turn) {

@@ -79,6 +79,13 @@ final class AdminPort {
     return http;
   }
 
+  /** Has every later request show the certificate of {@code --tls}. */
+  synchronized void actAsMember() throws IOException {
+    if (tls != null) {
+      http = Http.asMember(tls);
+    }
+  }
+
   <T> T get(String path, Class<T> type) throws IOException, InterruptedException {
     byte[] answer = ask("GET", path, "");
     try {

@@ -33,6 +33,7 @@ public final class CheckAppCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Verdict verdict = judge(admin.get("/schemas", Schemas.Encoded.class).decode());
+    ApplicationJar.remarkOn(jar).ifPresent(report::progress);
     report.result(
         verdict,
         "%s would be %s. %s\n%s"

@@ -1,15 +1,18 @@
 package dev.holdfast.cli.operate;
 
-import dev.holdfast.coordinator.Deployment;
 import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.DeploymentRecord.Survey;
 import dev.holdfast.json.Json;
+import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Roll;
+import dev.holdfast.server.node.ApplicationJar;
 import dev.holdfast.server.node.JarBundle;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,8 +24,10 @@ import picocli.CommandLine.Parameters;
     name = "deploy",
     description = {
       "Have every node run another jar, with no restart. Connections and watchers stay.",
-      "The nodes check it and rehearse it. A few then run it first, and all go back if turns begin"
-          + " to fail. It exits with 1 if the jar is refused or goes back.",
+      "A few nodes check it, rehearse it and run it first, and all go back if turns begin to fail."
+          + " It exits with 1 if the jar is refused or goes back, or if a node that is up has not"
+          + " switched.",
+      "With --tls, the folder must have a member's identity.pem too.",
       "The deploy goes on if this command is interrupted. Repeat it to see the rest."
     })
 public final class DeployCommand implements Callable<Integer> {
@@ -49,15 +54,18 @@ public final class DeployCommand implements Callable<Integer> {
     if (rollback == (jar != null)) {
       throw new IllegalArgumentException("give either a jar or --rollback");
     }
+    admin.actAsMember();
     Survey begun;
     if (jar == null) {
       var _ = admin.nodesUp();
       begun = Json.read(admin.ask("POST", "/deployment/rollback", ""), Survey.class);
+      if (begun.deployment().trial() == null && begun.deployment().stop() == null) {
+        report.progress("The last order was a rollback, so this one goes no further back.");
+      }
     } else {
       begun = upload(jar);
     }
-    Deployment.Trial trial = begun.deployment().trial();
-    return new DeployProgress(admin, report).follow(begun, trial == null ? 0 : trial.id()) ? 0 : 1;
+    return new DeployProgress(admin, report).follow(begun) ? 0 : 1;
   }
 
   private Survey upload(Path file) throws IOException, InterruptedException {
@@ -65,8 +73,9 @@ public final class DeployCommand implements Callable<Integer> {
     bundle.toFile().deleteOnExit();
     try {
       Jar packed = JarBundle.pack(file, bundle);
+      ApplicationJar.remarkOn(file).ifPresent(report::progress);
       String failures = "no node is up";
-      for (Roll.Entry node : admin.nodesUp().nodes()) {
+      for (Roll.Entry node : ownersFirst()) {
         try {
           return uploadTo(node, packed, bundle);
         } catch (AdminPort.Refusal refusal) {
@@ -79,6 +88,17 @@ public final class DeployCommand implements Callable<Integer> {
     } finally {
       Files.delete(bundle);
     }
+  }
+
+  /** The node that is sent the jar tries it first, which shows nothing unless it runs turns. */
+  private List<Roll.Entry> ownersFirst() throws IOException, InterruptedException {
+    List<Roll.Entry> up = admin.nodesUp().nodes();
+    List<String> owners =
+        admin.health().nodes().stream()
+            .filter(it -> it.owned() > 0)
+            .map(ClusterHealth.Node::name)
+            .toList();
+    return up.stream().sorted(Comparator.comparing(it -> !owners.contains(it.name()))).toList();
   }
 
   private Survey uploadTo(Roll.Entry node, Jar packed, Path bundle)

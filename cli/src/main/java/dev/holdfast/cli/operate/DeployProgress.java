@@ -8,6 +8,7 @@ import dev.holdfast.coordinator.Deployment.Run;
 import dev.holdfast.coordinator.Deployment.Trial;
 import dev.holdfast.coordinator.DeploymentRecord.Survey;
 import dev.holdfast.coordinator.JarReport;
+import dev.holdfast.server.admin.Roll;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,11 +16,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Tells an operator how a deploy goes, until every running node is where it ended. */
+/** Tells an operator how a deploy goes, until every node that serves is where it ended. */
 final class DeployProgress {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final Duration QUIET_MAX = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** A node that has just woken is back in touch with the coordinator within this. */
+  private static final Duration REJOIN_TIME_MAX = Duration.ofSeconds(10);
+
   private static final int NAMES_MAX = 10;
 
   private final AdminPort admin;
@@ -27,6 +32,7 @@ final class DeployProgress {
   private final Set<String> said = new HashSet<>();
   private final List<String> risks = new ArrayList<>();
   private long movedAtNanos = System.nanoTime();
+  private long answeredAtNanos = System.nanoTime();
 
   private record Outcome(boolean done, String detail, List<String> rollbackRisks) {}
 
@@ -42,40 +48,50 @@ final class DeployProgress {
             + String.join("\n  ", rollbackRisks);
   }
 
-  /**
-   * Returns whether it ended as was asked.
-   *
-   * @param id the deploy's, or 0 if the order began none
-   */
-  boolean follow(Survey first, long id) throws IOException, InterruptedException {
+  static String ofUnreported(List<String> nodes) {
+    return "Up, but cut off from the coordinator, and so perhaps on another jar: %s. Mend the link, or stop each."
+        .formatted(namesOf(nodes));
+  }
+
+  /** Returns whether it ended as was asked. {@code first} is the answer to the order. */
+  boolean follow(Survey first) throws IOException, InterruptedException {
+    Trial begun = first.deployment().trial();
     Survey now = first;
-    while (true) {
-      Trial trial = now.deployment().trial();
-      if (trial == null || trial.id() != id) {
-        break;
-      }
+    while (begun != null
+        && now.deployment().trial() instanceof Trial trial
+        && trial.id() == begun.id()) {
       warn(now, trial);
-      say(stageOf(trial, now.nodes().size()));
+      say(stageOf(trial, now.nodes().size() - trial.first().size()));
       now = next(now, now.nodes().stream().filter(it -> !it.hasKeptUpWith(trial)).toList());
     }
-    while (now.deployment().trial() == null
-        && !(lagging(now).isEmpty() && now.starting().isEmpty())) {
-      now = next(now, lagging(now));
-    }
     Deployment end = now.deployment();
+    now = awaitRest(now);
+    long deadlineNanos = System.nanoTime() + REJOIN_TIME_MAX.toNanos();
+    List<String> unreported = unreported(now);
+    while (!unreported.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      now = awaitRest(next(now, List.of()));
+      unreported = unreported(now);
+    }
+
     Deployment.Stop stop = end.stop();
-    if (stop != null && (id == 0 || stop.id() == id)) {
-      return end(
-          id == 0,
-          "The deploy of %s stopped: %s\n%s"
-              .formatted(stop.jar().label(), stop.why(), whoRuns(now)));
+    boolean hasStopped = stop != null && (begun == null || stop.id() == begun.id());
+    if (now.deployment().trial() != null
+        || now.deployment().settledId() != end.settledId()
+        || (begun != null && !hasStopped && end.settledId() != begun.id())) {
+      return end(false, "Another deploy has followed this one. See holdfast status.");
     }
-    Deployment.Settled settled = end.settled();
-    if (settled != null && (id == 0 || settled.id() == id)) {
-      List<String> remarks = now.remarks();
-      return end(remarks.isEmpty(), (whoRuns(now) + "\n" + String.join("\n", remarks)).strip());
+    var lines = new ArrayList<String>();
+    if (stop != null && hasStopped) {
+      lines.add("The deploy of %s stopped: %s".formatted(stop.jar().label(), stop.why()));
     }
-    return end(false, "Another deploy has followed this one. See holdfast status.");
+    lines.add(whoRuns(now, unreported.isEmpty()));
+    lines.addAll(now.remarksOnNodes());
+    if (!unreported.isEmpty()) {
+      lines.add(ofUnreported(unreported));
+    }
+    boolean isAsAsked = hasStopped ? begun == null : allRunTheSettledJar(now);
+    return end(
+        isAsAsked && unreported.isEmpty() && now.astray().isEmpty(), String.join("\n", lines));
   }
 
   private boolean end(boolean done, String detail) {
@@ -83,11 +99,38 @@ final class DeployProgress {
     return done;
   }
 
-  /** The nodes that have yet to run the deployed jar, or to say why they cannot. */
-  private static List<JarReport> lagging(Survey now) {
+  private static boolean allRunTheSettledJar(Survey now) {
     Deployment.Settled settled = now.deployment().settled();
-    long id = settled == null ? 0 : settled.id();
-    return now.nodes().stream().filter(it -> it.deploy() != id).toList();
+    return settled != null
+        && now.nodes().stream().allMatch(it -> it.runs().isSameAs(settled.jar()));
+  }
+
+  private Survey awaitRest(Survey last) throws IOException, InterruptedException {
+    Survey now = last;
+    while (now.deployment().trial() == null
+        && !(lagging(now).isEmpty() && now.starting().isEmpty())) {
+      now = next(now, lagging(now));
+    }
+    return now;
+  }
+
+  /** The nodes that have yet to run their jar, or to say why they cannot. */
+  private static List<JarReport> lagging(Survey now) {
+    List<JarReport> astray = now.astray();
+    return now.nodes().stream()
+        .filter(it ->
+            it.deploy() != now.deployment().settledId()
+                || (astray.contains(it) && it.problem().isEmpty()))
+        .toList();
+  }
+
+  /** A node that has lost the coordinator hears of no deploy, and keeps its shards. */
+  private List<String> unreported(Survey now) throws IOException, InterruptedException {
+    List<String> reported = now.nodes().stream().map(it -> it.self().node()).toList();
+    return admin.nodesUp().nodes().stream()
+        .map(Roll.Entry::name)
+        .filter(it -> !reported.contains(it))
+        .toList();
   }
 
   private Survey next(Survey last, List<JarReport> awaited)
@@ -99,16 +142,17 @@ final class DeployProgress {
     Survey now = last;
     try {
       now = admin.get("/deployment", Survey.class);
+      answeredAtNanos = System.nanoTime();
     } catch (IOException failure) {
       waiting = String.valueOf(failure.getMessage());
     }
-    long quietNanos = System.nanoTime() - movedAtNanos;
     if (!now.equals(last)) {
       movedAtNanos = System.nanoTime();
-    } else if (quietNanos > PATIENCE.toNanos()) {
+    } else if (System.nanoTime() - answeredAtNanos > PATIENCE.toNanos()) {
       throw new IOException(
-          "the deploy has not moved for two minutes, and goes on without this command. " + waiting);
-    } else if (quietNanos > QUIET_MAX.toNanos()) {
+          "no node has told of the deploy for two minutes, and it goes on without this command. "
+              + waiting);
+    } else if (System.nanoTime() - movedAtNanos > QUIET_MAX.toNanos()) {
       say(waiting);
     }
     return now;
@@ -129,17 +173,20 @@ final class DeployProgress {
 
   private static String stageOf(Trial trial, int nodes) {
     String first = namesOf(trial.first().stream().map(Run::node).toList());
+    if (trial.isRollback()) {
+      return "Going back to %s.".formatted(trial.jar().label());
+    }
     return switch (trial.stage()) {
       case CHECK -> "Checking %s on %s.".formatted(trial.jar().label(), first);
-      case WARM -> "Warming %s on %d nodes.".formatted(trial.jar().label(), nodes);
+      case WARM -> "Warming it on %s, while %d nodes fetch it.".formatted(first, nodes);
       case FIRST -> "Trying it on %s.".formatted(first);
       case ALL -> "Switching all nodes over.";
     };
   }
 
-  private static String whoRuns(Survey now) {
+  private static String whoRuns(Survey now, boolean areAll) {
     List<Jar> jars = now.nodes().stream().map(JarReport::runs).distinct().toList();
-    if (jars.stream().map(Jar::digest).distinct().count() == 1) {
+    if (areAll && jars.stream().map(Jar::digest).distinct().count() == 1) {
       return "All %d running nodes have %s.".formatted(now.nodes().size(), jars.getFirst().label());
     }
     return jars.stream()

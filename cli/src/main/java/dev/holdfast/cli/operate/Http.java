@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.holdfast.host.security.AdminTokens;
 import dev.holdfast.host.security.Credentials;
+import dev.holdfast.host.security.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -12,8 +13,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The command line's few requests to nodes. */
@@ -31,13 +34,29 @@ public final class Http {
 
   /** {@code timeout} is for the answer's head, and again for each further part of it. */
   Http(@Nullable Path tls, Duration timeout) throws IOException {
+    this(tls, tls == null ? null : new Credentials(tls).clientContext(), timeout);
+  }
+
+  /** The same, and it shows the folder's certificate too. */
+  static Http asMember(Path tls) throws IOException {
+    Path identity = new Credentials(tls).identityFile();
+    if (Files.notExists(identity)) {
+      throw new IOException(
+          "this runs code in the nodes, so it needs a member's key, and %s does not exist. Make a folder for this machine with holdfast certs"
+              .formatted(identity));
+    }
+    return new Http(tls, Security.load(tls).member(), TIMEOUT);
+  }
+
+  private Http(@Nullable Path tls, @Nullable SSLContext context, Duration timeout)
+      throws IOException {
     this.timeout = timeout;
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY);
-    if (tls != null) {
-      builder.sslContext(new Credentials(tls).clientContext());
+    if (context != null) {
+      builder.sslContext(context);
     }
     client = builder.build();
     tokens = tls == null ? null : new AdminTokens(new Credentials(tls));

@@ -23,7 +23,8 @@ import picocli.CommandLine.Mixin;
       "It exits with 4 if any shard is shut, 3 if some are short, a node is starting or stopping or"
           + " the coordinator is out of reach, 5 if short disks have writes refused, an object is"
           + " quarantined, suspended, stuck, backlogged or waiting, an event is parked, the"
-          + " continuous backup is in trouble or a node has lately run out of heap, and otherwise"
+          + " continuous backup is in trouble, or a node has lately run out of heap or has not"
+          + " switched to the deployed jar, and otherwise"
           + " with 0.",
       "It also reports outside calls that keep failing, and any zone or machine that holds a"
           + " shard's majority. Neither changes how it exits."
@@ -73,11 +74,15 @@ public final class StatusCommand implements Callable<Integer> {
     // Rolling restarts go on at 0 or 5, and no node can start without the coordinator.
     if (health.underReplicatedShards() > 0
         || !health.coordinatorUp()
+        || !StatusText.outOfTouch(health, rollout).isEmpty()
         || !health.startingOrStopping().isEmpty()) {
       return SHORT;
     }
     boolean isWell =
-        heldUp.isEmpty() && health.troubles().isEmpty() && BackupText.troublesOf(backup).isEmpty();
+        heldUp.isEmpty()
+            && rollout.astray().isEmpty()
+            && health.troubles().isEmpty()
+            && BackupText.troublesOf(backup).isEmpty();
     return isWell ? 0 : HELD_UP;
   }
 

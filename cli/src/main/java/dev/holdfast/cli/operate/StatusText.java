@@ -45,6 +45,9 @@ final class StatusText {
               .formatted(rollout.sharedFormat(), rollout.format()));
     }
     rollout.deploys().forEach(remark -> text.append(remark).append('\n'));
+    if (!outOfTouch(health, rollout).isEmpty()) {
+      text.append(DeployProgress.ofUnreported(outOfTouch(health, rollout))).append('\n');
+    }
     if (!health.shardsWithAcceptedLoss().isEmpty()) {
       text.append(
           "A loss was accepted in the past for %s. See %s\n"
@@ -53,6 +56,14 @@ final class StatusText {
     text.append(of(health.concentrations()));
     health.troubles().forEach(trouble -> text.append('\n').append(of(trouble)));
     return text.toString();
+  }
+
+  /** Returns the nodes that serve, and that would not have heard of a deploy. */
+  static List<String> outOfTouch(ClusterHealth health, Rollout rollout) {
+    return health.nodes().stream()
+        .filter(it -> it.up() && rollout.deployed() != null && rollout.absent().contains(it.name()))
+        .map(Node::name)
+        .toList();
   }
 
   static String of(Trouble trouble) {

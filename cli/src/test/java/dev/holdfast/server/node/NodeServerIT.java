@@ -221,10 +221,11 @@ class NodeServerIT {
         .hasMessageContaining("absent.jar does not exist");
     assertThatThrownBy(() -> NodeServer.start(config(0, "text.jar")))
         .hasMessageContaining("text.jar is not a whole jar");
-    assertThatThrownBy(() -> NodeServer.start(config(0, "empty.jar")))
-        .hasMessageContaining("must name exactly one class");
     assertThatThrownBy(() -> NodeServer.start(config(0, "app")))
         .hasMessageContaining("cannot listen on 127.0.0.1:" + (basePort + 1));
+    nodes.removeFirst().close();
+    assertThatThrownBy(() -> NodeServer.start(config(0, "empty.jar")))
+        .hasMessageContaining("must name exactly one class");
   }
 
   private NodeConfig config(int node, String application) {

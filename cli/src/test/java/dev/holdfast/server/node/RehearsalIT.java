@@ -53,6 +53,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class RehearsalIT {
   private static volatile boolean breakThrowAwayNodes;
+  private static volatile boolean hangs;
+  private static final AtomicInteger hanging = new AtomicInteger();
   private static final int NODES = 3;
   private static final Set<String> understudied = ConcurrentHashMap.newKeySet();
 
@@ -87,6 +89,9 @@ class RehearsalIT {
 
     @Override
     public void visit(Client client) {
+      if (client.random().nextBoolean()) {
+        hangIfAsked();
+      }
       client.send("POST", "/bells/door", "");
       if (client.random().nextInt(10) == 0) {
         throw new IllegalStateException("a rehearsal may have bugs too");
@@ -114,6 +119,7 @@ class RehearsalIT {
 
     Reply ring(String name) {
       reached.add(name);
+      hangIfAsked();
       Invariant.check(!breakThrowAwayNodes, "a bug that would halt a real node");
       long count = rings.next();
       lines.forEach(line -> line.post("/rang", count));
@@ -121,8 +127,22 @@ class RehearsalIT {
     }
   }
 
+  private static void hangIfAsked() {
+    if (hangs) {
+      hanging.incrementAndGet();
+      try {
+        Thread.sleep(Duration.ofHours(1));
+      } catch (InterruptedException stopped) {
+        throw new IllegalStateException(stopped);
+      } finally {
+        hanging.decrementAndGet();
+      }
+    }
+  }
+
   @BeforeEach
   void startTheWorld() throws Exception {
+    hangs = false;
     understudied.clear();
     reached.clear();
     realCalls.set(0);
@@ -172,6 +192,21 @@ class RehearsalIT {
         .contains("holdfast_gate_wait_seconds_count 0", "holdfast_link_rejections_total 0");
     assertThat(call("POST", basePort, "/bells/door")).isEqualTo("1");
     Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> realCalls.get() > 0);
+  }
+
+  @Test
+  void turnsAndVisitsThatHangEndWithTheRehearsal() throws Exception {
+    hangs = true;
+    start(0, Duration.ofSeconds(8));
+    start(1, Duration.ZERO);
+    start(2, Duration.ZERO);
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> !reached.isEmpty());
+
+    nodes.getFirst().get();
+
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> hanging.get() == 0);
+    hangs = false;
+    assertThat(call("POST", basePort, "/bells/door")).isEqualTo("1");
   }
 
   @Test

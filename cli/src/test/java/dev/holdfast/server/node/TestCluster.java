@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Application;
 import dev.holdfast.cli.Commands;
+import dev.holdfast.coordinator.Relay;
 import dev.holdfast.coordinator.ensemble.TestEnsemble;
 import dev.holdfast.faults.cluster.FreePorts;
 import java.io.ByteArrayOutputStream;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
@@ -149,8 +151,25 @@ final class TestCluster implements AutoCloseable {
   }
 
   void restartLast() throws Exception {
+    restartLast(Map.of());
+  }
+
+  /** Has the last node reach the coordinator through a relay, which the caller must close. */
+  Relay restartLastBehindRelay() throws Exception {
+    var relay = new Relay(ensemble.clientPort(1));
+    var behind =
+        new TestConfigs(
+            configs.folder(), relay.connectString(), configs.basePort(), configs.build());
     nodes.getLast().close();
-    nodes.set(NODES - 1, NodeServer.start(configs.of(firstNode + NODES - 1, "app")));
+    nodes.set(NODES - 1, NodeServer.start(behind.of(firstNode + NODES - 1, "app")));
+    return relay;
+  }
+
+  /** Stops the last node, and starts it with these settings. */
+  void restartLast(Map<String, String> settings) throws Exception {
+    nodes.getLast().close();
+    NodeConfig config = configs.of(firstNode + NODES - 1, "app", settings, Duration.ZERO);
+    nodes.set(NODES - 1, NodeServer.start(config));
   }
 
   String coordinator() {
@@ -215,6 +234,13 @@ final class TestCluster implements AutoCloseable {
 
   HttpResponse<String> admin(int node, String method, String path, String body) {
     return send(basePort + 3 * node + 1, method, path, body);
+  }
+
+  HttpResponse<String> admin(int node, String method, String path, byte[] body) {
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + (basePort + 3 * node + 1) + path))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
 
   static void await(Callable<Boolean> condition) {

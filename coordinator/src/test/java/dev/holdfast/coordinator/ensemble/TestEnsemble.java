@@ -36,7 +36,7 @@ public final class TestEnsemble implements AutoCloseable {
     this(folder, size, Security.OFF);
   }
 
-  TestEnsemble(Path folder, int size, Security security) {
+  public TestEnsemble(Path folder, int size, Security security) {
     this.folder = folder;
     this.security = security;
     ensemble = Ensemble.onLoopback(size, FreePorts.run(size * Ensemble.PORTS_PER_MEMBER));

@@ -141,6 +141,13 @@ class SecurityIT {
     assertThat(expect(200, node(0).askAdmin("/cluster")).body()).doesNotContain("drain");
   }
 
+  @ParameterizedTest
+  @CsvSource({"PUT, /jars/0/at/0", "POST, /deployment", "POST, /deployment/rollback"})
+  void theTokenAloneHasNoJarLoaded(String method, String path) {
+    Site.expectProblem(403, "not_a_member", node(0).admin().ask(Call.of(method, path, "")));
+    expect(200, node(0).askAdmin("/deployment"));
+  }
+
   @Test
   void theConsoleLoadsBeforeItHasAskedForTheToken() {
     try (var browser = new Client(node(0).admin().address(), node(0).http().trust())) {

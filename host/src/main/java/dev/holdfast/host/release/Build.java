@@ -26,6 +26,9 @@ public record Build(String release, String commit, Versions links, Versions form
   /** From this format on, every node follows a deploy. */
   public static final int FORMAT_WITH_DEPLOYS = 9;
 
+  /** From this one on, the coordinator knows who was restarted on a jar, and who rehearsed one. */
+  public static final int FORMAT_WITH_RESTARTS = 12;
+
   public static final Build CURRENT = current();
 
   /** Stands for the builds that did not say what they were. */

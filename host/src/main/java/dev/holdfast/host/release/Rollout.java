@@ -3,6 +3,7 @@ package dev.holdfast.host.release;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answer to {@code GET /releases}: what each node runs.
@@ -10,11 +11,25 @@ import java.util.Optional;
  * @param format the one that the cluster has switched on
  * @param absent the nodes that are neither running nor declared lost
  * @param deploys sentences on a deploy that is under way or has failed
+ * @param deployed the cluster's jar, unless nothing has been deployed
+ * @param astray the running nodes that have not switched to the jar that they were given
  */
-public record Rollout(int format, List<Node> nodes, List<String> absent, List<String> deploys) {
+public record Rollout(
+    int format,
+    List<Node> nodes,
+    List<String> absent,
+    List<String> deploys,
+    @Nullable String deployed,
+    List<String> astray) {
   /** Nodes of an earlier release say nothing of deploys. */
   public Rollout {
     deploys = Objects.requireNonNullElse(deploys, List.of());
+    astray = Objects.requireNonNullElse(astray, List.of());
+  }
+
+  /** For a cluster on which nothing has been deployed. */
+  public Rollout(int format, List<Node> nodes, List<String> absent, List<String> deploys) {
+    this(format, nodes, absent, deploys, null, List.of());
   }
 
   /** A running node, with the name and digest of its application's jar. */

@@ -38,7 +38,7 @@ public sealed interface Security {
   /** For the port that the public reaches. */
   Tls clients();
 
-  /** For the admin port, which shows the member's certificate and asks for none. */
+  /** For the admin port, which shows the member's certificate, and checks one if it is shown. */
   Tls operators();
 
   /** For a link that this node dialled, or one that it accepted. Both ends must be members. */
@@ -126,7 +126,10 @@ public sealed interface Security {
       var forPublic = SslContextBuilder.forServer(shown.keyManagers());
       clients = build(forPublic.trustManager(trust), PROTOCOL, OLDER_PROTOCOL);
       operators =
-          build(SslContextBuilder.forServer(keys).trustManager(trust), PROTOCOL, OLDER_PROTOCOL);
+          build(
+              SslContextBuilder.forServer(keys).trustManager(trust).clientAuth(ClientAuth.OPTIONAL),
+              PROTOCOL,
+              OLDER_PROTOCOL);
       accepting =
           build(
               SslContextBuilder.forServer(keys).trustManager(trust).clientAuth(ClientAuth.REQUIRE),

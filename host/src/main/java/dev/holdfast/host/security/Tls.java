@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** One end of TLS on one kind of connection, or the lack of it. */
@@ -25,6 +26,16 @@ public final class Tls {
   public void protect(Channel channel) {
     if (context != null) {
       channel.pipeline().addFirst(new Layer(context.newEngine(channel.alloc())));
+    }
+  }
+
+  /** Whether the other end has shown a certificate of the cluster's authority. */
+  public static boolean leadsToMember(Channel channel) {
+    Layer layer = channel.pipeline().get(Layer.class);
+    try {
+      return layer != null && layer.engine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
     }
   }
 

@@ -33,6 +33,12 @@ public interface TimeLimit {
    */
   <R> R call(ObjectAddress object, String name, Supplier<R> code) throws ApplicationException;
 
+  /** The same for code of a load that has been replaced, whose failure says nothing of the jar. */
+  default <R> R callReplaced(ObjectAddress object, String name, Supplier<R> code)
+      throws ApplicationException {
+    return call(object, name, code);
+  }
+
   /** Returns the code that took too long, and has still not returned. The loop may ask. */
   List<StoppedObject> overdue();
 }

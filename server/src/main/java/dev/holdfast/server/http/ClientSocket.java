@@ -2,6 +2,7 @@ package dev.holdfast.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.holdfast.host.security.Tls;
 import dev.holdfast.server.http.HttpAnswer.Persistence;
 import dev.holdfast.server.loop.Loop;
 import io.netty.buffer.Unpooled;
@@ -46,6 +47,10 @@ final class ClientSocket {
 
   String clientAddress() {
     return NetUtil.toAddressString(channel.remoteAddress().getAddress());
+  }
+
+  boolean leadsToMember() {
+    return Tls.leadsToMember(channel);
   }
 
   boolean isOpen() {

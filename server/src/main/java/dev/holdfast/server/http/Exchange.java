@@ -78,6 +78,11 @@ public final class Exchange implements RequestHead {
     return Objects.requireNonNull(connection).clientAddress();
   }
 
+  /** Whether its sender has shown a certificate of the cluster's authority. */
+  public boolean isFromMember() {
+    return connection != null && connection.leadsToMember();
+  }
+
   /** The request line and all the headers. */
   public HttpRequest head() {
     return head;

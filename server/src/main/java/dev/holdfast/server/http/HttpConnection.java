@@ -196,6 +196,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return socket.clientAddress();
   }
 
+  boolean leadsToMember() {
+    return socket.leadsToMember();
+  }
+
   int serial() {
     return serial;
   }

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
+import dev.holdfast.runtime.port.Response;
 import dev.holdfast.sandbox.HelperThread;
 import dev.holdfast.sandbox.HelperThread.Outcome;
+import dev.holdfast.server.metrics.Outcomes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Asks the authenticator about many callers in one trip to the {@link HelperThread}. */
 public final class Verdicts {
+  private static final Outcomes OUTCOMES = new Outcomes();
+
   /** A batch is cut short after this long, so that the time limit is in effect for each caller. */
   private static final long BATCH_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -37,6 +41,11 @@ public final class Verdicts {
   }
 
   private Verdicts() {}
+
+  /** Returns how often an authenticator has been asked in this process, and has thrown or hung. */
+  public static Outcomes.Tally tally() {
+    return OUTCOMES.tally();
+  }
 
   /**
    * Returns the verdicts on as many of the first callers as fit in one trip, in their order. The
@@ -60,6 +69,10 @@ public final class Verdicts {
     var reached = new ArrayList<>(verdicts);
     if (outcome != Outcome.ENDED && outcome != Outcome.SPOILED && reached.size() < size) {
       reached.add(new Routed.Refused(Problems.NODE_FAILED));
+    }
+    for (Routed verdict : reached) {
+      OUTCOMES.count(
+          verdict instanceof Routed.Refused(Response it) && it.equals(Problems.NODE_FAILED));
     }
     return outcome == Outcome.PAUSED
         ? new Trip(reached, settled, false)

@@ -42,6 +42,7 @@ import dev.holdfast.server.link.Jars;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.loop.Pulse;
 import dev.holdfast.server.metrics.Metrics;
+import dev.holdfast.server.metrics.Outcomes;
 import dev.holdfast.server.metrics.ShardMonitor;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.SocketBudget;
@@ -81,7 +82,6 @@ final class Assembly {
   private static final Duration TURN_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeConfig config;
-  private final AppDefinition appDefinition;
   private final Metrics metrics;
   private final Instruments instruments;
   private final SocketBudget sockets;
@@ -89,6 +89,7 @@ final class Assembly {
   private final Loop loop = new Loop("loop");
   private final Pulse pulse = new Pulse(loop, Settings.TICK_NANOS);
   private final Lingers lingers = new Lingers(CORES, System::nanoTime);
+  private final Outcomes feedOutcomes = new Outcomes();
   private final Workers workers;
   private @Nullable DataFolder data;
   private boolean isFounder;
@@ -96,16 +97,10 @@ final class Assembly {
   /** The latest first, which is the order in which they are closed. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
-  Assembly(
-      NodeConfig config,
-      AppDefinition appDefinition,
-      Metrics metrics,
-      SocketBudget sockets,
-      int peerStrangersMax) {
+  Assembly(NodeConfig config, Metrics metrics, SocketBudget sockets, int peerStrangersMax) {
     this.peerStrangersMax = peerStrangersMax;
     this.sockets = sockets;
     this.config = config;
-    this.appDefinition = appDefinition;
     this.metrics = metrics;
     instruments = new Instruments(metrics);
     workers =
@@ -132,7 +127,11 @@ final class Assembly {
   }
 
   /** Opens the disk, registers this run, and builds the node from what the two of them say. */
-  Engine join(Membership membership, Jars jars, Predicate<String> isStateChecked)
+  Engine join(
+      AppDefinition appDefinition,
+      Membership membership,
+      Jars jars,
+      Predicate<String> isStateChecked)
       throws IOException, InterruptedException {
     String cluster = membership.clusterId();
     var folder = DataFolder.open(config.data(), cluster, config.name(), loop, Assembly::diskFailed);
@@ -163,7 +162,7 @@ final class Assembly {
     SegmentedLog wal = folder.startLog(registration.self().run());
     instruments.watch(wal);
     instruments.watch(folder.store());
-    RuntimePorts runtime = runtimePorts();
+    RuntimePorts runtime = runtimePorts(appDefinition);
     return loop.ask(() ->
             new Engine(
                 loop,
@@ -196,7 +195,7 @@ final class Assembly {
     return address;
   }
 
-  HttpServer serveClients(Engine engine, Tls tls) throws IOException {
+  HttpServer serveClients(AppDefinition appDefinition, Engine engine, Tls tls) throws IOException {
     Node node = engine.node();
     String cluster = engine.membership().clusterId();
     var doorstep = new Doorstep(cluster, new Origins(!tls.equals(Tls.OFF), config.web().origins()));
@@ -251,16 +250,32 @@ final class Assembly {
 
   /** Stops as a crash would: it hands nothing over and answers nobody. */
   void stop() throws Exception {
+    halt();
+    var _ = closeStore(TURN_TIMEOUT);
+  }
+
+  /** The first half of {@link #stop}, which waits for no turn. */
+  void halt() throws Exception {
     // The loop goes first: nothing may use the log or the store once they are closed.
     loop.close();
     workers.close();
     for (AutoCloseable part : parts) {
       part.close();
     }
-    // A turn that found the store closed would halt the process, so a stuck one keeps it open.
-    if (data != null && workers.awaitEnd(TURN_TIMEOUT)) {
+  }
+
+  /** A turn that found the store closed would halt the process, so a stuck one keeps it open. */
+  boolean closeStore(Duration patience) throws Exception {
+    boolean haveEnded = workers.awaitEnd(patience);
+    if (data != null && haveEnded) {
       data.close();
     }
+    return haveEnded;
+  }
+
+  /** For a node that has halted, and whose watchdog has ended with it. */
+  void dismissTurns() {
+    workers.dismiss();
   }
 
   private boolean isOldCopy(DataFolder folder, FoundDisk found, Membership membership)
@@ -300,11 +315,15 @@ final class Assembly {
         remembered.members());
   }
 
+  Outcomes feedOutcomes() {
+    return feedOutcomes;
+  }
+
   Instruments instruments() {
     return instruments;
   }
 
-  private RuntimePorts runtimePorts() {
+  private RuntimePorts runtimePorts(AppDefinition appDefinition) {
     pulse.add(workers::inspect, () -> workers.isIdle() ? Long.MAX_VALUE : 0);
     pulse.add(HeapReserve.INSTANCE::maintain, () -> Long.MAX_VALUE);
     instruments.watch(workers);
@@ -322,7 +341,7 @@ final class Assembly {
                 .withFiles(new AnswerFiles(config.data().resolve("answers")))
                 .withUrls(appDefinition::newestUrlOf)),
         metrics,
-        new FeedTimeLimit(appDefinition::newest),
+        new FeedTimeLimit(appDefinition::newest, feedOutcomes),
         workers::areSpinning,
         ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getCurrentThreadAllocatedBytes,
         () -> HeapReserve.INSTANCE.shortages() + ApplicationLoader.retirements(),

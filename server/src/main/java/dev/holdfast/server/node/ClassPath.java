@@ -4,9 +4,7 @@ import dev.holdfast.replication.wire.Encoder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URI;
 import java.net.URL;
-import java.nio.file.FileSystemNotFoundException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
@@ -17,15 +15,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.StringTokenizer;
-import java.util.jar.JarFile;
-import java.util.jar.Manifest;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -33,11 +24,13 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 
-/** The jars and folders that make up an application, in the order in which they are searched. */
-record ClassPath(List<Entry> entries) {
-  /** The class loader takes these literally in a {@code Class-Path}, but a URI must escape them. */
-  private static final Pattern UNSAFE_IN_URI = Pattern.compile("[\\[\\]{}<>^|`\"?\\\\]");
-
+/**
+ * The jars and folders that make up an application, in the order in which they are searched.
+ *
+ * @param damage what is wrong with each library that is left out, since it is no whole jar
+ * @param missing what the application's own manifest names, and does not exist
+ */
+record ClassPath(List<Entry> entries, List<String> damage, List<String> missing) {
   /**
    * A jar or a folder.
    *
@@ -45,14 +38,23 @@ record ClassPath(List<Entry> entries) {
    */
   record Entry(Path path, boolean isCode) {}
 
+  ClassPath(List<Entry> entries) {
+    this(entries, List.of(), List.of());
+  }
+
   /** Returns a jar or a folder, with the libraries that manifests add to it. */
   static ClassPath of(Path application) throws IOException {
     if (!Files.exists(application)) {
       throw new IOException("the application " + application + " does not exist");
     }
-    var found = new LinkedHashMap<Path, Entry>();
-    addWithLibraries(new Entry(application.toAbsolutePath(), true), found);
-    return new ClassPath(List.copyOf(found.values()));
+    return LibrarySearch.from(application.toAbsolutePath());
+  }
+
+  /** The class loader would pass over such a library, and each use of it would then fail. */
+  void requireWhole() throws IOException {
+    if (!damage.isEmpty()) {
+      throw new IOException(String.join("\n", damage));
+    }
   }
 
   /**
@@ -78,7 +80,7 @@ record ClassPath(List<Entry> entries) {
       Path place = folder.resolve(Integer.toString(copies.size()));
       copies.add(entry.isCode ? new Entry(copy(entry.path, place), true) : entry);
     }
-    return new ClassPath(copies);
+    return new ClassPath(copies, damage, missing);
   }
 
   List<URL> urls() throws IOException {
@@ -102,62 +104,22 @@ record ClassPath(List<Entry> entries) {
     return place;
   }
 
-  private static void addWithLibraries(Entry entry, Map<Path, Entry> found) throws IOException {
-    Path path = entry.path;
-    if (found.putIfAbsent(path.toRealPath(), entry) == null && !Files.isDirectory(path)) {
-      for (Path library : librariesOf(path)) {
-        addWithLibraries(new Entry(library, !path.normalize().startsWith(library)), found);
-      }
-    }
-  }
-
-  /** Like the class loader, this passes over an entry that names neither a jar nor a folder. */
-  private static List<Path> librariesOf(Path jar) throws IOException {
-    String classPath;
-    try (var file = new JarFile(jar.toFile())) {
-      Manifest manifest = file.getManifest();
-      classPath = manifest == null ? null : manifest.getMainAttributes().getValue("Class-Path");
-    } catch (ZipException e) {
-      throw new IOException(jar + " is not a whole jar: " + e.getMessage(), e);
-    }
-    var libraries = new ArrayList<Path>();
-    for (var entries = new StringTokenizer(Objects.toString(classPath, ""));
-        entries.hasMoreTokens(); ) {
-      String entry =
-          UNSAFE_IN_URI
-              .matcher(entries.nextToken())
-              .replaceAll(unsafe -> "%%%02X".formatted((int) unsafe.group().charAt(0)));
-      try {
-        URI address = jar.toUri().resolve(entry);
-        Path library = Path.of(address);
-        if (address.toString().endsWith("/") ? Files.isDirectory(library) : isJar(library)) {
-          libraries.add(library);
-        }
-      } catch (IllegalArgumentException | FileSystemNotFoundException _) {
-        // It is not the address of a local file.
-      }
-    }
-    return libraries;
-  }
-
-  private static boolean isJar(Path file) {
-    try (var _ = new JarFile(file.toFile())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
   /** The files go in the order of a folder's. */
   private static void writeJar(Path jar, OutputStream out) throws IOException {
     try (var zip = new ZipFile(jar.toFile())) {
       Comparator<ZipEntry> order =
           Comparator.comparing(it -> it.getName().split("/", -1), Arrays::compare);
       for (ZipEntry file : zip.stream().filter(it -> !it.isDirectory()).sorted(order).toList()) {
+        // Of two entries with one name, the class loader finds one. A digest is stored, and has
+        // always counted both if they are alike.
+        ZipEntry found = zip.getEntry(file.getName());
+        if (found.getCrc() != file.getCrc()) {
+          continue;
+        }
         out.write(new Encoder().text(file.getName()).number(file.getSize()).toBytes());
-        try (var in = new CheckedInputStream(zip.getInputStream(file), new CRC32())) {
+        try (var in = new CheckedInputStream(zip.getInputStream(found), new CRC32())) {
           in.transferTo(out);
-          if (in.getChecksum().getValue() != file.getCrc()) {
+          if (in.getChecksum().getValue() != found.getCrc()) {
             throw new ZipException(file.getName() + " fails its checksum");
           }
         }

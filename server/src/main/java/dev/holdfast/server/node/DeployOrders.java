@@ -1,8 +1,5 @@
 package dev.holdfast.server.node;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.Deployment.Run;
 import dev.holdfast.coordinator.DeploymentRecord;
@@ -15,11 +12,8 @@ import dev.holdfast.server.admin.Deploys;
 import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.backup.NotNowException;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -43,12 +37,6 @@ final class DeployOrders implements Deploys, AutoCloseable {
   private final ExecutorService thread = Errands.pool("upload", 1);
 
   private volatile @Nullable Upload upload;
-
-  private record Upload(String digest, TemporaryFolder folder) {
-    Path file() {
-      return folder.path().resolve("bundle");
-    }
-  }
 
   DeployOrders(
       Path data,
@@ -79,26 +67,22 @@ final class DeployOrders implements Deploys, AutoCloseable {
   @Override
   public CompletableFuture<?> upload(String digest, long offset, byte[] piece) {
     return offLoop(() -> {
-      if (offset + piece.length > JarBundle.BYTES_MAX) {
-        throw new IOException("the jar is too large");
-      }
       if (offset == 0) {
         forgetUpload();
-        upload = new Upload(digest, ApplicationJar.newFolder(data));
+        upload = new Upload(digest, data);
       }
-      try (var file = FileChannel.open(uploadOf(digest).file(), CREATE, WRITE)) {
-        Channels.newOutputStream(file.position(offset)).write(piece);
-      }
+      uploadOf(digest).write(offset, piece);
       return null;
     });
   }
 
+  /** All that takes long is left to the deploy itself, which the command follows. */
   @Override
   public CompletableFuture<Survey> deploy(Jar jar) {
-    return offLoop(() -> shelve(jar))
-        .thenCompose(replaces ->
-            record.change(
-                (now, nodes) -> now.deploy(jar, replaces.orElse(null), selfAmong(nodes), nodes)));
+    return offLoop(() -> offer(jar))
+        .thenCompose(_ ->
+            record.change((now, nodes) ->
+                now.deploy(jar, jars.lendableHomeIn(now), selfAmong(nodes), nodes)));
   }
 
   @Override
@@ -112,21 +96,15 @@ final class DeployOrders implements Deploys, AutoCloseable {
     forgetUpload();
   }
 
-  /** Returns the jar that a rollback would go back to. */
-  private Optional<Jar> shelve(Jar jar) throws IOException, InterruptedException {
+  private Jar offer(Jar jar) throws IOException {
     if (jar.name() == null || jar.name().length() > NAME_LENGTH_MAX) {
       throw new IOException("the jar needs a name of at most 255 characters");
     }
-    try (ApplicationJar next = ApplicationJar.unpack(uploadOf(jar.digest()).file(), jar, data)) {
-      ApplicationJar home = jars.obtain(jars.home());
-      try {
-        return Optional.ofNullable(jars.offer(next, home));
-      } finally {
-        serving.release(home);
-      }
-    } finally {
-      forgetUpload();
-    }
+    Upload whole = uploadOf(jar.digest());
+    upload = null;
+    whole.finish();
+    jars.shelf().offer(whole);
+    return jar;
   }
 
   private Run selfAmong(List<JarReport> nodes) {
@@ -138,7 +116,7 @@ final class DeployOrders implements Deploys, AutoCloseable {
 
   private Upload uploadOf(String digest) throws IOException {
     Upload now = upload;
-    if (now == null || !now.digest.equals(digest)) {
+    if (now == null || !now.digest().equals(digest)) {
       throw new IOException("this node has no upload of that jar. Is another deploy under way?");
     }
     return now;
@@ -148,7 +126,7 @@ final class DeployOrders implements Deploys, AutoCloseable {
     Upload old = upload;
     upload = null;
     if (old != null) {
-      old.folder.close();
+      old.close();
     }
   }
 

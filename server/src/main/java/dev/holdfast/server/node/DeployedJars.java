@@ -4,13 +4,18 @@ import dev.holdfast.coordinator.Deployment;
 import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.Deployment.Settled;
 import dev.holdfast.coordinator.DeploymentRecord;
+import dev.holdfast.coordinator.DeploymentRecord.Survey;
+import dev.holdfast.coordinator.JarReport;
+import dev.holdfast.host.release.Build;
 import dev.holdfast.server.disk.DeploymentFile;
 import dev.holdfast.server.disk.DeploymentFile.Note;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,32 +25,28 @@ import org.slf4j.LoggerFactory;
 final class DeployedJars {
   private static final Logger log = LoggerFactory.getLogger(DeployedJars.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
-  private static final int TRIES_FOR_A_DEPLOY = 10;
   private static final int TRIES_PER_WARNING = 10;
+  private static final int SAVE_SECONDS_MAX = 10;
 
   private final NodeConfig config;
   private final DeploymentRecord record;
   private final DeploymentFile file;
   private final ApplicationJar own;
+  private final JarChoice choice;
   private final JarShelf shelf;
   private volatile Note note;
-  private volatile List<String> lent = List.of();
   private @Nullable Note saved;
-
-  /** Those that an operator has brought for a deploy that this node has yet to hear of. */
-  private List<String> offered = List.of();
-
+  private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private long tidiedAt;
 
-  /** It writes nothing, so the node need not hold its data folder yet. */
-  DeployedJars(NodeConfig config, String clusterId, DeploymentRecord record, ApplicationJar own)
-      throws IOException, InterruptedException {
+  DeployedJars(NodeConfig config, String clusterId, DeploymentRecord record, ApplicationJar own) {
     this.config = config;
     this.record = record;
     this.own = own;
     file = new DeploymentFile(config.data(), clusterId);
+    choice = new JarChoice(config.name().name(), own.jar());
     shelf = new JarShelf(config);
-    note = JarChoice.atStart(file.read(), record.awaitSurvey(), own.jar());
+    note = new Note(Deployment.NONE, own.jar().digest(), false);
   }
 
   JarShelf shelf() {
@@ -62,137 +63,128 @@ final class DeployedJars {
 
   /** The jar to run while the node tries no other. */
   Jar home() {
-    return JarChoice.of(note, own.jar());
+    return choice.home(note);
   }
 
-  List<String> lent() {
-    return lent;
+  /** The same under a record that the node may not have heard of, unless it cannot be lent. */
+  @Nullable Jar lendableHomeIn(Deployment later) {
+    Note known = note;
+    Jar home = choice.home(choice.after(known, later, known::ownDigest));
+    return home.isSameAs(own.jar()) && !own.canBePacked() ? null : home;
   }
 
-  /** For a starting node. It waits for as long as no running node has the jar. */
-  ApplicationJar awaitHome() throws InterruptedException {
+  /**
+   * Returns the jar that a starting node is to run, once it can be had. It writes nothing, so the
+   * node need not hold its data folder yet.
+   */
+  ApplicationJar choose(int format) throws IOException, InterruptedException {
+    Optional<Note> stored = file.read();
     for (int tries = 0; ; tries++) {
-      try {
-        return obtainOnce(home());
-      } catch (IOException e) {
-        if (tries % TRIES_PER_WARNING == 0) {
-          log.warn("Waiting for the deployed jar: {}", e.getMessage());
+      Survey now = record.awaitSurvey();
+      note = choice.atStart(stored, now, format);
+      String obstacle = "other nodes are trying this node's --app";
+      if (choice.wouldJumpTheTrial(note)) {
+        // They may all be dead, and then nobody else would end that deploy.
+        var _ = record.change(Deployment::advance);
+      } else {
+        try {
+          return obtain(home(), now.nodes());
+        } catch (IOException e) {
+          obstacle = String.valueOf(e.getMessage());
         }
-        Thread.sleep(PAUSE);
-        note = JarChoice.after(note, record.awaitSurvey().deployment(), note.ownDigest());
       }
+      if (tries % TRIES_PER_WARNING == 0) {
+        log.warn("Waiting for the deployed jar: {}", obstacle);
+      }
+      Thread.sleep(PAUSE);
     }
   }
 
+  /** The coordinator is asked only for a jar that this node lacks. */
   ApplicationJar obtain(Jar jar) throws IOException, InterruptedException {
-    for (int tries = 1; ; tries++) {
-      try {
-        return obtainOnce(jar);
-      } catch (IOException e) {
-        if (tries == TRIES_FOR_A_DEPLOY) {
-          throw e;
-        }
-        Thread.sleep(PAUSE);
+    try {
+      return obtain(jar, List.of());
+    } catch (IOException lack) {
+      List<JarReport> nodes = record.awaitSurvey().nodes();
+      if (shelf.lendersOf(jar, nodes).isEmpty()) {
+        throw lack;
       }
+      return obtain(jar, nodes);
     }
   }
 
   /** It holds for this run even if it cannot be saved. */
   void learn(Deployment heard) throws IOException {
-    Note known = note;
-    note =
-        JarChoice.after(
-            known,
-            heard,
-            JarChoice.settlesAnother(known, heard) ? ownDigestNow() : known.ownDigest());
+    note = choice.after(note, heard, this::appDigestNow);
     if (note.deployment().revision() > 0 && !note.equals(saved)) {
       file.write(note);
       saved = note;
     }
   }
 
-  synchronized void keep(ApplicationJar jar) throws IOException {
-    shelf.put(jar);
-    lent = shelf.digests();
+  /** Begins to tell the record which jar the node was restarted on, unless it knows. */
+  CompletableFuture<?> saveOrder(int format) {
+    Note known = note;
+    if (format >= Build.FORMAT_WITH_RESTARTS && saving.isDone() && !choice.isOrderSaved(known)) {
+      saving =
+          record
+              .noteRestart(choice.node(), choice.order(known), known.deployment().settledId())
+              .orTimeout(SAVE_SECONDS_MAX, TimeUnit.SECONDS)
+              .handle((_, _) -> null);
+    }
+    return saving;
   }
 
-  /** Keeps the jars of a deploy that is about to begin. Returns the second, unless it cannot. */
-  synchronized @Nullable Jar offer(ApplicationJar next, ApplicationJar present) throws IOException {
-    offered = List.of(next.jar().digest(), present.jar().digest());
-    tidyExcept(wanted());
-    keep(next);
-    if (!present.canBePacked()) {
-      return null;
+  /** Puts a jar on the shelf, and runs none of its code. */
+  void fetch(Jar jar) throws IOException, InterruptedException {
+    if (!shelf.hasSound(jar)) {
+      ApplicationJar files = obtain(jar);
+      try {
+        shelf.put(files);
+      } finally {
+        if (!files.equals(own)) {
+          files.close();
+        }
+      }
     }
-    keep(present);
-    return present.jar();
   }
 
   /** Keeps the deployed jar and the one before it, and deletes the rest. */
   void tidy(ApplicationJar running) throws InterruptedException {
-    Deployment order = deployment();
-    if (order.revision() == tidiedAt) {
-      return;
-    }
+    long revision = deployment().revision();
     try {
-      for (Jar jar : wanted()) {
+      shelf.forgetStaleOffers();
+      if (revision == tidiedAt) {
+        return;
+      }
+      List<Jar> wanted = wanted();
+      shelf.keepOnly(wanted.stream().map(Jar::digest).toList());
+      for (Jar jar : wanted) {
         if (jar.isSameAs(running.jar())) {
-          keep(running);
+          shelf.put(running);
         } else if (shelf.fileOf(jar.digest()).isEmpty()) {
           fetch(jar);
         }
       }
-      tidyExcept(wanted());
-      tidiedAt = order.revision();
+      tidiedAt = revision;
     } catch (IOException e) {
       log.debug("Failed to keep the deployed jars", e);
     }
   }
 
-  private void fetch(Jar jar) throws IOException, InterruptedException {
-    ApplicationJar files = obtainOnce(jar);
-    try {
-      keep(files);
-    } finally {
-      if (!files.equals(own)) {
-        files.close();
-      }
-    }
-  }
-
-  private synchronized void tidyExcept(List<Jar> wanted) throws IOException {
-    var digests = new ArrayList<>(offered);
-    wanted.forEach(jar -> digests.add(jar.digest()));
-    shelf.keepOnly(digests);
-    lent = shelf.digests();
-  }
-
   private List<Jar> wanted() {
     Settled settled = deployment().settled();
-    Deployment.Trial trial = deployment().trial();
-    return Stream.of(
-            settled == null ? null : settled.jar(),
-            settled == null ? null : settled.replaces(),
-            trial == null ? null : trial.jar(),
-            trial == null ? null : trial.replaces())
-        .filter(Objects::nonNull)
-        .toList();
+    return settled == null
+        ? List.of()
+        : Stream.of(settled.jar(), settled.replaces()).filter(Objects::nonNull).toList();
   }
 
-  /** The coordinator is asked only for a jar that this disk lacks. */
-  private ApplicationJar obtainOnce(Jar jar) throws IOException, InterruptedException {
-    if (jar.isSameAs(own.jar())) {
-      return own;
-    }
-    try {
-      return shelf.obtain(jar, List.of());
-    } catch (IOException _) {
-      return shelf.obtain(jar, record.awaitSurvey().nodes());
-    }
+  private ApplicationJar obtain(Jar jar, List<JarReport> nodes)
+      throws IOException, InterruptedException {
+    return jar.isSameAs(own.jar()) ? own : shelf.obtain(jar, nodes);
   }
 
-  /** An operator may have copied a deployed jar there, and that is no order to run it later. */
-  private String ownDigestNow() {
+  private String appDigestNow() {
     try {
       return ClassPath.of(config.application()).digest();
     } catch (IOException _) {

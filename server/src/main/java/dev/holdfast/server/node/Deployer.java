@@ -3,11 +3,11 @@ package dev.holdfast.server.node;
 import dev.holdfast.coordinator.Deployment;
 import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.Deployment.Run;
-import dev.holdfast.coordinator.Deployment.Settled;
 import dev.holdfast.coordinator.Deployment.Stage;
 import dev.holdfast.coordinator.Deployment.Trial;
 import dev.holdfast.coordinator.DeploymentRecord;
 import dev.holdfast.coordinator.JarReport;
+import dev.holdfast.host.release.Build;
 import dev.holdfast.host.thread.Errands;
 import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.node.ServingJar.Candidate;
@@ -32,22 +32,17 @@ import org.slf4j.LoggerFactory;
 final class Deployer implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(Deployer.class);
 
-  /**
-   * With so many turns a second, a node's own traffic warms a jar as fast as a rehearsal, which
-   * would take the cores from that traffic. See {@code journal/a-deploy-in-the-sale.md}.
-   */
-  private static final int BUSY_TURNS_PER_SECOND = 1_000;
-
-  private static final Duration TURNS_SAMPLE = Duration.ofMillis(250);
-  private static final Duration REHEARSAL_MAX = Duration.ofSeconds(3);
   private static final Duration BUSY_PAUSE = Duration.ofMillis(50);
   private static final Duration IDLE_PAUSE = Duration.ofSeconds(5);
 
   /** Only a report notices a node that has died. Between them, nodes make one this often. */
   private static final Duration BETWEEN_REPORTS = Duration.ofMillis(200);
 
-  private static final int TEXT_MAX = 2_000;
-  private static final int RISKS_MAX = 20;
+  /** How long it asks for a jar in vain, while the jar reaches no further node either. */
+  private static final Duration LACK_MAX = Duration.ofSeconds(10);
+
+  private static final Duration LACK_PAUSE = Duration.ofSeconds(1);
+  private static final int REPORT_SECONDS_MAX = 30;
 
   private final NodeConfig config;
   private final Run self;
@@ -55,12 +50,13 @@ final class Deployer implements AutoCloseable {
   private final DeployedJars jars;
   private final ServingJar serving;
   private final Schemas schemas;
-  private final Supplier<Turns> turns;
+  private final RecentTurns turns;
+  private final DeployRehearsal rehearsal;
   private final IntSupplier format;
   private final Semaphore news = new Semaphore(0);
   private final Thread thread;
+  private volatile boolean isClosed;
   private volatile Deployment heard = Deployment.NONE;
-  private volatile @Nullable WarmUpRunner rehearsal;
   private volatile @Nullable JarReport reported;
   private volatile long reportDueNanos = System.nanoTime();
   private CompletableFuture<?> reporting = CompletableFuture.completedFuture(null);
@@ -70,10 +66,14 @@ final class Deployer implements AutoCloseable {
   /** How far the node has come with one deploy. */
   private final class Attempt {
     final long id;
-    final Turns before = turns.get();
+    final Turns before = turns.sample();
     int stagesDone;
     String problem = "";
     List<String> risks = List.of();
+    boolean isWarm;
+    boolean hasRehearsed;
+    int lenders = -1;
+    long spreadAtNanos;
     @Nullable TurnWatch watch;
     long switchedAtNanos;
 
@@ -89,7 +89,7 @@ final class Deployer implements AutoCloseable {
       DeployedJars jars,
       ServingJar serving,
       Schemas schemas,
-      Supplier<Turns> turns,
+      Supplier<Turns> counts,
       IntSupplier format) {
     this.format = format;
     this.config = config;
@@ -98,18 +98,22 @@ final class Deployer implements AutoCloseable {
     this.jars = jars;
     this.serving = serving;
     this.schemas = schemas;
-    this.turns = turns;
+    turns = new RecentTurns(counts);
+    rehearsal = new DeployRehearsal(config, () -> counts.get().turns().all());
     attempt = new Attempt(0);
     record.follow(this::hear);
     thread = Errands.start("deploy", this::run);
   }
 
+  /** Call it once the rehearsal of the node's start has ended. */
+  void allowRehearsals() {
+    rehearsal.allow();
+  }
+
   @Override
   public void close() throws InterruptedException {
-    WarmUpRunner playing = rehearsal;
-    if (playing != null) {
-      playing.cutShort();
-    }
+    isClosed = true;
+    rehearsal.cutShort();
     thread.interrupt();
     var _ = thread.join(Duration.ofSeconds(1));
   }
@@ -117,41 +121,51 @@ final class Deployer implements AutoCloseable {
   private Deployment hear(Deployment held) {
     Deployment known = jars.deployment();
     heard = held;
+    if (held.trial() == null && held.revision() > known.revision()) {
+      rehearsal.cutShort();
+    }
     news.release();
     return known.revision() > held.revision() ? known : held;
   }
 
+  /** Nothing but {@link #close} ends it, or every later deploy would wait for this node. */
   private void run() {
-    try {
-      while (true) {
+    while (!isClosed) {
+      try {
         boolean hasMore = step();
         var _ =
             news.tryAcquire((hasMore ? BUSY_PAUSE : IDLE_PAUSE).toNanos(), TimeUnit.NANOSECONDS);
         news.drainPermits();
+      } catch (InterruptedException _) {
+        // An application's code may have done that.
       }
-    } catch (InterruptedException _) {
-      discardCandidate();
     }
+    discardCandidate();
   }
 
   /** Returns whether there is more to do soon. */
   private boolean step() throws InterruptedException {
     try {
       jars.learn(heard);
-    } catch (IOException e) {
+      var _ = jars.saveOrder(format.getAsInt());
+    } catch (IOException | RuntimeException e) {
       log.warn("Failed to note the cluster's deployment", e);
     }
-    Deployment order = jars.deployment();
-    Trial trial = order.trial();
-    Settled settled = order.settled();
-    long id = trial != null ? trial.id() : settled != null ? settled.id() : 0;
+    var _ = turns.sample();
+    Trial trial = jars.deployment().trial();
+    long id = trial != null ? trial.id() : jars.deployment().settledId();
     if (id != attempt.id) {
+      if (trial != null && !trial.isRollback() && !serving.jar().isSameAs(trial.jar())) {
+        goHome(false); // It may have missed the end of the last deploy.
+      }
       attempt = new Attempt(id);
     }
     if (trial != null && attempt.problem.isEmpty()) {
       try {
         keepUpWith(trial);
-      } catch (IOException failure) {
+      } catch (JarShelf.Lacking lack) {
+        awaitLender(trial, lack);
+      } catch (IOException | RuntimeException | Error failure) {
         fail(trial.jar(), failure);
       }
     }
@@ -161,40 +175,86 @@ final class Deployer implements AutoCloseable {
     return !report(trial != null) || trial != null;
   }
 
+  /** It does one long thing at a time, since the deploy may end meanwhile. */
   private void keepUpWith(Trial trial) throws IOException, InterruptedException {
     int due = trial.stagesDueOf(self);
     boolean needsIt = !serving.jar().isSameAs(trial.jar());
+    boolean isFirst = trial.isRollback() || trial.first().contains(self);
     if (attempt.stagesDone == Stage.CHECK.ordinal() && due > attempt.stagesDone) {
-      if (needsIt) {
-        attempt.risks = prepare(trial.jar()).risks();
+      if (needsIt && isFirst) {
+        Candidate next = prepare(trial.jar(), !trial.isRollback());
+        attempt.risks = next.risks();
+        jars.shelf().put(next.files());
+      } else if (needsIt) {
+        jars.fetch(trial.jar());
       }
-      jars.keep(candidate == null ? serving.files() : candidate.files());
-      attempt.stagesDone++;
-      var _ = report(true);
-    }
-    if (attempt.stagesDone == Stage.WARM.ordinal() && due > attempt.stagesDone) {
-      if (needsIt) {
-        Candidate next = prepare(trial.jar());
-        if (!isBusy()) {
-          rehearse(next);
-        }
+      if (!needsIt || serving.jar().isSameAs(trial.replaces())) {
+        jars.shelf().put(serving.files());
       }
       attempt.stagesDone++;
+    } else if (attempt.stagesDone == Stage.WARM.ordinal() && due > attempt.stagesDone) {
+      if (needsIt && isFirst) {
+        warm(trial, true);
+      }
+      attempt.stagesDone++;
+    } else if (due > Stage.FIRST.ordinal() && needsIt && !attempt.isWarm) {
+      warm(trial, haveRehearsed(trial));
     } else if (due > Stage.FIRST.ordinal()) {
-      if (attempt.watch == null) {
-        attempt.watch = new TurnWatch(attempt.before, turns.get(), config.limits().deadlineNanos());
-        switchTo(trial.jar());
-        attempt.switchedAtNanos = System.nanoTime();
+      watch(trial, due);
+    }
+  }
+
+  private void warm(Trial trial, boolean mayRehearse) throws IOException, InterruptedException {
+    Candidate next = prepare(trial.jar(), true);
+    attempt.hasRehearsed =
+        mayRehearse && rehearsal.play(next.classes().appDefinition(), format.getAsInt());
+    attempt.isWarm = true;
+  }
+
+  /** Busy first nodes do without, and the rehearsal's code has then been tried nowhere. */
+  private boolean haveRehearsed(Trial trial) throws InterruptedException {
+    return record.awaitSurvey().nodes().stream()
+        .anyMatch(it ->
+            trial.first().contains(it.self()) && it.deploy() == trial.id() && it.hasRehearsed());
+  }
+
+  private void watch(Trial trial, int due) throws IOException, InterruptedException {
+    if (attempt.watch == null) {
+      if (!trial.equals(heard.trial())) {
+        return;
       }
-      Turns now = turns.get();
-      String complaint = attempt.watch.complaint(now).orElse("");
-      if (!trial.isRollback() && !complaint.isEmpty()) {
-        throw new IOException(complaint);
-      }
-      if (trial.isRollback()
-          || attempt.watch.isOver(now, System.nanoTime() - attempt.switchedAtNanos)) {
-        attempt.stagesDone = due;
-      }
+      Turns atSwitch = turns.sample();
+      attempt.watch =
+          new TurnWatch(turns.oldest(), attempt.before, atSwitch, config.limits().deadlineNanos());
+      switchTo(trial.jar());
+      attempt.switchedAtNanos = System.nanoTime();
+    }
+    Turns now = turns.sample();
+    String complaint = attempt.watch.complaint(now).orElse("");
+    if (!complaint.isEmpty()) {
+      throw new IOException(complaint);
+    }
+    long nanos = System.nanoTime() - attempt.switchedAtNanos;
+    if (attempt.watch.isOver(now, nanos)
+        && !(trial.stage() == Stage.FIRST && attempt.watch.awaitsTurns(now, nanos))) {
+      attempt.stagesDone = due;
+    }
+  }
+
+  /** A large jar takes long to check at the node that was sent it, and to spread from there. */
+  private void awaitLender(Trial trial, JarShelf.Lacking lack) throws InterruptedException {
+    List<JarReport> nodes = record.awaitSurvey().nodes();
+    Run told = trial.first().getFirst();
+    int lenders = jars.shelf().lendersOf(trial.jar(), nodes).size();
+    boolean isComing = trial.stage() == Stage.CHECK && !trial.isRollback() && !told.equals(self);
+    if (lenders > attempt.lenders || (isComing && lenders == 0)) {
+      attempt.lenders = lenders;
+      attempt.spreadAtNanos = System.nanoTime();
+    }
+    if (System.nanoTime() - attempt.spreadAtNanos > LACK_MAX.toNanos()) {
+      fail(trial.jar(), lack);
+    } else {
+      Thread.sleep(LACK_PAUSE);
     }
   }
 
@@ -203,66 +263,53 @@ final class Deployer implements AutoCloseable {
     Jar home = jars.home();
     try {
       switchTo(home);
+      serving.forgetWayBack();
       discardCandidate();
       if (isAtRest) {
         attempt.problem = "";
         jars.tidy(serving.files());
       }
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException | Error failure) {
       if (isAtRest) {
         fail(home, failure);
       }
     }
   }
 
-  private void fail(Jar jar, IOException failure) {
-    String why = String.valueOf(failure.getMessage());
-    String shortened = why.substring(0, Math.min(why.length(), TEXT_MAX));
-    if (!shortened.equals(attempt.problem)) {
-      log.error("This node does not run {}: {}", jar.label(), why);
+  private void fail(Jar jar, Throwable failure) {
+    boolean explains = failure instanceof IOException && failure.getMessage() != null;
+    String why = explains ? String.valueOf(failure.getMessage()) : failure.toString();
+    if (!why.equals(attempt.problem)) {
+      log.error("This node does not run {}: {}", jar.label(), why, explains ? null : failure);
     }
-    attempt.problem = shortened;
+    attempt.problem = why;
   }
 
   private void switchTo(Jar jar) throws IOException, InterruptedException {
-    if (!serving.jar().isSameAs(jar)) {
-      Candidate next = prepare(jar);
+    if (serving.jar().isSameAs(jar)) {
+      return;
+    }
+    if (!serving.goBackTo(jar)) {
+      Candidate next = prepare(jar, false);
       candidate = null;
       serving.switchTo(next, schemas);
     }
+    turns.forget();
   }
 
-  private Candidate prepare(Jar jar) throws IOException, InterruptedException {
+  private Candidate prepare(Jar jar, boolean isOnTrial) throws IOException, InterruptedException {
     if (candidate == null || !candidate.files().jar().isSameAs(jar)) {
       discardCandidate();
-      candidate = serving.check(jars.obtain(jar), schemas);
+      candidate = serving.check(jars.obtain(jar), schemas, isOnTrial);
     }
     return candidate;
   }
 
   private void discardCandidate() {
-    if (candidate != null) {
-      serving.discard(candidate);
-      candidate = null;
-    }
-  }
-
-  private boolean isBusy() throws InterruptedException {
-    long before = turns.get().all();
-    Thread.sleep(TURNS_SAMPLE);
-    return (turns.get().all() - before) * 1_000 >= BUSY_TURNS_PER_SECOND * TURNS_SAMPLE.toMillis();
-  }
-
-  private void rehearse(Candidate next) throws InterruptedException {
-    Duration usual = config.rehearsal();
-    var runner =
-        new WarmUpRunner(
-            config.withRehearsal(usual.compareTo(REHEARSAL_MAX) < 0 ? usual : REHEARSAL_MAX));
-    rehearsal = runner;
-    try {
-      runner.rehearse(next.classes().appDefinition(), format.getAsInt(), /* clusterServes= */ true);
-    } finally {
-      rehearsal = null;
+    Candidate unused = candidate;
+    candidate = null;
+    if (unused != null) {
+      serving.discard(unused);
     }
   }
 
@@ -274,19 +321,21 @@ final class Deployer implements AutoCloseable {
             self,
             peer.getHostString(),
             peer.getPort(),
-            jars.lent(),
+            jars.shelf().digests(),
             serving.jar(),
             jars.prefersOwn(),
             attempt.id,
             attempt.stagesDone,
             attempt.problem,
-            attempt.risks.stream().limit(RISKS_MAX).toList());
+            attempt.risks,
+            attempt.hasRehearsed && format.getAsInt() >= Build.FORMAT_WITH_RESTARTS);
     boolean isKnown = now.equals(reported);
     if (reporting.isDone() && (!isKnown || (repeats && System.nanoTime() - reportDueNanos > 0))) {
       reported = null;
       reporting =
           record
               .report(now)
+              .orTimeout(REPORT_SECONDS_MAX, TimeUnit.SECONDS)
               .thenAccept(survey -> {
                 reportDueNanos =
                     System.nanoTime() + survey.nodes().size() * BETWEEN_REPORTS.toNanos();

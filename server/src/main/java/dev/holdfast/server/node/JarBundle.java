@@ -35,8 +35,8 @@ public final class JarBundle {
   }
 
   static void write(ClassPath code, Path bundle) throws IOException {
+    code.requireWhole();
     try (var zip = new ZipOutputStream(Files.newOutputStream(bundle))) {
-      zip.setLevel(Deflater.BEST_SPEED);
       for (int i = 0; i < code.entries().size(); i++) {
         Path path = code.entries().get(i).path();
         if (!code.entries().get(i).isCode()) {
@@ -44,12 +44,16 @@ public final class JarBundle {
               "the jar's Class-Path names %s, the folder around it, which cannot be deployed"
                   .formatted(path));
         } else if (Files.isDirectory(path)) {
+          zip.setLevel(Deflater.BEST_SPEED);
           zip.putNextEntry(new ZipEntry(i + "/"));
           for (Path file : ClassPath.filesIn(path)) {
             add(file, i + "/" + path.relativize(file), zip);
           }
         } else {
-          add(path, i + HOLDS_JAR + "/" + path.getFileName(), zip);
+          zip.setLevel(Deflater.NO_COMPRESSION);
+          // A node that runs with no locale cannot make a file whose name is not ASCII.
+          String name = path.getFileName().toString().replaceAll("\\P{ASCII}", "_");
+          add(path, i + HOLDS_JAR + "/" + name, zip);
         }
       }
     }
@@ -92,6 +96,7 @@ public final class JarBundle {
   private static void add(Path file, String name, ZipOutputStream zip) throws IOException {
     zip.putNextEntry(new ZipEntry(name));
     Files.copy(file, zip);
+    zip.closeEntry();
   }
 
   private static long copy(InputStream contents, Path place, long room) throws IOException {

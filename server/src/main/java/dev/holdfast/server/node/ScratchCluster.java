@@ -72,6 +72,8 @@ final class ScratchCluster {
 
   private static final long LATE_NANOS = Duration.ofMillis(80).toNanos();
 
+  private static final Duration CRASH_TIME_MAX = Duration.ofSeconds(2);
+
   private static final Executor THREAD_EACH = Thread.ofPlatform().name("rehearsal").daemon()::start;
 
   private final NodeConfig real;
@@ -81,6 +83,10 @@ final class ScratchCluster {
   private final ScratchCoordinator coordinator = new ScratchCoordinator(NODES);
   private final SocketBudget sockets;
   private final List<Assembly> nodes = new ArrayList<>();
+
+  /** Those that have halted, and whose stores are open for their last turns. */
+  private final List<Assembly> inTurns = new ArrayList<>();
+
   private final Map<Assembly, Engine> engines = new ConcurrentHashMap<>();
 
   interface Scene {
@@ -107,10 +113,11 @@ final class ScratchCluster {
     for (int i = 1; i <= NODES; i++) {
       var name = new NodeId("scratch-" + i);
       var metrics = Metrics.withoutProcess();
-      var node = new Assembly(configOf(name), appDefinition, metrics, sockets, PEER_STRANGERS_MAX);
+      var node = new Assembly(configOf(name), metrics, sockets, PEER_STRANGERS_MAX);
       nodes.add(node);
       starts.add(
-          CompletableFuture.supplyAsync(() -> start(name, node, metrics, format), THREAD_EACH));
+          CompletableFuture.supplyAsync(
+              () -> start(name, node, appDefinition, metrics, format), THREAD_EACH));
     }
     CompletableFuture.allOf(starts.toArray(CompletableFuture[]::new)).join();
     return starts.stream().map(CompletableFuture::join).toList();
@@ -155,26 +162,55 @@ final class ScratchCluster {
 
   /** The last of the nodes stops without a word, and the others take its shards over. */
   void crashLast() throws Exception {
-    nodes.removeLast().stop();
+    Assembly last = nodes.removeLast();
+    last.halt();
+    if (!last.closeStore(CRASH_TIME_MAX)) {
+      inTurns.add(last);
+    }
+  }
+
+  /** Stops the nodes. Their turns may go on. */
+  void halt() throws Exception {
+    while (!nodes.isEmpty()) {
+      inTurns.add(nodes.getLast());
+      nodes.removeLast().halt();
+    }
+  }
+
+  /** Once halted, returns whether all turns end in time. */
+  boolean awaitTurns(long deadlineNanos) throws Exception {
+    for (Assembly node : List.copyOf(inTurns)) {
+      if (node.closeStore(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+        inTurns.remove(node);
+      }
+    }
+    return inTurns.isEmpty();
+  }
+
+  void dismissTurns() {
+    inTurns.forEach(Assembly::dismissTurns);
   }
 
   /** Stops the nodes, and deletes all that they stored. */
   void discard() throws Exception {
-    while (!nodes.isEmpty()) {
-      crashLast();
-    }
+    halt();
+    var _ = awaitTurns(System.nanoTime() + CRASH_TIME_MAX.toNanos());
     Folders.deleteTree(folder);
     Folders.deleteTree(runFolder);
   }
 
-  private InetSocketAddress start(NodeId name, Assembly node, Metrics metrics, int format) {
+  private InetSocketAddress start(
+      NodeId name, Assembly node, AppDefinition appDefinition, Metrics metrics, int format) {
     try {
-      Engine engine = node.join(coordinator.membership(newsFor(name, node)), Jars.ANY, _ -> true);
+      Engine engine =
+          node.join(
+              appDefinition, coordinator.membership(newsFor(name, node)), Jars.ANY, _ -> true);
       node.data().raiseFormat(format);
       real.backup().ifPresent(target -> uploadBeside(node, engine, target.retention()));
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
-      InetSocketAddress address = node.serveClients(engine, real.security().operators()).address();
+      InetSocketAddress address =
+          node.serveClients(appDefinition, engine, real.security().operators()).address();
       // A process's first scrape shows new classes to sorts and streams that requests use too.
       var _ = metrics.scrape();
       return address;

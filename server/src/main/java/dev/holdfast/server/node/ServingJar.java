@@ -6,6 +6,7 @@ import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.upgrade.Declaration;
 import dev.holdfast.runtime.upgrade.JarSchema;
+import dev.holdfast.sandbox.ApplicationLoader;
 import dev.holdfast.sandbox.Reloader;
 import dev.holdfast.server.admin.Schemas;
 import java.io.IOException;
@@ -14,10 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,18 +36,26 @@ final class ServingJar implements AutoCloseable {
   private volatile ApplicationJar present;
   private volatile List<Declaration> declared = List.of();
 
-  /** Its threads may yet load classes. */
+  /** The way back during a deploy. Afterwards its threads may yet load classes. */
   private ApplicationJar former;
+
+  private List<Declaration> formerlyDeclared = List.of();
 
   /** A jar that has been loaded and checked, and does not serve yet. */
   record Candidate(ApplicationJar files, Reloader classes, JarSchema schema, List<String> risks) {}
 
-  /** Loads the node's own jar, which it then keeps until it is closed. */
-  ServingJar(ApplicationJar own, Map<String, String> settings) throws IOException {
+  /** Loads the jar that a node starts on. It closes every jar that it is given but {@code own}. */
+  ServingJar(ApplicationJar own, ApplicationJar first, Map<String, String> settings)
+      throws IOException {
     this.own = own;
-    present = own;
+    present = first;
     former = own;
-    reloader = own.load(settings);
+    try {
+      reloader = first.load(settings);
+    } catch (IOException | RuntimeException failure) {
+      release(first);
+      throw failure;
+    }
   }
 
   /** It follows each switch. */
@@ -55,10 +65,6 @@ final class ServingJar implements AutoCloseable {
 
   void changeSettings(Map<String, String> settings) {
     reloader.changeSettings(settings);
-  }
-
-  ApplicationJar own() {
-    return own;
   }
 
   ApplicationJar files() {
@@ -77,46 +83,69 @@ final class ServingJar implements AutoCloseable {
     declared = schema.declarations();
   }
 
-  /** For a node that has not joined yet, and whose jar is checked afterwards. */
-  void beginWith(ApplicationJar files) throws IOException, InterruptedException {
-    Reloader classes = load(files);
+  /**
+   * It changes nothing. From now on, this class closes {@code files}.
+   *
+   * @param isOnTrial whether the jar must also be no worse than the present one
+   */
+  Candidate check(ApplicationJar files, Schemas schemas, boolean isOnTrial)
+      throws IOException, InterruptedException {
+    Reloader classes;
     try {
-      requireSameFixtures(classes, files, List.of());
-      take(files, classes);
-    } catch (IOException refusal) {
-      discard(files, classes);
-      throw new IOException(
-          "%s. The cluster's deployed jar is that one, so give it to this node as --app"
-              .formatted(refusal.getMessage()),
-          refusal);
+      if (isOnTrial) {
+        requireRoom();
+      }
+      classes = load(files);
+    } catch (IOException | InterruptedException | RuntimeException refusal) {
+      release(files);
+      throw refusal;
     }
-  }
-
-  /** It changes nothing. From now on, this class closes {@code files}. */
-  Candidate check(ApplicationJar files, Schemas schemas) throws IOException, InterruptedException {
-    Reloader classes = load(files);
     try {
-      JarSchema schema = runApplication(() -> schemas.vet(JarSchema.of(classes.appDefinition())));
+      JarSchema schema =
+          runApplication(() -> schemas.vet(JarSchema.of(classes.appDefinition())), _ -> {});
       boolean hasSameFeeds = feedsOf(schema.declarations()).equals(feedsOf(declared));
       requireSameFixtures(
           classes, files, hasSameFeeds ? List.of() : List.of("the feeds' views or changes"));
+      if (isOnTrial) {
+        requireSoundConstructors(schema);
+      }
       return new Candidate(files, classes, schema, schema.rollbackRisks(declared));
-    } catch (IOException refusal) {
+    } catch (IOException | InterruptedException | RuntimeException refusal) {
       discard(files, classes);
       throw refusal;
     }
   }
 
-  /** The history is saved first, since the links send it ahead of all that the jar writes. */
+  /**
+   * The history is saved first, since the links send it ahead of all that the jar writes. The load
+   * that served is kept until {@link #forgetWayBack}.
+   */
   void switchTo(Candidate next, Schemas schemas) throws IOException, InterruptedException {
     try {
       schemas.admitAndSave(next.schema);
-      take(next.files, next.classes);
+      reloader.switchTo(next.classes);
+    } catch (ApplicationException failure) {
+      discard(next);
+      throw new IOException("it refuses the present secrets: " + failure.getMessage(), failure);
     } catch (IOException | IllegalArgumentException refusal) {
       discard(next);
       throw new IOException(refusal.getMessage(), refusal);
     }
-    declares(next.schema);
+    release(former);
+    serve(next.files, next.schema.declarations());
+  }
+
+  /** Has the load serve again that did before the last switch, if that is of this jar and sound. */
+  boolean goBackTo(Jar jar) {
+    if (!former.jar().isSameAs(jar) || !reloader.goBack()) {
+      return false;
+    }
+    serve(former, formerlyDeclared);
+    return true;
+  }
+
+  void forgetWayBack() {
+    reloader.forgetWayBack();
   }
 
   void discard(Candidate unused) {
@@ -130,25 +159,63 @@ final class ServingJar implements AutoCloseable {
     release(present);
   }
 
-  private void take(ApplicationJar files, Reloader classes)
-      throws IOException, InterruptedException {
-    try {
-      reloader.switchTo(classes);
-    } catch (ApplicationException failure) {
-      throw new IOException("it refuses the present secrets: " + failure.getMessage(), failure);
-    }
-    release(former);
+  private void serve(ApplicationJar files, List<Declaration> declarations) {
     former = present;
+    formerlyDeclared = declared;
     present = files;
+    declared = declarations;
     log.info("This node now runs {}", files.label());
   }
 
+  /** The jar may take a secret that the present one has refused, or may refuse that too. */
   private Reloader load(ApplicationJar files) throws IOException, InterruptedException {
+    Map<String, String> inForce = reloader.settings();
+    Map<String, String> wanted = reloader.wantedSettings();
+    if (!wanted.equals(inForce)) {
+      try {
+        return load(files, wanted);
+      } catch (IOException _) {
+        log.warn("{} is loaded with the secrets that are in force", files.label());
+      }
+    }
+    return load(files, inForce);
+  }
+
+  private static Reloader load(ApplicationJar files, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    ApplicationLoader loader = files.newLoader();
     try {
-      return runApplication(() -> files.load(reloader.settings()));
+      return runApplication(() -> files.load(loader, settings), Reloader::discard);
     } catch (IOException refusal) {
-      release(files);
+      if (refusal.getCause() instanceof TimeoutException) {
+        Reloader.discard(loader, null);
+      }
       throw refusal;
+    }
+  }
+
+  private void requireRoom() throws IOException {
+    try {
+      reloader.requireRoom();
+    } catch (ApplicationException full) {
+      throw new IOException(
+          "its heap has no room for another jar, so it needs a restart. " + full.getMessage(),
+          full);
+    }
+  }
+
+  private void requireSoundConstructors(JarSchema next) throws IOException {
+    List<String> broken =
+        next.unfinishedTypes().stream()
+            .filter(type ->
+                declared.stream()
+                    .noneMatch(
+                        it -> it.kind() == Declaration.Kind.UNFINISHED && it.name().equals(type)))
+            .toList();
+    if (!broken.isEmpty()) {
+      throw new IOException(
+          "the constructors of %s threw for an empty object with the id 0, and the present jar's do not. Its log has their exceptions"
+              .formatted(broken));
     }
   }
 
@@ -168,13 +235,26 @@ final class ServingJar implements AutoCloseable {
   }
 
   /** A new jar's code may throw anything, or never return. */
-  private static <T> T runApplication(Callable<T> work) throws IOException, InterruptedException {
-    var task = new FutureTask<>(work);
-    Errands.start("load-application", task);
+  private static <T> T runApplication(Callable<T> work, Consumer<T> ifTooLate)
+      throws IOException, InterruptedException {
+    var task = new CompletableFuture<T>();
+    Errands.start(
+        "load-application",
+        () -> {
+          try {
+            T result = work.call();
+            if (!task.complete(result)) {
+              ifTooLate.accept(result);
+            }
+          } catch (Throwable failure) {
+            task.completeExceptionally(failure);
+          }
+        });
     try {
       return task.get(LOAD_SECONDS_MAX, TimeUnit.SECONDS);
-    } catch (TimeoutException _) {
-      throw new IOException("it took over %d s to declare itself".formatted(LOAD_SECONDS_MAX));
+    } catch (TimeoutException late) {
+      throw new IOException(
+          "it took over %d s to declare itself".formatted(LOAD_SECONDS_MAX), late);
     } catch (ExecutionException failure) {
       Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
       log.warn("A jar is refused", cause);
@@ -191,7 +271,7 @@ final class ServingJar implements AutoCloseable {
   }
 
   /** Closes a copy of a jar, unless it is the node's own. */
-  void release(ApplicationJar files) {
+  private void release(ApplicationJar files) {
     try {
       if (!files.equals(own)) {
         files.close();

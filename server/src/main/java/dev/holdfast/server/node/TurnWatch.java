@@ -1,12 +1,17 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.runtime.port.StoppedObject;
+import dev.holdfast.server.metrics.Outcomes.Tally;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
-/** Tells whether a node's turns have begun to fail, or to hang, since it switched jars. */
+/**
+ * Tells whether the application's code has begun to fail, or to hang, in a node since it switched
+ * jars.
+ */
 final class TurnWatch {
   /** How long a node runs a new jar before it vouches for it. */
   private static final long WATCH_NANOS = Duration.ofSeconds(3).toNanos();
@@ -16,16 +21,13 @@ final class TurnWatch {
 
   private static final int TIMES_THE_USUAL = 3;
 
+  private final Turns minuteAgo;
+  private final Turns lately;
   private final Turns atSwitch;
-  private final double usualShare;
   private final long deadlineNanos;
 
   /** Counts since the node started, and the objects that are held up now. */
-  record Turns(long all, long failed, List<StoppedObject> stopped) {
-    double failedShareSince(Turns earlier) {
-      return (failed - earlier.failed) / (double) Math.max(1, all - earlier.all);
-    }
-
+  record Turns(Tally turns, Tally feeds, Tally authenticator, List<StoppedObject> stopped) {
     List<StoppedObject> stuckFor(long nanos) {
       return stopped.stream()
           .filter(it -> it.cause() == StoppedObject.Cause.STUCK && it.nanos() > nanos)
@@ -35,27 +37,50 @@ final class TurnWatch {
   }
 
   /**
-   * A deploy is often made because turns have only lately begun to fail.
+   * The new jar is judged against the one that it replaces.
    *
+   * @param minuteAgo no older than that jar's first turn
+   * @param lately a deploy is often made because turns have only just begun to fail
    * @param deadlineNanos a turn that lasts longer is taken to hang
    */
-  TurnWatch(Turns lately, Turns atSwitch, long deadlineNanos) {
+  TurnWatch(Turns minuteAgo, Turns lately, Turns atSwitch, long deadlineNanos) {
+    this.minuteAgo = minuteAgo;
+    this.lately = lately;
     this.atSwitch = atSwitch;
     this.deadlineNanos = deadlineNanos;
-    usualShare =
-        Math.max(
-            atSwitch.failedShareSince(lately),
-            atSwitch.failedShareSince(new Turns(0, 0, List.of())));
   }
 
   Optional<String> complaint(Turns now) {
-    long all = now.all - atSwitch.all;
-    long failed = now.failed - atSwitch.failed;
-    if (failed > FAILURES_EXCUSED + TIMES_THE_USUAL * usualShare * all) {
-      return Optional.of(
-          "%d of its first %d turns failed, against %.1f%% before. Its log has their exceptions"
-              .formatted(failed, all, 100 * usualShare));
-    }
+    return failures("turns", Turns::turns, now)
+        .or(() -> failures("calls of feeds", Turns::feeds, now))
+        .or(() -> failures("calls of the authenticator", Turns::authenticator, now))
+        .or(() -> hangs(now));
+  }
+
+  /** Whether a node that had turns before may yet run enough to show that they all fail. */
+  boolean awaitsTurns(Turns now, long sinceSwitchNanos) {
+    return sinceSwitchNanos < deadlineNanos
+        && atSwitch.turns.since(minuteAgo.turns).all() > FAILURES_EXCUSED
+        && now.turns.since(atSwitch.turns).all() <= FAILURES_EXCUSED;
+  }
+
+  private Optional<String> failures(String what, Function<Turns, Tally> kind, Turns now) {
+    Tally before = kind.apply(atSwitch);
+    double usualShare =
+        Math.max(
+            before.since(kind.apply(minuteAgo)).failedShare(),
+            before.since(kind.apply(lately)).failedShare());
+    // However many failed before, it is worse if half of the rest fail too.
+    double shareMax = Math.min(TIMES_THE_USUAL * usualShare, (1 + usualShare) / 2);
+    Tally since = kind.apply(now).since(before);
+    return since.failed() > FAILURES_EXCUSED + shareMax * since.all()
+        ? Optional.of(
+            "%d of its first %d %s failed, against %.1f%% before. Its log has their exceptions"
+                .formatted(since.failed(), since.all(), what, 100 * usualShare))
+        : Optional.empty();
+  }
+
+  private Optional<String> hangs(Turns now) {
     List<StoppedObject> hanging = now.stuckFor(deadlineNanos);
     return areUnusual(hanging)
         ? Optional.of(

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,9 @@ final class WarmUpRunner {
 
   private static final Duration OVERTIME_MAX = Duration.ofSeconds(10);
 
+  /** Code that runs for so long after its act hangs. It has a low priority, and may be slow. */
+  private static final Duration STRAGGLING_MAX = Duration.ofSeconds(10);
+
   /** For the last act to be cleared away. */
   private static final Duration END_TIMEOUT = Duration.ofSeconds(5);
 
@@ -53,7 +57,7 @@ final class WarmUpRunner {
   private final CountDownLatch curtain = new CountDownLatch(1);
   private final AtomicBoolean failed = new AtomicBoolean();
   private final Password password = new Password();
-  private long answered;
+  private final AtomicLong answered = new AtomicLong();
   private int format;
   private boolean standsBack;
 
@@ -63,11 +67,12 @@ final class WarmUpRunner {
   }
 
   /**
-   * A failure only leaves the node cold. The caller must hold the data folder's lock.
+   * Returns whether it ran to its end. A failure only leaves the node cold. The caller must hold
+   * the data folder's lock.
    *
    * @param clusterServes whether clients may be waiting for this node, or for others on its machine
    */
-  void rehearse(AppDefinition application, int storedFormat, boolean clusterServes)
+  boolean rehearse(AppDefinition application, int storedFormat, boolean clusterServes)
       throws InterruptedException {
     format = storedFormat;
     standsBack = clusterServes;
@@ -77,6 +82,7 @@ final class WarmUpRunner {
     if (!stage.join(END_TIMEOUT)) {
       stage.interrupt();
     }
+    return answered.get() > 0 && !failed.get();
   }
 
   /** Ends the rehearsal now, or keeps it from beginning. Any thread may ask. */
@@ -149,7 +155,8 @@ final class WarmUpRunner {
     var cluster = new ScratchCluster(config, folder, /* cramped= */ withMishaps);
     try {
       List<InetSocketAddress> nodes = cluster.start(sealed, format);
-      try (var crowd = new Crowd(script, nodes, config.security().sockets(), password)) {
+      var crowd = new Crowd(script, nodes, config.security().sockets(), password);
+      try (crowd) {
         if (withMishaps) {
           cluster.expectRush();
           playPart(cluster, endNanos, 3);
@@ -164,17 +171,30 @@ final class WarmUpRunner {
         if (!withMishaps) {
           playOvertime(cluster, crowd, endNanos);
         }
-        answered += crowd.answered();
+        answered.addAndGet(crowd.answered());
+      } finally {
+        clearAway(cluster, crowd);
       }
     } finally {
       cluster.discard();
     }
   }
 
+  /** Nothing else would end a turn or a visit that spins, blocks or goes on filling the heap. */
+  private void clearAway(ScratchCluster cluster, Crowd crowd) throws Exception {
+    cluster.halt();
+    long deadlineNanos = System.nanoTime() + STRAGGLING_MAX.toNanos();
+    if (!cluster.awaitTurns(deadlineNanos) || !crowd.awaitVisits(deadlineNanos)) {
+      cluster.dismissTurns();
+      crowd.dismissVisits();
+      fail(new IllegalStateException("a turn or a visit has not ended, and is stopped"));
+    }
+  }
+
   private void playOvertime(ScratchCluster cluster, Crowd crowd, long fromNanos)
       throws InterruptedException {
     long overtimeNanos = Math.min(config.rehearsal().toNanos(), OVERTIME_MAX.toNanos());
-    while (answered + crowd.answered() < REQUESTS_WANTED
+    while (answered.get() + crowd.answered() < REQUESTS_WANTED
         && System.nanoTime() - fromNanos < overtimeNanos
         && !curtain.await(STALL_GAP_NANOS, TimeUnit.NANOSECONDS)) {
       cluster.stallOne();

@@ -1,10 +1,12 @@
 package dev.holdfast.server.rehearsal;
 
 import dev.holdfast.api.Rehearsal;
+import dev.holdfast.sandbox.TurnThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +31,7 @@ public final class Crowd implements AutoCloseable {
   private final Rehearsal script;
   private final SocketFactory sockets;
   private final Password password;
+  private final List<TurnThread> clients = new ArrayList<>();
   private final int firstId = ThreadLocalRandom.current().nextInt(1000);
   private final AtomicLong answered = new AtomicLong();
   private final AtomicBoolean warned = new AtomicBoolean();
@@ -43,8 +46,9 @@ public final class Crowd implements AutoCloseable {
     this.sockets = sockets;
     this.nodes = nodes;
     for (int i = 0; i < CLIENTS; i++) {
-      Thread.ofPlatform().name("rehearsal").daemon().start(this::keepVisiting);
+      clients.add(new TurnThread(this::keepVisiting, "rehearsal"));
     }
+    clients.forEach(Thread::start);
   }
 
   /** Sends later visits to these nodes only. */
@@ -61,6 +65,21 @@ public final class Crowd implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+  }
+
+  /** Once closed, returns whether all visits end in time. */
+  public boolean awaitVisits(long deadlineNanos) throws InterruptedException {
+    for (Thread client : clients) {
+      if (!client.join(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Stops the visits that have not ended. That costs a reload of the application. */
+  public void dismissVisits() {
+    clients.stream().filter(Thread::isAlive).forEach(TurnThread::dismiss);
   }
 
   Password password() {
@@ -102,7 +121,7 @@ public final class Crowd implements AutoCloseable {
         script.visit(visit);
       } catch (IOException | UncheckedIOException nodeStopped) {
         LockSupport.parkNanos(NANOS_AFTER_FAILURE);
-      } catch (RuntimeException failure) {
+      } catch (RuntimeException | Error failure) {
         if (warned.compareAndSet(false, true)) {
           log.warn("A visit of the application's rehearsal threw", failure);
         }

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TimeLimit;
 import dev.holdfast.sandbox.HelperThread;
+import dev.holdfast.server.metrics.Outcomes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +27,31 @@ public final class FeedTimeLimit implements TimeLimit {
   private final Map<Feed, Call<?>> late = new ConcurrentHashMap<>();
 
   private final Runnable enterLoad;
+  private final Outcomes outcomes;
 
   private record Feed(ObjectAddress object, String name) {}
 
   /** {@code enterLoad} tells a helper which load must be replaced before it is interrupted. */
-  public FeedTimeLimit(Runnable enterLoad) {
+  public FeedTimeLimit(Runnable enterLoad, Outcomes outcomes) {
     this.enterLoad = enterLoad;
+    this.outcomes = outcomes;
   }
 
   @Override
   public <R> R call(ObjectAddress object, String name, Supplier<R> code)
+      throws ApplicationException {
+    try {
+      R result = callReplaced(object, name, code);
+      outcomes.count(false);
+      return result;
+    } catch (ApplicationException failure) {
+      outcomes.count(true);
+      throw failure;
+    }
+  }
+
+  @Override
+  public <R> R callReplaced(ObjectAddress object, String name, Supplier<R> code)
       throws ApplicationException {
     var feed = new Feed(object, name);
     if (!late.isEmpty()) {

@@ -32,6 +32,7 @@ import dev.holdfast.runtime.state.SchemaNumber;
 import dev.holdfast.server.http.HttpLimits;
 import dev.holdfast.server.http.HttpServer;
 import dev.holdfast.server.loop.Loop;
+import dev.holdfast.server.metrics.Outcomes;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.SocketBudget;
 import dev.holdfast.server.socket.SocketServer;
@@ -464,7 +465,7 @@ class WatchersTest {
             (probe, reply) -> reply.accept(sign.answer(probe, 0)),
             viewBytesMax,
             1,
-            new FeedTimeLimit(() -> {}));
+            new FeedTimeLimit(() -> {}, new Outcomes()));
     sign =
         new ObjectFeed<>(
             OBJECT,

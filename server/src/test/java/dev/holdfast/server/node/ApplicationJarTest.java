@@ -1,12 +1,15 @@
 package dev.holdfast.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.api.Application;
 import java.io.IOException;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.spi.ToolProvider;
@@ -66,12 +69,35 @@ class ApplicationJarTest {
     }
   }
 
+  @Test
+  void theThreadsOfAJarThatIsRefusedEnd() throws IOException {
+    String starts =
+        """
+        new Thread(() -> { while (true) Thread.onSpinWait(); }, "stray").start();
+        new Thread(() -> { while (true) try { Thread.sleep(1L << 40); } catch (Throwable e) {} }, "stray").start();
+        if (true) throw new IllegalStateException("no licence");
+        """;
+    Path jar = jarOf("Shop", SOURCE.replace("app.type(", starts + "app.type("));
+
+    assertThatThrownBy(() -> ApplicationJar.declarations(jar, Map.of())).hasMessage("no licence");
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() ->
+            assertThat(Thread.getAllStackTraces().keySet())
+                .noneMatch(it -> it.getName().equals("stray")));
+  }
+
   private Path jarOf(String name) throws IOException {
+    return jarOf(name, SOURCE);
+  }
+
+  private Path jarOf(String name, String code) throws IOException {
     Path root = folder.resolve(name);
     Path services = Files.createDirectories(root.resolve("META-INF/services"));
     Files.writeString(services.resolve(Application.class.getName()), name);
     Files.writeString(services.resolve(Runnable.class.getName()), name + "$Tax");
-    Path source = Files.writeString(root.resolve(name + ".java"), SOURCE.replace("NAME", name));
+    Path source = Files.writeString(root.resolve(name + ".java"), code.replace("NAME", name));
     Path jar = folder.resolve(name + ".jar");
     run("javac", "-cp", System.getProperty("java.class.path"), source.toString());
     run("jar", "cf", jar.toString(), "-C", root.toString(), ".");

@@ -1,12 +1,17 @@
 package dev.holdfast.server.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.holdfast.coordinator.Deployment.Jar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +87,72 @@ class ClassPathTest {
     ClassPath unpacked = JarBundle.read(bundle, Files.createDirectory(folder.resolve("out")));
     assertThat(unpacked.entries()).hasSize(3);
     assertThat(unpacked.digest()).isEqualTo(digest).isEqualTo(ClassPath.of(app).digest());
+  }
+
+  @Test
+  void ofTwoEntriesWithOneNameTheOneCountsThatJavaReads() throws IOException {
+    Path twins = jarOf("twins.jar", "LICENSE", "one", "LICENSF", "another");
+    String bytes = Files.readString(twins, ISO_8859_1);
+    Files.writeString(twins, bytes.replace("LICENSF", "LICENSE"), ISO_8859_1);
+
+    assertThat(ClassPath.of(twins).digest())
+        .isEqualTo(ClassPath.of(jarOf("single.jar", "LICENSE", "another")).digest());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40})
+  void aLibraryThatWasCutShortIsRefused(int length) throws IOException {
+    Path library = jarOf("rules.jar", "Rules.class", "code");
+    Files.write(library, Arrays.copyOf(Files.readAllBytes(library), length));
+    Path app = jarNaming("thin.jar", "rules.jar");
+
+    assertThatThrownBy(() -> JarBundle.pack(app, folder.resolve("bundle")))
+        .hasMessageContaining("rules.jar is not a whole jar");
+    assertThatThrownBy(() -> ApplicationJar.declarations(app, Map.of()))
+        .hasMessageContaining("rules.jar is not a whole jar");
+  }
+
+  @Test
+  void whatJavaPassesOverIsLeftOutAndWhatIsMissingIsNamed() throws IOException {
+    Files.writeString(folder.resolve("app.properties"), "a=b");
+    jarNaming("library.jar", "optional.jar");
+
+    ClassPath found = ClassPath.of(jarNaming("thin.jar", "app.properties library.jar lib/*"));
+
+    found.requireWhole();
+    assertThat(found.entries()).hasSize(2);
+    assertThat(found.missing()).containsExactly("lib/*");
+  }
+
+  @Test
+  void librariesAreFoundBesideTheJarThatALinkLeadsTo() throws IOException {
+    jarOf("rules.jar", "Rules.class", "code");
+    Path app = jarNaming("thin.jar", "rules.jar");
+    Path link = Files.createDirectory(folder.resolve("current")).resolve("app.jar");
+
+    assertThat(ClassPath.of(Files.createSymbolicLink(link, app)).digest())
+        .isEqualTo(ClassPath.of(app).digest());
+  }
+
+  @Test
+  void aJarIsUnpackedUnderANameThatNoFileCouldHave() throws IOException {
+    Path bundle = folder.resolve("bundle");
+    var named = new Jar("no\0file.jar", JarBundle.pack(jarOf("a.jar", "A", "a"), bundle).digest());
+
+    try (ApplicationJar unpacked = ApplicationJar.unpack(bundle, named)) {
+      assertThat(unpacked.jar()).isEqualTo(named);
+    }
+  }
+
+  private Path jarOf(String name, String... namesAndContents) throws IOException {
+    Path jar = folder.resolve(name);
+    try (var out = new ZipOutputStream(Files.newOutputStream(jar))) {
+      for (int i = 0; i < namesAndContents.length; i += 2) {
+        out.putNextEntry(new ZipEntry(namesAndContents[i]));
+        out.write(namesAndContents[i + 1].getBytes(UTF_8));
+      }
+    }
+    return jar;
   }
 
   private Path jarNaming(String name, String classPath) throws IOException {

@@ -45,7 +45,7 @@ record Encoding(Feed<?, ?> feed, Supplier<Feed<?, ?>> newest, TimeLimit timeLimi
    */
   <R> Optional<R> callAsWitness(ObjectAddress object, Supplier<Optional<R>> code) {
     try {
-      return timeLimit.call(object, "replaced feed " + feed.name(), code);
+      return timeLimit.callReplaced(object, "replaced feed " + feed.name(), code);
     } catch (ApplicationException _) {
       return Optional.empty();
     }

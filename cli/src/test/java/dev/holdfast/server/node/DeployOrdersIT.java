@@ -1,0 +1,135 @@
+package dev.holdfast.server.node;
+
+import static dev.holdfast.server.node.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.coordinator.Relay;
+import dev.holdfast.host.folder.Folders;
+import dev.holdfast.json.Json;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What the command says, and which jar a node runs, when deploys meet restarts and faults. */
+class DeployOrdersIT extends DeployFixture {
+  @Test
+  void aNodeThatServesAndCannotHearOfARollbackFailsItAndIsNamed() throws Exception {
+    try (Relay relay = cluster.restartLastBehindRelay()) {
+      cluster.output("deploy", named("bad").toString());
+      relay.cut(true);
+      await(() -> jarsInStatus().size() == 2);
+
+      assertThat(cluster.output(1, "deploy", "--rollback"))
+          .contains("cut off from the coordinator", "n2")
+          .doesNotContain("All ");
+      assertThat(cluster.output(3, "status")).contains("perhaps on another jar: n2");
+
+      relay.cut(false);
+      await(() -> jarsInStatus().size() == 3);
+      assertThat(cluster.output("deploy", "--rollback"))
+          .contains("no further back", "All 3 running nodes have app");
+    }
+  }
+
+  @Test
+  void aJarThatAllNodesWereRestartedOnIsThatOfAnEmptiedOneWhateverItsOwn() throws Exception {
+    cluster.output("deploy", named("deployed").toString());
+    install(classesNamed("later"));
+    cluster.stopNodes();
+    cluster.awaitStarts(cluster.startNodes());
+    assertThat(cluster.command("deploy", "--rollback"))
+        .startsWith("1 ")
+        .contains("changes nothing");
+
+    cluster.nodes.getLast().close();
+    Folders.deleteTree(folder.resolve("cluster/data2"));
+    install(classesNamed("ancient"));
+    cluster.restartLast();
+
+    assertThat(jarsInStatus()).hasSize(3).containsOnly("app");
+    await(() -> namesAtEachNode().stream().allMatch("\"later\""::equals));
+  }
+
+  @Test
+  void aNodeLoadsOnlyTheJarThatItWillRun() throws Exception {
+    String picky = "; if (app.setting(\"key\").isPresent()) throw new Error(\"too many keys\")";
+    var _ = jarOf("picky", "", "", "", picky);
+    install(folder.resolve("picky"));
+    cluster.output("deploy", named("tolerant").toString());
+
+    cluster.restartLast(Map.of("key", "old,new"));
+
+    assertThat(jarsInStatus()).hasSize(3).containsOnly("tolerant.jar");
+  }
+
+  @Test
+  void aRollbackGoesToTheJarThatWasSettledWhenTheOrderWasTaken() throws Exception {
+    Path bundle = folder.resolve("bundle");
+    var third = JarBundle.pack(named("third"), bundle);
+    String order = new String(Json.write(third), StandardCharsets.UTF_8);
+    String second = named("second").toString();
+
+    var earlier = CompletableFuture.runAsync(() -> cluster.command("deploy", second));
+    await(() -> cluster.admin(1, "GET", "/deployment", "").body().contains("second.jar"));
+    await(() -> {
+      cluster.admin(1, "PUT", "/jars/" + third.digest() + "/at/0", Files.readAllBytes(bundle));
+      HttpResponse<String> answer = cluster.admin(1, "POST", "/deployment", order);
+      return answer.statusCode() == 200;
+    });
+    earlier.join();
+    cluster.output("deploy", folder.resolve("third.jar").toString());
+
+    assertThat(cluster.output("deploy", "--rollback")).contains("have second.jar");
+  }
+
+  @Test
+  void anOrderIsAnsweredBeforeItsBundleIsReadAndTheNextDeployFollowsABadOne() throws Exception {
+    String digest = "a".repeat(64);
+    cluster.admin(0, "PUT", "/jars/" + digest + "/at/0", "no bundle");
+
+    String order = "{\"name\": \"no\\u0000file.jar\", \"digest\": \"%s\"}".formatted(digest);
+    assertThat(cluster.admin(0, "POST", "/deployment", order).statusCode()).isEqualTo(200);
+
+    await(() -> cluster.admin(0, "GET", "/deployment", "").body().contains("n0 says"));
+    assertThat(cluster.output("deploy", named("next").toString())).contains("have next.jar");
+  }
+
+  @Test
+  void onlyTheFirstNodeRunsAnyOfAJarThatFailsThereAndItGoesBackToTheSameLoad() throws Exception {
+    String counts =
+        "; System.setProperty(\"loads.%1$s\", \"\" + (Integer.getInteger(\"loads.%1$s\", 0) + 1))";
+    cluster.output("deploy", jarOf("good", "", "", "", counts.formatted("good")).toString());
+    Path bad = jarOf("bad", "", "", "if (true) throw new Error();", counts.formatted("bad"));
+    System.clearProperty("loads.good");
+
+    try (var _ = new Buyers()) {
+      assertThat(cluster.output(1, "deploy", bad.toString())).contains("turns failed");
+    }
+
+    assertThat(System.clearProperty("loads.bad")).isEqualTo("1");
+    assertThat(System.getProperty("loads.good")).isNull();
+    assertThat(cluster.command("deploy", "--rollback")).startsWith("1 ").contains("by itself");
+  }
+
+  @Test
+  void aJarWhoseConstructorThrowsIsRefusedThoughNoRequestMeetsIt() throws Exception {
+    Path broken =
+        jarOf(
+            "broken", it -> it.replace("soon = self", "if (true) throw new Error(); soon = self"));
+
+    assertThat(cluster.output(1, "deploy", broken.toString())).contains("constructors of [till]");
+  }
+
+  private Path named(String name) throws Exception {
+    return jarOf(name, "", "", "", NAMED.formatted(name));
+  }
+
+  private void install(Path classes) throws Exception {
+    Folders.deleteTree(folder.resolve("cluster/app"));
+    Files.move(classes, folder.resolve("cluster/app"));
+  }
+}
