@@ -5,7 +5,6 @@ import dev.holdfast.coordinator.Deployment.Run;
 import dev.holdfast.coordinator.DeploymentRecord;
 import dev.holdfast.coordinator.DeploymentRecord.Survey;
 import dev.holdfast.coordinator.JarReport;
-import dev.holdfast.host.folder.TemporaryFolder;
 import dev.holdfast.host.release.Build;
 import dev.holdfast.host.thread.Errands;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
