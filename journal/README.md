@@ -202,6 +202,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Where the time goes](where-the-time-goes.md): the main job at full size, phase by phase and beside the hardware's limits, and how its sale collapsed.
 - [The fleet, with room](the-fleet-with-room.md): clearing a hot show's next owner, and judging a host by its waits, on 33 machines.
 - [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
+- [One record of jars](one-record-of-jars.md): restarts as orders, who runs a jar first, and the way back.
 - [A deploy in the middle of the sale](a-deploy-in-the-sale.md): no rehearsal on a busy node, and no whole views for its watchers.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
 - [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.

@@ -1,0 +1,15 @@
+# A rollback left a bad jar serving, did nothing, or went back two jars
+
+**Found by** independent tests of deploys and of the documents, on real processes.
+
+**How it showed.** Each of these exited with 0. A node that was cut off from the coordinator went on serving the bad jar. After a rollback and restarts on a bad jar, nothing happened. After a deploy that had gone back by itself, or one that was ordered in the last seconds of another, it went two jars back. A review also found that losing one node ended a rollback.
+
+**Cause.** The command counted only nodes with a session. The test for a repeat came before that for restarts. A deploy that went back kept the jar before the present one within reach. The jar to replace was read before the new one was packed, and trusted afterwards.
+
+**Fix.** `deploy` and `status` compare the reports with the nodes that are up, and with the jar that each should run. `Deployment.rollBack` refuses, and says why, after restarts and after a deploy that stopped by itself. The jar to replace is read within the record's change. A rollback is settled once any one node has checked its jar.
+
+**Tests.** `DeployOrdersIT`, four tests of rollbacks in `DeploymentTest`, and `DeploySeedsTest`.
+
+**Cost.** A rollback no longer rehearses. After a refused deploy, going back takes the earlier jar by its name, or a repeat of the last good deploy and then a rollback. `status` exits with 3 for a node that is up and has no session, once anything has been deployed.
+
+**Not taken.** Taking a cut-off node's shards away, which needs the coordinator that it has lost. Passing the record over the links: the node could not save the jar's declarations.
