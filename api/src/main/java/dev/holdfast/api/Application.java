@@ -9,7 +9,13 @@ package dev.holdfast.api;
  * <p>A node loads the jar afresh, with new static fields and a new instance of this class, before
  * it stops code that never returns or fills the heap, after a stack overflow, and when the heap
  * stays nearly full. So an application that starts threads or opens connections should also be
- * {@link AutoCloseable}. The old instance is closed once the new one serves.
+ * {@link AutoCloseable}. The old instance is closed once the new one serves, and in a deploy once
+ * the new one has passed its trial. The new one's {@link #define} has run by then, so both cannot
+ * listen on one port.
+ *
+ * <p>JDBC drivers, security providers, MBeans, native libraries, handlers of {@code
+ * java.util.logging} and the defaults of {@code java.net} belong to the load that registers them,
+ * and go with it. Its shutdown hooks run then.
  */
 @FunctionalInterface
 public interface Application {

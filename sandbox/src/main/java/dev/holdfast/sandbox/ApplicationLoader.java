@@ -11,13 +11,18 @@ import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
+import java.sql.Driver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
@@ -52,6 +57,9 @@ public final class ApplicationLoader extends URLClassLoader {
 
   private final CountDownLatch stopWanted = new CountDownLatch(1);
   private final CountDownLatch retired;
+  private final Holdings holdings = new Holdings();
+  private final NativeCopies natives = new NativeCopies(holdings);
+  private final AtomicBoolean hasDrivers = new AtomicBoolean();
 
   /** The call of the authenticator that has overflowed its stack here, or this if several have. */
   private volatile @Nullable Object spoiler;
@@ -72,6 +80,44 @@ public final class ApplicationLoader extends URLClassLoader {
   /** Returns how many loads have ceased to serve in this process. */
   public static int retirements() {
     return RETIREMENTS.get();
+  }
+
+  /** The JDK looks for the JDBC drivers that jars name only once in a process. */
+  public void registerDrivers() {
+    if (findResource("META-INF/services/" + Driver.class.getName()) == null) {
+      return;
+    }
+    try {
+      ServiceLoader.load(Driver.class, this).stream()
+          .filter(it -> it.type().getClassLoader() == this)
+          .forEach(ServiceLoader.Provider::get);
+    } catch (ServiceConfigurationError | LinkageError e) {
+      // The JDK passes over such a driver too.
+      log.warn("A JDBC driver that the application's jars name does not load", e);
+    }
+  }
+
+  Holdings holdings() {
+    return holdings;
+  }
+
+  NativeCopies natives() {
+    return natives;
+  }
+
+  @Override
+  protected @Nullable String findLibrary(String name) {
+    return natives.named(name);
+  }
+
+  private void sweepDrivers() {
+    String name = DriverSweep.class.getName();
+    try (InputStream in = DriverSweep.class.getResourceAsStream("DriverSweep.class")) {
+      byte[] code = Objects.requireNonNull(in).readAllBytes();
+      ((Runnable) defineClass(name, code, 0, code.length).getConstructor().newInstance()).run();
+    } catch (IOException | ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Returns a loader of the same code that has loaded nothing yet. */
@@ -216,7 +262,11 @@ public final class ApplicationLoader extends URLClassLoader {
           connection instanceof JarURLConnection jar
               ? enter(jar, name)
               : new CodeSource(folderOf(file, name), (CodeSigner[]) null);
-      return defineClass(name, rewritten, 0, rewritten.length, source);
+      Class<?> defined = defineClass(name, rewritten, 0, rewritten.length, source);
+      if (Driver.class.isAssignableFrom(defined) && hasDrivers.compareAndSet(false, true)) {
+        holdings.add(Driver.class, this::sweepDrivers);
+      }
+      return defined;
     } catch (IOException | URISyntaxException e) {
       throw new ClassNotFoundException(name, e);
     }

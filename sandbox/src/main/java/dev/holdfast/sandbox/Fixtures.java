@@ -1,36 +1,46 @@
 package dev.holdfast.sandbox;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.app.AppDefinition;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** The declarations that a node builds its parts around as it starts, and then cannot change. */
-final class Fixtures {
-  private Fixtures() {}
-
-  static List<String> changedBetween(AppDefinition earlier, AppDefinition later) {
-    Map<String, Object> before = of(earlier);
-    Map<String, Object> after = of(later);
-    return before.keySet().stream()
-        .filter(it -> !Objects.equals(before.get(it), after.get(it)))
-        .toList();
+/**
+ * The declarations that a node builds its parts around as it starts, and then cannot change.
+ *
+ * @param digests of each kind, since a destination's address may be a secret
+ */
+public record Fixtures(Map<String, String> digests) {
+  static Fixtures of(AppDefinition load) {
+    return new Fixtures(
+        Map.of(
+            "the types of object", digestOf(load.types()),
+            "the feeds", digestOf(load.router().feeds()),
+            "the types that have sockets", digestOf(load.router().typesWithSockets()),
+            "whether there is an authenticator", digestOf(List.of(load.callerCheck().isPresent())),
+            "the destinations", digestOf(load.destinations().stream().map(Fixtures::of).toList()),
+            "the retired types and destinations",
+                digestOf(load.retired().stream().filter(it -> !it.contains("/")).toList())));
   }
 
-  private static Map<String, Object> of(AppDefinition load) {
-    return new TreeMap<>(
-        Map.of(
-            "the types of object", load.types(),
-            "the feeds", Set.copyOf(load.router().feeds()),
-            "the types that have sockets", load.router().typesWithSockets(),
-            "whether there is an authenticator", load.callerCheck().isPresent(),
-            "the destinations", load.destinations().stream().map(Fixtures::of).toList(),
-            "the retired types and destinations",
-                load.retired().stream().filter(it -> !it.contains("/")).sorted().toList()));
+  /** Names what is otherwise in {@code later}. */
+  public List<String> changedIn(Fixtures later) {
+    return new TreeMap<>(digests)
+        .keySet().stream()
+            .filter(it -> !Objects.equals(digests.get(it), later.digests.get(it)))
+            .toList();
+  }
+
+  private static String digestOf(Collection<?> parts) {
+    List<String> texts = parts.stream().map(Object::toString).distinct().sorted().toList();
+    return UUID.nameUUIDFromBytes(String.join("\n", texts).getBytes(UTF_8)).toString();
   }
 
   private static List<Object> of(Destination to) {

@@ -51,7 +51,7 @@ public final class Reloader implements AutoCloseable {
 
   /** Makes the application from a loader's classes. */
   public interface Finder {
-    Application find(ClassLoader loader) throws IOException;
+    Application find(ApplicationLoader loader) throws IOException;
   }
 
   /** One jar. Its digest names the code, so that two builds differ. */
@@ -136,9 +136,8 @@ public final class Reloader implements AutoCloseable {
     return newest.settings;
   }
 
-  /** Names what {@code next} declares otherwise, though a running node cannot change it. */
-  public List<String> fixturesChangedBy(Reloader next) {
-    return Fixtures.changedBetween(newest.appDefinition, next.newest.appDefinition);
+  public Fixtures fixtures() {
+    return Fixtures.of(newest.appDefinition);
   }
 
   /** Fails if earlier loads have stayed in memory, and left no room for another jar's. */
@@ -148,8 +147,8 @@ public final class Reloader implements AutoCloseable {
 
   /**
    * Has another jar's classes serve from now on, with all that has been compiled of them. Nothing
-   * may use {@code next} afterwards, and it must have {@linkplain #fixturesChangedBy changed no
-   * fixture}. The load that served is set aside, as the {@linkplain #goBack way back}.
+   * may use {@code next} afterwards, and it must have {@linkplain #fixtures changed no fixture}.
+   * The load that served is set aside, as the {@linkplain #goBack way back}.
    *
    * @throws ApplicationException if it refuses a secret that has changed since it was loaded
    */
@@ -217,7 +216,10 @@ public final class Reloader implements AutoCloseable {
   /** Nothing that the application computes afterwards may be used. */
   @Override
   public void close() {
-    end(() -> newest.loader.retire());
+    end(() -> {
+      newest.loader.retire();
+      newest.loader.holdings().release();
+    });
   }
 
   /** No reload will come afterwards, and code that waited for one would halt the process. */

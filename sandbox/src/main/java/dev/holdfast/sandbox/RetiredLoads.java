@@ -82,6 +82,7 @@ final class RetiredLoads {
           } catch (InterruptedException _) {
             // The rest is due all the same.
           }
+          loader.holdings().release();
           afterwards.run();
         });
   }

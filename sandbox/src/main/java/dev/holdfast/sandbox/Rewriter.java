@@ -3,6 +3,7 @@ package dev.holdfast.sandbox;
 import static java.lang.constant.ConstantDescs.CD_MethodHandle;
 import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -43,7 +44,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Puts {@link CancellationPoints} into one class file. */
+/** Puts {@link CancellationPoints} and the calls of {@link ProcessWide} into one class file. */
 final class Rewriter {
   private static final ClassDesc CHECKPOINTS = ClassDesc.of(CancellationPoints.class.getName());
   private static final MethodTypeDesc TAKES_BYTES = MethodTypeDesc.of(CD_void, CD_long);
@@ -65,6 +66,32 @@ final class Rewriter {
           "java/io/InputStream.readAllBytes", InputStream.class,
           "java/util/zip/GZIPInputStream.readAllBytes", InputStream.class,
           "java/util/zip/InflaterInputStream.readAllBytes", InputStream.class);
+
+  private static final ClassDesc PROCESS_WIDE = ClassDesc.of(ProcessWide.class.getName());
+
+  /** Each has a namesake in {@link ProcessWide}. */
+  private static final Set<String> REGISTERING =
+      Set.of(
+          "java/security/Security.addProvider",
+          "java/security/Security.insertProviderAt",
+          "java/security/Security.removeProvider",
+          "java/security/Security.getProvider",
+          "java/security/Security.getProviders()",
+          "javax/management/MBeanServer.registerMBean",
+          "javax/management/MBeanServer.unregisterMBean",
+          "javax/management/MBeanServer.isRegistered",
+          "java/lang/Runtime.addShutdownHook",
+          "java/lang/Runtime.removeShutdownHook",
+          "java/lang/Thread.setDefaultUncaughtExceptionHandler",
+          "java/util/logging/Logger.addHandler",
+          "java/util/logging/Logger.removeHandler",
+          "java/net/Authenticator.setDefault",
+          "java/net/ProxySelector.setDefault",
+          "java/net/CookieHandler.setDefault",
+          "java/net/ResponseCache.setDefault");
+
+  private static final Set<String> LOADING_NATIVE =
+      Set.of("java/lang/System.load", "java/lang/Runtime.load");
 
   /**
    * The JDK's calls that make an array as long as their last argument, and of what. The compiler
@@ -158,7 +185,7 @@ final class Rewriter {
             out.invokestatic(CHECKPOINTS, "pass", MTD_void);
         case NewMultiArrayInstruction arrays ->
             beforeArrays(arrays, ((CodeAttribute) code).maxLocals(), out);
-        case InvokeInstruction call when replace(call, out) -> {
+        case InvokeInstruction call when replace(call, out) || redirect(call, out) -> {
           continue;
         }
         case InvokeInstruction call -> beforeCall(call, out);
@@ -211,6 +238,8 @@ final class Rewriter {
           CHECKPOINTS,
           "beforeInvoking",
           MethodTypeDesc.of(CD_void, ClassDesc.of(Method.class.getName())));
+    } else if (LOADING_NATIVE.contains(nameOf(call))) {
+      out.invokestatic(PROCESS_WIDE, "nativeFileFor", MethodTypeDesc.of(CD_String, CD_String));
     }
   }
 
@@ -275,6 +304,25 @@ final class Rewriter {
       case INT, FLOAT -> 4;
       default -> 8;
     };
+  }
+
+  /** Calls a method's namesake in {@link ProcessWide}, and returns false if it has none. */
+  private static boolean redirect(InvokeInstruction call, CodeBuilder out) {
+    boolean isListed =
+        REGISTERING.contains(nameOf(call))
+            || (call.type().stringValue().startsWith("()")
+                && REGISTERING.contains(nameOf(call) + "()"));
+    if (!isListed || call.opcode() == Opcode.INVOKESPECIAL) {
+      return false;
+    }
+    MethodTypeDesc type = call.typeSymbol();
+    out.invokestatic(
+        PROCESS_WIDE,
+        call.name().stringValue(),
+        call.opcode() == Opcode.INVOKESTATIC
+            ? type
+            : type.insertParameterTypes(0, call.owner().asSymbol()));
+    return true;
   }
 
   /** Calls the replacement of a method, and returns false if it has none. */

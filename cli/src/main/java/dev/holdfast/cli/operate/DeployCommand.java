@@ -5,8 +5,8 @@ import dev.holdfast.coordinator.DeploymentRecord.Survey;
 import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.ClusterHealth;
 import dev.holdfast.server.admin.Roll;
-import dev.holdfast.server.node.ApplicationJar;
 import dev.holdfast.server.node.JarBundle;
+import dev.holdfast.server.node.MissingLibraries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -73,7 +73,7 @@ public final class DeployCommand implements Callable<Integer> {
     bundle.toFile().deleteOnExit();
     try {
       Jar packed = JarBundle.pack(file, bundle);
-      ApplicationJar.remarkOn(file).ifPresent(report::progress);
+      MissingLibraries.check(file).ifPresent(report::progress);
       String failures = "no node is up";
       for (Roll.Entry node : ownersFirst()) {
         try {

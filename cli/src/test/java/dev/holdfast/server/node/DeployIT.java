@@ -98,6 +98,8 @@ class DeployIT extends DeployFixture {
     Path throwing = jarOf("throwing", "", "", "", "; if (true) throw new Error(\"no licence\")");
 
     assertThat(cluster.command("deploy", cut.toString())).startsWith("1 ").contains("whole jar");
+    assertThat(cluster.output("check-app", retyped.toString()))
+        .contains("changes the types of object, which needs the nodes to be restarted");
     assertThat(cluster.output(1, "deploy", retyped.toString()))
         .contains("changes the types of object", "restarted");
     assertThat(cluster.output(1, "deploy", throwing.toString())).contains("no licence");
@@ -113,7 +115,9 @@ class DeployIT extends DeployFixture {
     Path renamed = jarOf("renamed", ", String memo", ", null", "", "");
     String risk = "anything in the cell till/sum fills value.note";
 
-    assertThat(cluster.output("check-app", wider.toString())).contains("admitted", risk);
+    assertThat(cluster.output("check-app", wider.toString()))
+        .contains("admitted", risk)
+        .doesNotContain("restart");
     assertThat(cluster.output("deploy", wider.toString())).contains(risk);
     assertThat(cluster.call("POST", "/tills/a").body()).isEqualTo("1");
     assertThat(cluster.output(1, "deploy", renamed.toString())).contains("may be a rename");

@@ -159,6 +159,7 @@ public final class AdminService implements Service {
     route("GET", "/continuous-backup", (at, _) -> at.inspector.backup());
     route("GET", "/schemas", (at, _) -> at.schemas.export());
     route("GET", "/declarations", (at, _) -> at.deploys.declarations());
+    route("GET", "/fixtures", (at, _) -> at.deploys.fixtures());
     route(
         "PUT",
         "/jars/([0-9a-f]{64})/at/([0-9]{1,10})",

@@ -2,6 +2,7 @@ package dev.holdfast.server.admin;
 
 import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.DeploymentRecord.Survey;
+import dev.holdfast.sandbox.Fixtures;
 import java.util.concurrent.CompletableFuture;
 
 /** What the admin port needs for {@code holdfast deploy}. No method blocks. */
@@ -10,6 +11,9 @@ public interface Deploys {
 
   /** Returns the history of a cluster that had only ever run this node's present jar. */
   CompletableFuture<Schemas.Encoded> declarations();
+
+  /** Returns what of this node's present jar only a restart can change. */
+  CompletableFuture<Fixtures> fixtures();
 
   /** Takes a piece of a bundle. One at offset 0 forgets any earlier upload. */
   CompletableFuture<?> upload(String digest, long offset, byte[] piece);

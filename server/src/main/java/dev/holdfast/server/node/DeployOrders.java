@@ -8,6 +8,7 @@ import dev.holdfast.coordinator.JarReport;
 import dev.holdfast.host.release.Build;
 import dev.holdfast.host.thread.Errands;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
+import dev.holdfast.sandbox.Fixtures;
 import dev.holdfast.server.admin.Deploys;
 import dev.holdfast.server.admin.Schemas;
 import dev.holdfast.server.backup.NotNowException;
@@ -62,6 +63,11 @@ final class DeployOrders implements Deploys, AutoCloseable {
   public CompletableFuture<Schemas.Encoded> declarations() {
     return CompletableFuture.completedFuture(
         Schemas.Encoded.of(SchemaHistory.of(serving.declarations())));
+  }
+
+  @Override
+  public CompletableFuture<Fixtures> fixtures() {
+    return CompletableFuture.completedFuture(serving.fixtures());
   }
 
   @Override

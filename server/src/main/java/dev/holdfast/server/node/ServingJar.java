@@ -7,19 +7,23 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import dev.holdfast.runtime.upgrade.Declaration;
 import dev.holdfast.runtime.upgrade.JarSchema;
 import dev.holdfast.sandbox.ApplicationLoader;
+import dev.holdfast.sandbox.Fixtures;
 import dev.holdfast.sandbox.Reloader;
 import dev.holdfast.server.admin.Schemas;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.net.BindException;
+import java.nio.channels.OverlappingFileLockException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class ServingJar implements AutoCloseable {
   private static final Logger log = LoggerFactory.getLogger(ServingJar.class);
   private static final int LOAD_SECONDS_MAX = 30;
+  private static final int CAUSES_MAX = 8;
 
   private final ApplicationJar own;
   private final Reloader reloader;
@@ -79,6 +84,10 @@ final class ServingJar implements AutoCloseable {
     return declared;
   }
 
+  Fixtures fixtures() {
+    return reloader.fixtures();
+  }
+
   void declares(JarSchema schema) {
     declared = schema.declarations();
   }
@@ -103,12 +112,7 @@ final class ServingJar implements AutoCloseable {
     try {
       JarSchema schema =
           runApplication(() -> schemas.vet(JarSchema.of(classes.appDefinition())), _ -> {});
-      boolean hasSameFeeds = feedsOf(schema.declarations()).equals(feedsOf(declared));
-      requireSameFixtures(
-          classes, files, hasSameFeeds ? List.of() : List.of("the feeds' views or changes"));
-      if (isOnTrial) {
-        requireSoundConstructors(schema);
-      }
+      requireMayFollow(files, new JarOutline(classes.fixtures(), schema.declarations()), isOnTrial);
       return new Candidate(files, classes, schema, schema.rollbackRisks(declared));
     } catch (IOException | InterruptedException | RuntimeException refusal) {
       discard(files, classes);
@@ -204,34 +208,19 @@ final class ServingJar implements AutoCloseable {
     }
   }
 
-  private void requireSoundConstructors(JarSchema next) throws IOException {
-    List<String> broken =
-        next.unfinishedTypes().stream()
-            .filter(type ->
-                declared.stream()
-                    .noneMatch(
-                        it -> it.kind() == Declaration.Kind.UNFINISHED && it.name().equals(type)))
-            .toList();
-    if (!broken.isEmpty()) {
+  private void requireMayFollow(ApplicationJar files, JarOutline next, boolean isOnTrial)
+      throws IOException {
+    var now = new JarOutline(fixtures(), declared);
+    Optional<String> restarts = now.whyRestartsFor(next);
+    if (restarts.isPresent()) {
+      throw new IOException(files.label() + " " + restarts.get());
+    }
+    List<String> broken = now.constructorsBrokenBy(next);
+    if (isOnTrial && !broken.isEmpty()) {
       throw new IOException(
           "the constructors of %s threw for an empty object with the id 0, and the present jar's do not. Its log has their exceptions"
               .formatted(broken));
     }
-  }
-
-  private void requireSameFixtures(Reloader next, ApplicationJar files, List<String> alsoChanged)
-      throws IOException {
-    var changed = new ArrayList<>(reloader.fixturesChangedBy(next));
-    changed.addAll(alsoChanged);
-    if (!changed.isEmpty()) {
-      throw new IOException(
-          "%s changes %s, which needs the nodes to be restarted in turn on it"
-              .formatted(files.label(), String.join(" and ", changed)));
-    }
-  }
-
-  private static List<Declaration> feedsOf(List<Declaration> all) {
-    return all.stream().filter(it -> it.kind() == Declaration.Kind.FEED).toList();
   }
 
   /** A new jar's code may throw anything, or never return. */
@@ -259,10 +248,28 @@ final class ServingJar implements AutoCloseable {
       Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
       log.warn("A jar is refused", cause);
       boolean explains = cause instanceof IOException || cause instanceof IllegalArgumentException;
-      throw new IOException(explains ? cause.getMessage() : "it threw " + cause, cause);
+      String why = explains ? cause.getMessage() : "it threw " + cause;
+      throw new IOException(
+          isTaken(cause)
+              ? why
+                  + ". A process has only one of that, so this needs the nodes to be restarted in"
+                  + " turn on it"
+              : why,
+          cause);
     } finally {
       task.cancel(true);
     }
+  }
+
+  /** Whether it failed for a port, a file's lock or the like, which the present load holds. */
+  private static boolean isTaken(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(CAUSES_MAX)
+        .anyMatch(it ->
+            it instanceof BindException
+                || it instanceof OverlappingFileLockException
+                || it instanceof UnsatisfiedLinkError
+                || String.valueOf(it.getMessage()).equals("factory already defined"));
   }
 
   private void discard(ApplicationJar files, Reloader classes) {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.holdfast.api.Application;
 import java.io.IOException;
 import java.net.URLClassLoader;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,6 +87,22 @@ class ApplicationJarTest {
         .untilAsserted(() ->
             assertThat(Thread.getAllStackTraces().keySet())
                 .noneMatch(it -> it.getName().equals("stray")));
+  }
+
+  @Test
+  void aMissingLibraryIsRefusedOnlyIfTheApplicationLacksAClass() throws IOException {
+    Path jar = jarOf("Shop", SOURCE.replace("app.type(", "new Tax().run(); app.type("));
+    try (var contents = FileSystems.newFileSystem(jar)) {
+      Files.writeString(contents.getPath("META-INF/MANIFEST.MF"), "Class-Path: lib/tax.jar\n");
+    }
+    assertThat(MissingLibraries.check(jar).orElseThrow()).contains("lib/tax.jar");
+
+    try (var contents = FileSystems.newFileSystem(jar)) {
+      Files.delete(contents.getPath("Shop$Tax.class"));
+    }
+
+    assertThatThrownBy(() -> MissingLibraries.check(jar))
+        .hasMessageContainingAll("not whole", "lib/tax.jar", "Shop$Tax");
   }
 
   private Path jarOf(String name) throws IOException {

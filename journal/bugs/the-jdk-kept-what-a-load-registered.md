@@ -1,0 +1,31 @@
+# The JDK kept what a load had registered
+
+**Found by** an independent test of other projects' reported trouble, on real processes.
+
+**How it showed.** With a JDBC driver, every load stayed in memory, and the fourth deploy killed a node. After a deploy `DriverManager` did not find the jar's driver. A security provider broke at the third deploy.
+A native library could not be loaded twice, so its deploy went back, and the old jar then failed in the same way.
+
+**Cause.** The JDK has one of each for the whole process, and nobody told it that a load had ended.
+
+**Fix.** Each load has its own, and takes them with it (`Holdings`). The rewriter sends the application's calls to `ProcessWide`.
+
+| kind | how |
+|---|---|
+| JDBC drivers | Each load registers those that its jars name. A class that is defined in that load deregisters them, since `DriverManager` goes by its caller. |
+| security providers | One stand-in for each name asks the provider of the calling thread's load (`SharedProvider`). |
+| native libraries | A later load opens a copy of the file. |
+| MBeans, the defaults of `java.net`, the handler of uncaught exceptions | The latest load's is shown, and an earlier one's again if that is discarded (`Place`). |
+| shutdown hooks, handlers of `java.util.logging` | They are removed, and a hook is run. |
+| a port, a file's lock, a factory of URL handlers | The jar is refused if `define` meets it, with the word that it needs restarts. |
+
+[The way back](../one-record-of-jars.md#the-way-back) is the load that was serving. A deploy is refused while two earlier loads stay in memory and five eighths of the heap are live.
+
+**Tests.** `ProcessWideTest`, `ReloaderTest.theWayBackIsTheLoadThatWasServing`.
+
+**Not taken.** Removing a provider when its load ends: the next load has by then seen it, and added none. Replacing it as the next is loaded: the serving load would get keys of the candidate's classes, and the JDK's list would lack the name for a moment.
+Refusing every jar with a native library: reloads for a secret or a stop would still have failed.
+
+**Cost.** A jar's drivers are initialized at each load, used or not. `Security.getProvider` walks one frame of the stack.
+
+**Still open.** Calls by reflection, by method reference or from a class loader of the application's own are not rewritten. System properties, and the defaults of TLS, locale and time zone, stay as the last load set them.
+A native library that another one needs is opened once, by the system's linker, so its state is shared.

@@ -1,0 +1,167 @@
+package dev.holdfast.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.holdfast.api.Application;
+import dev.holdfast.runtime.guard.ContextLoader;
+import dev.holdfast.sandbox.Reloader;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.net.CookieHandler;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.Security;
+import java.sql.Driver;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each load registers what the JDK keeps for a whole process, as libraries usually do. */
+class ProcessWideTest {
+  private static final String SOURCE =
+      """
+      import dev.holdfast.api.*;
+      import java.lang.management.ManagementFactory;
+      import java.security.*;
+      import java.sql.*;
+      import java.util.*;
+      import java.util.logging.*;
+      import javax.management.*;
+      public class Shop implements Application, java.util.concurrent.Callable<String> {
+        static String name;
+        public static class Seals extends Provider {
+          Seals() { super("Seals", "1", ""); put("MessageDigest.SEAL", "Shop$Seal"); }
+        }
+        public static class Seal extends MessageDigestSpi {
+          protected void engineUpdate(byte b) {}
+          protected void engineUpdate(byte[] b, int from, int length) {}
+          protected byte[] engineDigest() { return name.getBytes(); }
+          protected void engineReset() {}
+        }
+        public static class Rates implements Driver {
+          static {
+            try { DriverManager.registerDriver(new Rates()); }
+            catch (SQLException e) { throw new Error(e); }
+          }
+          public Connection connect(String url, Properties info) { return null; }
+          public boolean acceptsURL(String url) { return url.startsWith("jdbc:rates:"); }
+          public DriverPropertyInfo[] getPropertyInfo(String url, Properties info) { return null; }
+          public int getMajorVersion() { return 1; }
+          public int getMinorVersion() { return 0; }
+          public boolean jdbcCompliant() { return false; }
+          public Logger getParentLogger() { return null; }
+          public String toString() { return name; }
+        }
+        public interface StatsMBean { String getName(); }
+        public static class Stats implements StatsMBean { public String getName() { return name; } }
+        public void define(Definition app) {
+          name = app.setting("name").orElseThrow();
+          if (Security.getProvider("Seals") == null) Security.addProvider(new Seals());
+          Runtime.getRuntime().addShutdownHook(new Thread(() -> System.setProperty("hook", name)));
+          Logger.getLogger("").addHandler(new StreamHandler() {});
+          java.net.CookieHandler.setDefault(new java.net.CookieManager() {});
+          try {
+            DriverManager.getDriver("jdbc:rates:eur");
+            ManagementFactory.getPlatformMBeanServer()
+                .registerMBean(new Stats(), new ObjectName("shop:type=Stats"));
+          } catch (Exception e) { throw new Error(e); }
+          app.setting("library").ifPresent(file -> System.load(file));
+        }
+        public String call() throws Exception {
+          return new String(MessageDigest.getInstance("SEAL").digest())
+              + " " + DriverManager.getDriver("jdbc:rates:eur")
+              + " " + ManagementFactory.getPlatformMBeanServer()
+                  .getAttribute(new ObjectName("shop:type=Stats"), "Name");
+        }
+      }
+      """;
+
+  private @TempDir Path folder;
+
+  @Test
+  void eachLoadHasItsOwnAndTakesThemWithIt() throws Exception {
+    try (ApplicationJar jar = compile()) {
+      try (Reloader node = jar.load(Map.of("name", "a"))) {
+        assertThat(namesSeenBy(node)).isEqualTo("a a a");
+
+        Reloader refused = jar.load(Map.of("name", "b"));
+        assertThat(namesSeenBy(node)).startsWith("a a");
+        assertThat(namesSeenBy(refused)).isEqualTo("b b b");
+        WeakReference<ClassLoader> gone =
+            new WeakReference<>(refused.appDefinition().classLoader());
+        refused.discard();
+        refused = null;
+        awaitCollection(gone);
+        assertThat(namesSeenBy(node)).isEqualTo("a a a");
+        assertThat(System.getProperty("hook")).isEqualTo("b");
+
+        for (int i = 0; i < 3; i++) {
+          gone = new WeakReference<>(node.appDefinition().classLoader());
+          node.switchTo(jar.load(node.settings()));
+          node.forgetWayBack();
+          awaitCollection(gone);
+          assertThat(namesSeenBy(node)).isEqualTo("a a a");
+        }
+      }
+      awaitEnd();
+    }
+  }
+
+  @Test
+  void aNativeLibraryIsLoadedByOneLoadAfterAnother() throws Exception {
+    String name = System.mapLibraryName("syslookup");
+    Path library = Path.of(System.getProperty("java.home"), "lib", name);
+    var settings =
+        Map.of("name", "a", "library", Files.copy(library, folder.resolve(name)).toString());
+
+    try (ApplicationJar jar = compile()) {
+      try (Reloader _ = jar.load(settings);
+          Reloader next = jar.load(settings)) {
+        assertThat(namesSeenBy(next)).isEqualTo("a a a");
+      }
+      awaitEnd();
+    }
+  }
+
+  private static void awaitEnd() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Security.getProvider("Seals") == null && CookieHandler.getDefault() == null);
+  }
+
+  private static void awaitCollection(WeakReference<ClassLoader> load) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          System.gc();
+          return load.refersTo(null);
+        });
+  }
+
+  private static String namesSeenBy(Reloader load) throws Exception {
+    ClassLoader loader = load.appDefinition().classLoader();
+    try (var _ = ContextLoader.enter(loader)) {
+      return (String)
+          ((Callable<?>) loader.loadClass("Shop").getConstructor().newInstance()).call();
+    }
+  }
+
+  private ApplicationJar compile() throws IOException {
+    Path root = folder.resolve("app");
+    Path services = Files.createDirectories(root.resolve("META-INF/services"));
+    Files.writeString(services.resolve(Application.class.getName()), "Shop");
+    Files.writeString(services.resolve(Driver.class.getName()), "Shop$Rates");
+    String source = Files.writeString(root.resolve("Shop.java"), SOURCE).toString();
+    String classPath = System.getProperty("java.class.path");
+    assertThat(
+            ToolProvider.findFirst("javac")
+                .orElseThrow()
+                .run(System.out, System.err, "-cp", classPath, source))
+        .isZero();
+    return ApplicationJar.copyOf(root);
+  }
+}
