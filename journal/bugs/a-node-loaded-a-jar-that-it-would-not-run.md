@@ -10,4 +10,4 @@
 
 **Tests.** `DeployOrdersIT.aNodeLoadsOnlyTheJarThatItWillRun`.
 
-**Cost.** A jar's own errors, such as a missing authenticator, now show only once the coordinator answers. So `AnonymousClientsTest` has a coordinator, and holds the peer port in place of the admin port. `NodeServerIT` frees a node's ports before it tries an empty jar.
+**Cost.** A jar's own errors, such as a missing authenticator, now show only once the coordinator answers. So `AnonymousClientsIT` has a coordinator, and holds the peer port in place of the admin port. `NodeServerIT` frees a node's ports before it tries an empty jar.

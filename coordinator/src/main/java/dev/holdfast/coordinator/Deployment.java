@@ -165,7 +165,7 @@ public record Deployment(
       return this;
     }
     boolean isSettled = settled != null && settled.jar.isSameAs(jar);
-    if (isSettled && nodes.stream().allMatch(it -> it.runs().isSameAs(jar))) {
+    if (settled != null && isSettled && nodes.stream().allMatch(it -> it.runs().isSameAs(jar))) {
       // Anew, for the nodes that are away.
       return settle(new Settled(revision + 1, jar, settled.replaces, settled.isRollback), null);
     }

@@ -74,6 +74,6 @@ final class SharedBeans {
   static synchronized boolean isRegistered(
       ApplicationLoader load, MBeanServer server, ObjectName name) {
     Place<Object> place = PLACES.get(new Name(server, name));
-    return place == null || place.isEmpty() ? server.isRegistered(name) : place.of(load) != null;
+    return (place == null || place.isEmpty()) ? server.isRegistered(name) : place.of(load) != null;
   }
 }

@@ -41,6 +41,7 @@ class ReloaderTest {
   private volatile CompletableFuture<Boolean> mayLoad = CompletableFuture.completedFuture(true);
   private volatile int loadWithoutAuthenticator;
   private volatile Consumer<String> newestCode;
+  private ApplicationLoader newestLoader;
   @AutoClose private Reloader reloader;
 
   @BeforeEach
@@ -51,6 +52,7 @@ class ReloaderTest {
   private Reloader load(Map<String, String> settings, String digest) throws IOException {
     URL classes = Careful.class.getProtectionDomain().getCodeSource().getLocation();
     ApplicationLoader loader = ApplicationLoaderTest.loader(classes, Careful.class.getName());
+    newestLoader = loader;
     return new Reloader(loader, new Load(loader), Load::new, settings, digest);
   }
 
@@ -263,7 +265,7 @@ class ReloaderTest {
   @Test
   void codeOfADiscardedJarIsStoppedWithNoWaitForAReload() throws IOException {
     Reloader candidate = load(Map.of(), "next");
-    var loader = (ApplicationLoader) candidate.appDefinition().classLoader();
+    var loader = newestLoader;
 
     candidate.discard();
 
@@ -285,7 +287,7 @@ class ReloaderTest {
 
   @Test
   void butNotOnceSomeOfItsCodeHasBeenStopped() throws Exception {
-    var loader = (ApplicationLoader) reloader.appDefinition().classLoader();
+    var loader = newestLoader;
     reloader.switchTo(load(Map.of(), "next"));
 
     loader.awaitRetirement();

@@ -174,6 +174,8 @@ public final class Schemas {
   private synchronized void save(SchemaHistory more) throws IOException {
     learn(more);
     byte[] encoded = known.encode();
+    // A jar's own declarations refer to its classes, and would keep its load in memory for good.
+    known = SchemaHistory.decode(encoded);
     if (!Arrays.equals(encoded, saved.encode())) {
       own.write(known);
       // First, since the frames that wait for it may be passed on as soon as it counts as saved.

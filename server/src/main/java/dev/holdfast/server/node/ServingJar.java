@@ -150,6 +150,7 @@ final class ServingJar implements AutoCloseable {
 
   void forgetWayBack() {
     reloader.forgetWayBack();
+    formerlyDeclared = List.of(); // They refer to its classes.
   }
 
   void discard(Candidate unused) {

@@ -19,7 +19,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,8 +28,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The test holds the peer port, so a node that is let start gets no further than that. */
 @Timeout(120)
-class AnonymousClientsTest {
-  @TempDir Path folder;
+class AnonymousClientsIT {
+  /** ZooKeeper reads certificates once in a process, so the tests share them. */
+  @TempDir static Path folder;
+
   private final StringWriter errors = new StringWriter();
 
   public static final class Open implements Application {
@@ -47,9 +49,12 @@ class AnonymousClientsTest {
     }
   }
 
-  @BeforeEach
-  void makeCertificates() {
-    assertThat(run("certs --dir @ localhost,127.0.0.1")).isZero();
+  @BeforeAll
+  static void makeCertificates() {
+    assertThat(
+            Commands.commandLine(Map.of())
+                .execute("certs", "--dir=" + folder, "localhost,127.0.0.1"))
+        .isZero();
   }
 
   @Test
@@ -88,7 +93,8 @@ class AnonymousClientsTest {
     Security security =
         flags.contains("--tls") ? Security.load(folder.resolve("localhost")) : Security.OFF;
     int port = FreePorts.run(3);
-    try (var ensemble = new TestEnsemble(folder.resolve("coordinator"), 1, security);
+    try (var ensemble =
+            new TestEnsemble(Files.createTempDirectory(folder, "coordinator"), 1, security);
         var _ = new ServerSocket(port + 2, 1, InetAddress.getByName(bind))) {
       Founding.initialise(
           ensemble.connectString(), security, ClusterSettings.ofNewCluster(3, 3, 3));
