@@ -57,9 +57,11 @@ final class DeployProgress {
   boolean follow(Survey first) throws IOException, InterruptedException {
     Trial begun = first.deployment().trial();
     Survey now = first;
-    while (begun != null
-        && now.deployment().trial() instanceof Trial trial
-        && trial.id() == begun.id()) {
+    while (true) {
+      Trial trial = now.deployment().trial();
+      if (begun == null || trial == null || trial.id() != begun.id()) {
+        break;
+      }
       warn(now, trial);
       say(stageOf(trial, now.nodes().size() - trial.first().size()));
       now = next(now, now.nodes().stream().filter(it -> !it.hasKeptUpWith(trial)).toList());
