@@ -290,7 +290,8 @@ public final class Reloader implements AutoCloseable {
         Map<String, String> changed = nextSettings.getAndSet(null);
         if (changed != null) {
           adopt(changed);
-        } else if (newest.loader.awaitStop(BETWEEN_LOOKS)) {
+        } else if (newest.loader.awaitStop(BETWEEN_LOOKS) && newest.loader.isInDoubt()) {
+          // It asks twice, since a deploy may have put another load there meanwhile.
           tryToReload("some of its code must be stopped", LINGERING_MAX, newest.settings);
         } else if (Guard.overflows() != overflows && System.nanoTime() - overflowDueNanos >= 0) {
           overflows = Guard.overflows();
