@@ -72,7 +72,7 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [The batch is the unit](batches-as-the-unit.md): one entry and one place at the gate for many turns.
 - [Garbage in the hot turn](garbage-in-the-hot-turn.md): why trimming it gained nothing.
-- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md).
+- [An object's tables](an-objects-tables.md), and [their layout and its migration](the-layout-and-its-migration.md). [What a row costs a busy object](what-a-row-costs.md). [Rows that die young, and a pipeline around the turn](rows-that-die-young.md). [Young timers, and rows that pass](young-timers-and-passing-rows.md). [One budget for all that objects hold](one-budget-for-objects.md).
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
 - [A second stage for a busy object](a-second-stage.md): what can leave a turn, and why the loop does not encode. [Fetching the next turns' memory together](fetching-ahead.md).
@@ -130,6 +130,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Sieving the folds](sieving-the-folds.md): keeping short-lived keys out of RocksDB.
 - [Backup and restore](backup.md): a consistent cut that holds only the outboxes.
 - [Continuous backup](continuous-backup.md): dating the log, idle shards that cost nothing, and a deposed owner that goes on vouching.
+- [The stored cursor is the only truth](the-stored-cursor-is-the-truth.md): the change stream's transactions, and a lease that is only advice.
 - [What a restore must prove](what-a-restore-must-prove.md): a shard that opened with part of its backup, a forgotten jar, and what `accept-loss` says.
 - [A restore is bound to one cluster](restore-is-bound-to-one-cluster.md): a cluster that was replaced during a restore, and jars that were admitted before the backup's schemas arrived.
 - [Damaged backups, and losses after a restore](damaged-backups-and-later-losses.md): a checksum over every byte, and remembering which shards have opened.
@@ -152,7 +153,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Hosts with no time to spare](hosts-with-no-time-to-spare.md): what fills a small host in a sale, and each cure.
 - [From 12 nodes to 1,000](the-fleet.md): what broke at each step.
 - [Idle and nearly idle nodes](idle-and-nearly-idle.md): their CPU, memory and packets.
-- [Idle shards](idle-shards.md): no tick, burst or heartbeat walks them, and what many shards still cost.
+- [Idle shards](idle-shards.md): no tick, burst or heartbeat walks them, and what many shards still cost. [Healing many shards](healing-many-shards.md).
 - [Growing without splits](growing-without-splits.md): why online splits are given up, and how a restore multiplies the count.
 
 ## Speed, and too much load

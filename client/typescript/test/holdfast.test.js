@@ -575,3 +575,62 @@ test("a watch names its cluster when it connects again", async (t) => {
 
   assert.equal(urls[1], "ws://node/w?heartbeat=true&holdfast-cluster=ours");
 });
+
+test("the time-out doubles for a slow body too, whatever error ends it", async () => {
+  let attempts = 0;
+  const fetch = async (_, { signal }) => {
+    const text = () =>
+      new Promise((resolve, reject) => {
+        const timer = setTimeout(resolve, 2500, "7");
+        signal.onabort = () => (clearTimeout(timer), reject(new DOMException("As in Firefox.", "AbortError")));
+      });
+    attempts++;
+    return Object.assign(new Response(null, { headers: SUCCESS }), { text });
+  };
+
+  assert.equal(await clientOf({ url: "http://node" }, { fetch }).get("/a"), 7);
+  assert.ok(attempts > 1);
+});
+
+test("a redirect that a browser hides is no refusal of a read", async () => {
+  const fetch = async () => Object.defineProperty(Response.error(), "type", { value: "opaqueredirect" });
+
+  await assert.rejects(clientOf({ url: "http://node" }, { fetch }).get("/a"), { name: "UnreadableAnswer", status: 0 });
+});
+
+test("a change has the cluster's time after this machine's clock was put right", async (t) => {
+  const time = Date.UTC(2027, 0, 1);
+  const now = t.mock.method(Date, "now", () => time + 3_600_000);
+  const keyTimes = [];
+  const fetch = async ({ pathname }, { headers }) => {
+    if (pathname !== GREETING) keyTimes.push(Number(headers.get("Holdfast-Key-Time")));
+    return new Response(null, { status: pathname === GREETING ? 412 : 200, headers: { ...SUCCESS, "Holdfast-Time": time } });
+  };
+  const client = new Holdfast({ nodes: ["http://node"], fetch });
+  await client.post("/a", {});
+
+  now.mock.mockImplementation(() => time);
+  await assert.rejects(client.post("/a", {}, { keyTime: client.now() }), NotRun);
+  await client.post("/a", {});
+
+  assert.deepEqual(keyTimes, [time, time]);
+});
+
+test("a watch whose greeting failed learns its cluster before its next connection", { timeout: 30_000 }, async (t) => {
+  let greetings = 0;
+  const fetch = async () => {
+    if (greetings++ === 0) throw new TypeError("That node is paused.");
+    return new Response(null, { status: 412, headers: { "Holdfast-Time": Date.now(), "Holdfast-Answered-By": "ours" } });
+  };
+  const sockets = [];
+  const openSocket = (url) => sockets[sockets.push({ url, close() {} }) - 1];
+  const pause = () => new Promise((resolve) => setTimeout(resolve, 20));
+  t.after(new Holdfast({ nodes: ["http://node"], fetch, openSocket }).watch("/w", {}));
+
+  while (greetings < 2 && !t.signal.aborted) await pause().then(() => sockets[0]?.onmessage({ data: "" }));
+  await pause();
+  sockets[0].onclose();
+  while (sockets.length < 2) await pause();
+
+  assert.match(sockets[1].url, /holdfast-cluster=ours/);
+});

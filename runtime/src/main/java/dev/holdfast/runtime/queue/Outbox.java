@@ -4,6 +4,7 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.object.turn.Sink;
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Scratch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -112,7 +113,7 @@ public final class Outbox<T extends Outbox.Item> {
   @SuppressWarnings("UnnecessaryLambda") // A method reference would be made anew in each turn.
   private final Runnable forgetAllAdded =
       () -> {
-        added.clear();
+        Scratch.empty(added);
         unlistedRow = null;
       };
 
@@ -202,7 +203,7 @@ public final class Outbox<T extends Outbox.Item> {
       onKept.accept(added.get(next++));
     }
     listAdded();
-    added.clear();
+    Scratch.empty(added);
   }
 
   /**

@@ -1,10 +1,12 @@
 package dev.holdfast.server.bucket;
 
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -13,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -27,6 +30,9 @@ final class FolderBucket implements OpenBucket {
 
   private final Path given;
   private final Path root;
+
+  /** Identifies the folder that {@code given} was when it last had the marker. */
+  private volatile @Nullable Object knownKey;
 
   /** It makes {@code root}, but never {@code given}, in which that lies. */
   FolderBucket(Path given, Path root) {
@@ -55,7 +61,11 @@ final class FolderBucket implements OpenBucket {
 
   @Override
   public byte @Nullable [] get(String name, long offset, int length) throws IOException {
+    Object key = name.equals(Marker.NAME) ? keyOfGiven() : null;
     try (var file = FileChannel.open(root.resolve(name))) {
+      if (key != null) {
+        knownKey = key;
+      }
       var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
       while (bytes.hasRemaining()) {
         if (file.read(bytes, offset + bytes.position()) < 0) {
@@ -66,6 +76,8 @@ final class FolderBucket implements OpenBucket {
     } catch (NoSuchFileException _) {
       requireGiven();
       return null;
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     }
   }
 
@@ -78,20 +90,28 @@ final class FolderBucket implements OpenBucket {
 
   @Override
   public List<String> folders(String folder) throws IOException {
-    return childrenOf(root.resolve(folder)).stream()
-        .filter(it -> Files.isDirectory(root.resolve(folder).resolve(it)))
-        .toList();
+    var folders = new ArrayList<String>();
+    for (String child : childrenOf(root.resolve(folder))) {
+      if (isFolder(root.resolve(folder).resolve(child))) {
+        folders.add(child);
+      }
+    }
+    return folders;
   }
 
   @Override
   public void delete(List<String> names) throws IOException {
     var folders = new LinkedHashSet<Path>();
-    for (String name : names) {
-      Files.deleteIfExists(root.resolve(name));
-      folders.add(root.resolve(name).getParent());
-    }
-    for (Path folder : folders) {
-      deleteWhileEmpty(folder);
+    try {
+      for (String name : names) {
+        Files.deleteIfExists(root.resolve(name));
+        folders.add(root.resolve(name).getParent());
+      }
+      for (Path folder : folders) {
+        deleteWhileEmpty(folder);
+      }
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     }
   }
 
@@ -113,8 +133,11 @@ final class FolderBucket implements OpenBucket {
       Folders.sync(draft);
       publisher.publish(draft);
       Folders.sync(folder);
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     } finally {
-      Files.deleteIfExists(draft);
+      // Whatever keeps it from being deleted has failed the write too, and says more there.
+      var _ = draft.toFile().delete();
     }
   }
 
@@ -127,7 +150,7 @@ final class FolderBucket implements OpenBucket {
             .filter(it -> it.compareTo(after) > 0 || after.startsWith(it + "/"))
             .toList();
     for (int i = 0; i < children.size() && names.size() < PAGE; i++) {
-      if (Files.isDirectory(root.resolve(children.get(i)))) {
+      if (isFolder(root.resolve(children.get(i)))) {
         walk(children.get(i) + "/", after, names);
       } else {
         names.add(children.get(i));
@@ -141,6 +164,8 @@ final class FolderBucket implements OpenBucket {
     } catch (NoSuchFileException _) {
       requireGiven();
       return List.of();
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     }
@@ -164,9 +189,49 @@ final class FolderBucket implements OpenBucket {
     }
   }
 
-  private void requireGiven() throws IOException {
-    if (!Files.isDirectory(given)) {
-      throw new IOException("there is no folder " + given);
+  /**
+   * {@link Files#isDirectory} says no for any error, which would hide all that lies below. What has
+   * been deleted since it was listed counts as an empty folder.
+   */
+  private boolean isFolder(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException _) {
+      requireGiven();
+      return true;
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
     }
+  }
+
+  /** A bare mount point is a folder too, but it is not the place, and not an emptied one. */
+  private void requireGiven() throws IOException {
+    Object key = keyOfGiven();
+    Object known = knownKey;
+    if (known != null && !known.equals(key) && !Files.exists(root.resolve(Marker.NAME))) {
+      throw new IOException(
+          given
+              + " is no longer the folder that has the backup. Mount that again, or restart the"
+              + " nodes to begin a new one here");
+    }
+  }
+
+  private Object keyOfGiven() throws IOException {
+    try {
+      BasicFileAttributes found = Files.readAttributes(given, BasicFileAttributes.class);
+      if (found.isDirectory()) {
+        return Objects.requireNonNullElse(found.fileKey(), given);
+      }
+    } catch (NoSuchFileException _) {
+      // It is reported below.
+    } catch (AccessDeniedException denial) {
+      throw explained(denial);
+    }
+    throw new IOException("there is no folder " + given);
+  }
+
+  /** The JDK's message is only the path. */
+  private static AccessDeniedException explained(AccessDeniedException denial) {
+    return new AccessDeniedException(denial.getFile(), denial.getOtherFile(), "Permission denied");
   }
 }
