@@ -1,14 +1,13 @@
-# Exhausted disks hide deferred replies
+# On exhausted disks, clients that waited for a reply got 503
 
-**Open.** Nothing is lost, and a repeat gets the answer once there is room.
+**Found by** an independent test of the engine's edges at 2d95dd09, on real nodes.
 
-**Found by** an independent test of clocks, links and disks, at 2d95dd09.
+**How it showed.** With 50 MB free on every disk, each client of a deferred reply got 503 after ten seconds, though its object served reads.
 
-**How it showed.** Every disk had 50 MB left, nothing was due, and the object answered reads. A client that waited for a deferred reply got 503 after ten seconds. So did a read that joined a reply which had been given earlier.
-That happened twice. With 200 MB left, which also has writes refused, both got their answers.
+**Cause.** An entry node's poll for the reply counted as a write, since it may settle a reply that is overdue. So every poll was refused.
 
-**Cause,** by reading. An `AwaitEvent` counts as a write, since it may settle a reply that is overdue. So each poll is refused, and `ReplyWaiters` gives up.
+**Fix.** It counts as a read.
 
-**A fix to try.** Admit it as a read, and put off only the settling.
+**Cost.** An exhausted disk may get one row for each overdue reply that a client waits for.
 
-**Test.** `faults/outside/open/slow/exhausted-disks-hide-deferred-replies.py`.
+**Test.** `ShortOfDiskTest.aClientThatWaitsForAReplyGetsItThoughTheShardIsOutOfDisk`.
