@@ -61,7 +61,8 @@ public interface Request {
    * {@link IllegalArgumentException} from the record's constructor; the client sees its message.
    *
    * <p>A name may come more than once only if nothing reads it. A body that is not UTF-8 is read in
-   * the charset that its {@code Content-Type} declares, as is a form.
+   * the charset that its {@code Content-Type} declares, as is a form. JSON in {@code gzip} or
+   * {@code deflate} is decompressed, to at most 1 MiB.
    *
    * <p>In a plain class, a primitive field may be left out if its initial value is not zero or
    * false, or if it is marked {@code @JsonProperty(isRequired = OptBoolean.FALSE)}. A class that

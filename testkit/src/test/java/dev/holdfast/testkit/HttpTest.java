@@ -15,8 +15,13 @@ import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.runtime.app.Router;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.URLEncoder;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -113,7 +118,28 @@ class HttpTest {
   }
 
   @Test
-  void soIsAForm() {
+  void compressedJsonIsReadWithinTheLimitOfAnyBody() throws IOException {
+    for (boolean isGzip : new boolean[] {true, false}) {
+      byte[] packed = compressed("{\"name\":\"Zoë\"}", isGzip);
+      assertThat(cluster.post("/books/b/names", packed).body()).isEqualTo("\"Zoë\"");
+      assertThat(cluster.post("/books/b/echo", packed).bytes()).isEqualTo(packed);
+      assertThat(cluster.post("/books/b/names", Arrays.copyOf(packed, packed.length - 1)).body())
+          .contains("bad_request", "cut short");
+      byte[] bomb = compressed("{\"name\":\"Zoë\"}" + " ".repeat(1 << 20), isGzip);
+      assertThat(cluster.post("/books/b/names", bomb).body()).contains("bad_request", "1 MiB");
+    }
+  }
+
+  private static byte[] compressed(String json, boolean isGzip) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = isGzip ? new GZIPOutputStream(packed) : new DeflaterOutputStream(packed)) {
+      out.write(json.getBytes(UTF_8));
+    }
+    return packed.toByteArray();
+  }
+
+  @Test
+  void aFormIsReadInItsDeclaredCharset() {
     cluster.setHeader("Content-Type", "application/x-www-form-urlencoded; charset=ISO-8859-1");
 
     assertThat(cluster.post("/books/b/ticks", "tick=Zo%EB&tick=Zo%C3%AB").body())

@@ -88,13 +88,10 @@ final class RouteRequest implements Request {
   @Override
   public <B> B body(Class<B> type) {
     try {
-      return Json.read(Charsets.toUtf8(body, WantedDetails.charsetIn(details)), type);
+      return Json.read(
+          Charsets.toUtf8(CompressedJson.expand(body), WantedDetails.charsetIn(details)), type);
     } catch (IllegalArgumentException e) {
-      boolean isGzip = body.length > 1 && body[0] == 0x1f && body[1] == (byte) 0x8b;
-      throw new BadRequest(
-          isGzip
-              ? "The body is compressed. Send it with no Content-Encoding."
-              : String.valueOf(e.getMessage()));
+      throw new BadRequest(String.valueOf(e.getMessage()));
     }
   }
 
