@@ -33,6 +33,8 @@ final class PostgresSink implements ChangeSink, AutoCloseable {
 
   private static final Set<String> NO_SUCH_TABLE = Set.of("42P01", "3F000");
 
+  private static final String SHARED_TABLES = "holdfast.cursors, holdfast.leases";
+
   private static final String CREATION =
       """
       do $$ begin
@@ -161,47 +163,55 @@ final class PostgresSink implements ChangeSink, AutoCloseable {
               .formatted(encoding));
     }
     in.run(CREATION);
-    try {
-      if (in.ask(OTHERS_LEASE, type, reader).isPresent() || !tryLock(in)) {
-        return false;
-      }
-      from = storedCursor(in);
-      hasLeased = true;
-      in.run(RENEWAL, type, reader);
-      return true;
-    } catch (SQLException failure) {
-      throw movedIfDropped(failure);
+    lock(in, SHARED_TABLES);
+    if (in.ask(OTHERS_LEASE, type, reader).isPresent() || !tryLock(in)) {
+      return false;
     }
+    from = storedCursor(in);
+    hasLeased = true;
+    in.run(RENEWAL, type, reader);
+    return true;
   }
 
   /** Returns false if another reader's transaction is open. */
   private boolean advance(Transaction in, String to, long millis) throws SQLException, IOException {
+    lock(in, SHARED_TABLES);
+    if (!tryLock(in)) {
+      return false;
+    }
+    Optional<String> stored = storedCursor(in);
+    if (stored.equals(from)) {
+      if (isRefilling) {
+        tables.createMissing(in);
+      }
+      lock(in, tables.names());
+      if (isRefilling) {
+        tables.refill(rows, in);
+      } else {
+        tables.update(rows, in);
+      }
+      in.run(SAVING, type, Moments.textOf(millis), to);
+    } else if (!stored.equals(Optional.of(to)) || in.ask(OTHERS_LEASE, type, reader).isPresent()) {
+      throw new MovedException(); // Otherwise only the answer to this commit was lost.
+    }
+    in.run(RENEWAL, type, reader);
+    return true;
+  }
+
+  /** To wait for some while holding others could make a restore the victim of a deadlock. */
+  private static void lock(Transaction in, String names) throws SQLException, MovedException {
     try {
-      if (!tryLock(in)) {
-        return false;
-      }
-      Optional<String> stored = storedCursor(in);
-      if (stored.equals(from)) {
-        if (isRefilling) {
-          tables.refill(rows, in);
-        } else {
-          tables.update(rows, in);
-        }
-        in.run(SAVING, type, Moments.textOf(millis), to);
-      } else if (!stored.equals(Optional.of(to))
-          || in.ask(OTHERS_LEASE, type, reader).isPresent()) {
-        throw new MovedException(); // Otherwise only the answer to this commit was lost.
-      }
-      in.run(RENEWAL, type, reader);
-      return true;
+      in.run("lock " + names + " in row exclusive mode nowait");
     } catch (SQLException failure) {
-      throw movedIfDropped(failure);
+      if (NO_SUCH_TABLE.contains(String.valueOf(failure.getSQLState()))) {
+        throw new MovedException();
+      }
+      throw failure;
     }
   }
 
   /** A reader of an earlier release holds the same lock for as long as it is connected. */
   private boolean tryLock(Transaction in) throws SQLException {
-    in.run("lock holdfast.cursors, holdfast.leases in row exclusive mode nowait");
     return in.ask(
             "select 1 where pg_try_advisory_xact_lock(hashtext('holdfast'), hashtext(?))", type)
         .isPresent();
@@ -212,13 +222,6 @@ final class PostgresSink implements ChangeSink, AutoCloseable {
     return tables.exist(in)
         ? in.ask("select cursor from holdfast.cursors where type = ? for update nowait", type)
         : Optional.empty();
-  }
-
-  private static SQLException movedIfDropped(SQLException failure) throws MovedException {
-    if (NO_SUCH_TABLE.contains(String.valueOf(failure.getSQLState()))) {
-      throw new MovedException();
-    }
-    return failure;
   }
 
   private void forgetRows() throws IOException {

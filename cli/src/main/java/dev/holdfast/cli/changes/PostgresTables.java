@@ -82,32 +82,32 @@ final class PostgresTables {
     return exists(cells, in) && exists(maps, in);
   }
 
-  /** Applies changes to the rows that are there. */
-  void update(PendingRows rows, Transaction in) throws SQLException, IOException {
-    lock(in);
-    rows.replay((action, json) -> run(action, json, in));
+  String names() {
+    return cells.name + ", " + maps.name;
   }
 
-  /** Puts a whole state in their place, and makes a table that is missing. */
-  void refill(PendingRows rows, Transaction in) throws SQLException, IOException {
+  void createMissing(Transaction in) throws SQLException {
     for (Table table : List.of(cells, maps)) {
       if (!exists(table, in)) {
         in.run(table.creation());
       }
     }
-    lock(in);
-    in.runLong(cells.emptying() + ";" + maps.emptying());
+  }
+
+  /** Applies changes to the rows that are there. */
+  void update(PendingRows rows, Transaction in) throws SQLException, IOException {
     rows.replay((action, json) -> run(action, json, in));
+  }
+
+  /** Puts a whole state in their place. */
+  void refill(PendingRows rows, Transaction in) throws SQLException, IOException {
+    in.runLong(cells.emptying() + ";" + maps.emptying());
+    update(rows, in);
     in.runLong(cells.redating() + ";" + maps.redating());
   }
 
   private static boolean exists(Table table, Transaction in) throws SQLException {
     return in.ask("select to_regclass(?)::text", table.name).isPresent();
-  }
-
-  /** To wait for these while holding others could make a restore the victim of a deadlock. */
-  private void lock(Transaction in) throws SQLException {
-    in.run("lock %s, %s in row exclusive mode nowait".formatted(cells.name, maps.name));
   }
 
   private void run(PendingRows.Action action, String rows, Transaction in)

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -181,6 +182,41 @@ class PostgresSinkIT extends PostgresRig {
     filled(database.url().replace("=test", "=slow"));
 
     assertThat(notes).isEmpty();
+  }
+
+  @Test
+  void aTableThatTheUsersTriggerMissesIsNamed() throws Exception {
+    PostgresSink sink = filled(database.url());
+    database.query(
+        """
+        create function audit() returns trigger language plpgsql as $$ begin insert into audits default values; return null; end $$;
+        create trigger auditing after insert on holdfast.box_maps execute function audit()
+        """);
+    put(sink, "second", 2);
+
+    assertThatThrownBy(() -> sink.commit(cursor(2))).hasMessageContaining("audits");
+  }
+
+  @Test
+  void readersOfManyTypesCanBeginAtOnce() throws Exception {
+    for (int round = 0; round < 5; round++) {
+      database.query("drop schema if exists holdfast cascade");
+      var readers = new ArrayList<Future<Boolean>>();
+      for (int i = 0; i < 8; i++) {
+        var sink = new PostgresSink(database.url(), "type" + i, false, notes::add);
+        readers.add(
+            meanwhile(() -> {
+              try (sink) {
+                sink.restart(sink.resume().map(Saved::flaw).orElse(""), cursor(1));
+                return commit(sink, 1);
+              }
+            }));
+      }
+      for (Future<Boolean> reader : readers) {
+        reader.get();
+      }
+      assertThat(database.query("select type from holdfast.cursors")).hasSize(8);
+    }
   }
 
   @Test
