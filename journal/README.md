@@ -220,6 +220,10 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, which limits were missed, and three reviews of that.
 - [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
+- [Wrong clocks, cut links and full disks together](attacking-with-clocks-links-and-disks.md): no loss in a running cluster, and four ways to keep a wrong clock's time.
+- [Storms and hours](storms-and-hours-at-2d95dd09.md): three million requests under overlapping faults, and two ways for a hold to look late.
+- [The clients in a browser](the-clients-in-a-browser.md): behind TLS and proxies no change ran twice, but eight things went wrong.
+- [Two checks that could not be staged](two-checks-that-could-not-be-staged.md), and their heirs.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [Old reports, staged again](old-reports-staged-again.md): expired and late holds whose causes had only been guessed.

@@ -1,6 +1,6 @@
 # A corrected clock shuts an object whose timer has thrown
 
-**Open.** `Timers` says that requests wait for such a timer until it is parked, and that its tries take 13 s.
+**Fixed.** `Timers` says that requests wait for such a timer until it is parked, and that its tries take 13 s.
 
 **Found by** an independent test of clocks, links and disks, at 2d95dd09.
 
@@ -11,6 +11,17 @@ The retries of calls and messages notice a clock that was set back (E7). Those o
 
 **Likely twin.** After a reload or a takeover, the promised time is reckoned from that retry, and lies ahead too. Requests then pass a timer that is overdue.
 
-**A fix to try.** Apply E7 to the timers' lane, and have `Waker` bring that alarm forward.
+**The fix that its finder proposed.** Apply E7 to the timers' lane, and have `Waker` bring that alarm forward.
 
-**Test.** `faults/outside/open/slow/a-corrected-clock-shuts-an-object.py`.
+**Test.** `faults/outside/mended/a-corrected-clock-shuts-an-object.py`.
+
+## The fix
+
+E7 now holds for timers. If the last retry lies further ahead than any back-off, `Retries` goes through the waiting timers, 256 in a turn, and makes each retry due. Requests wait meanwhile, which ends the twin too.
+`Waker` no longer leaves timers out when a clock goes back.
+
+`CorrectedClockTest` fails in all five ways without it, the twin included. The script passes.
+
+**What failed.** We first had `Waker` only scan the wake rows again, so as to wake no other object. A scan passes over objects that are in memory, so an idle one was never tried again.
+
+**Cost.** When a clock goes back by over a second, each object that has an alarm for a timer is woken once.

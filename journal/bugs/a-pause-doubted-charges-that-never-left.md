@@ -10,4 +10,4 @@ That breaks P22 and P124. A wait for a connection could be called an attempt, bu
 
 **Cause,** by reading. `Attempts.noticeStall` doubts all that is under way, and that includes the calls which only wait in the pool for a connection or a stream.
 
-**Test.** [a-pause-doubts-charges-that-never-left.py](../../faults/outside/open/slow/a-pause-doubts-charges-that-never-left.py).
+**Test.** [a-pause-doubts-charges-that-never-left.py](../../faults/outside/mended/a-pause-doubts-charges-that-never-left.py).

@@ -14,7 +14,7 @@ from staging.lib import scratch
 from staging.rig import Rig, staged, verdict, within
 from staging.web import SIGNED_IN, desks, java_backend
 
-sys.path.append(str(Path(__file__).parents[2]))
+sys.path.append(str(Path(__file__).parents[1]))
 from clocks import environment, write_error  # noqa: E402
 
 SCRIPT = """
