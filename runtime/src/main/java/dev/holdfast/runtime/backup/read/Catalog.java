@@ -8,6 +8,7 @@ import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Notice;
 import dev.holdfast.runtime.backup.file.Span;
+import dev.holdfast.runtime.backup.file.Stamps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -200,6 +201,32 @@ public final class Catalog {
 
   long claimedThrough(List<Integer> shards) {
     return shards.stream().mapToLong(it -> chainOf(it).claimedThrough()).min().orElseThrow();
+  }
+
+  /**
+   * Ends claims where the log shows that it went on. In format 11 and before, a deposed owner could
+   * vouch for its successor's time, and that successor's notice could be lost.
+   */
+  void endOvertakenClaims(int shard) throws IOException {
+    ShardChain chain = chainOf(shard);
+    for (ShardChain.Stay stay : chain.unendedStays()) {
+      for (ShardChain.Piece next :
+          chain.piecesAfter(stay.claim.timeline(), stay.position, stay.position + 1)) {
+        try {
+          LogFile.Block block = next.block();
+          List<byte[]> entries =
+              block.open(block.fetch(archive.bucket()), archive.compression()).get(next.index());
+          entries.stream()
+              .skip(Math.max(0, stay.position + 1 - next.span().first()))
+              .mapToLong(entry -> Stamps.millisOf(entry, 0))
+              .filter(millis -> millis > 0)
+              .findFirst()
+              .ifPresent(millis -> chain.add(new Notice(shard, stay.claim.epoch() + 1, millis)));
+        } catch (DamagedFileException damage) {
+          flaws.add(new Flaw(0, String.valueOf(damage.getMessage())));
+        }
+      }
+    }
   }
 
   /** Goes on as if a file had never been written. */

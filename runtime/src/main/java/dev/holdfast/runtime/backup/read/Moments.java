@@ -83,6 +83,9 @@ public final class Moments {
     for (long back = FIRST_REACH_MILLIS; ; ) {
       Catalog catalog = Catalog.read(archive, near - back, Math.max(wantedMillis, near + ahead));
       damaged.forEach(catalog::discard);
+      for (int shard : shards) {
+        catalog.endOvertakenClaims(shard);
+      }
       long moment = catalog.newestUpTo(wantedMillis, shards);
       // The files that vouch for a moment come long after it if the bucket was away.
       if (catalog.claimedThrough(shards) < wantedMillis

@@ -35,6 +35,7 @@ public final class Replay {
   private static final class Course {
     final Deque<Piece> pieces;
     final long through;
+    final Loading loading = new Loading();
     long position;
     boolean isPastTheMoment;
 
@@ -73,7 +74,7 @@ public final class Replay {
           // Only the block in use is expanded, since a header does not say how large that makes it.
           List<List<byte[]>> spans = step.block.open(sealed, archive.compression());
           for (Piece piece : step.pieces) {
-            give(piece.span(), spans.get(piece.index()), sink);
+            give(piece, spans.get(piece.index()), sink);
           }
         });
     var reached = new TreeMap<Integer, Long>();
@@ -106,12 +107,15 @@ public final class Replay {
     return steps;
   }
 
-  private void give(Span span, List<byte[]> entries, Sink sink) throws IOException {
+  private void give(Piece piece, List<byte[]> entries, Sink sink) throws IOException {
+    Span span = piece.span();
     Course course = Objects.requireNonNull(courses.get(span.shard()));
     int from = (int) Math.max(0, course.position + 1 - span.first());
     int to = from;
     while (!course.isPastTheMoment && to < entries.size() && span.first() + to <= course.through) {
-      course.isPastTheMoment = Stamps.millisOf(entries.get(to), 0) > untilMillis;
+      course.isPastTheMoment =
+          !course.loading.has(span.first() + to, entries.get(to), piece.block().file())
+              && Stamps.millisOf(entries.get(to), 0) > untilMillis;
       to += course.isPastTheMoment ? 0 : 1;
     }
     if (to > from) {

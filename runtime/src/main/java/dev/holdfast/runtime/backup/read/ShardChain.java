@@ -127,6 +127,21 @@ public sealed class ShardChain permits BriefChain {
     stays.removeIf(it -> it.isEnded && validThrough(it) < millis);
   }
 
+  /**
+   * Returns the last stays of the owners whose next successor has left no notice, though a later
+   * one has.
+   */
+  List<Stay> unendedStays() {
+    var lastByEpoch = new TreeMap<Long, Stay>();
+    stays.forEach(
+        it -> lastByEpoch.merge(it.claim.epoch(), it, (a, b) -> a.position > b.position ? a : b));
+    return lastByEpoch.values().stream()
+        .filter(it ->
+            it.claim.epoch() < lastByEpoch.lastKey()
+                && !sinceByEpoch.containsKey(it.claim.epoch() + 1))
+        .toList();
+  }
+
   /** Returns the newest moment up to {@code millis} that can be made, or {@link #NONE}. */
   long newestUpTo(long millis) {
     long newest = NONE;
