@@ -1,13 +1,14 @@
 # A running node hung up on clients that pipelined reads
 
-**Found** at 2d95dd09 by an independent record of clients' requests. An earlier record had seen it once, on heaps of 256 MB.
+**Found by** an independent record of clients' requests at 2d95dd09, and repeated by a second on a default heap.
 
-**How it showed.** 15,000 connections each pipelined 400 reads at a node with a heap of 2 GB, while its two peers stood still for four seconds.
-2,217 connections, and in a second run 2,642, were closed before their first answer, so their clients were not slow to read. With one read each, all were answered. That breaks P5 and P26.
+**How it showed.** 15,000 connections each pipelined 400 reads while a node's peers stood still. Over 2,000 were closed before their first answer, though none was slow to read.
 
-With 4,000 connections none was closed in silence, but all but one got `Connection: close` before their last answer. Without the pause, those 4,000 got every answer.
+**Cause.** Once the memory for requests and its reserve were gone, the node closed the largest holders until a third was free. Those were the early, well-behaved pipelines.
 
-**Cause,** by reading. Once a thread's memory is spent, each further connection still gets up to five requests in, so the reserve goes too.
-`Connections.evictHolders` then aborts those who hold most, who are the earliest clients, until a third of the memory is free.
+**Fix.** Such a client loses only the rest of its pipeline. Its first request is answered with `Connection: close`, which tells it to send the others again. Those are reads, or have not begun.
+A client that keeps nobody waiting is closed only if all of that leaves half of the reserve in use.
 
-**Test.** [pipelined-reads-are-cut-off.py](../../faults/outside/open/slow/pipelined-reads-are-cut-off.py).
+**Cost.** None that we know of. Single requests that fill the reserve by themselves still get their connections closed.
+
+**Test.** `HttpServerTest.pipelinesThatUseUpTheReserve…`.

@@ -1,13 +1,12 @@
-# The shipped settings for nginx and HAProxy serve no node that has TLS
+# The shipped settings for nginx and HAProxy served no node that has TLS
 
-**Open.** An independent test of the clients in a browser found it at 2d95dd09, on unchanged nodes.
+**Fixed.** `deploy/proxies` has `nginx-tls.conf` and `haproxy-tls.cfg`.
 
-**How it showed.** With only the addresses changed, nginx answered 502 and HAProxy 503. Both files name nodes on other hosts, which listen there only with `--tls` or `--insecure`. Neither the files nor running.md say that they need `--insecure`.
+**Found by** an independent test of the clients in a browser. With only the addresses changed, nginx answered 502 and HAProxy 503.
 
-**Promise.** P167, with P102: TLS changes no other promise.
+**The cause.** Both files spoke plain HTTP, though nodes on other hosts listen only with `--tls` or `--insecure`.
 
-**Cause.** Both speak plain HTTP to the clients' port, and HAProxy also to the admin port.
+**The fix.** Neither proxy can speak both from one file, so each has a second. They check the nodes against the cluster's authority. nginx expects one name of all its servers, and is given `localhost`, which every member's certificate has.
+They serve clients over TLS too, since such a node refuses cookies from an `http` origin.
 
-**A fix to try.** HAProxy worked with `ssl ca-file ca.pem check-ssl` on each server, and nginx with `proxy_pass https://`. But nginx checks no certificate by default, and with `proxy_ssl_verify` it expects one name of all the nodes, which `holdfast certs` must then be given.
-
-**Script.** [the-shipped-proxies-cannot-reach-tls-nodes.py](../../faults/outside/open/slow/the-shipped-proxies-cannot-reach-tls-nodes.py). It failed twice of two, and its control passed.
+**The test.** "behind a proxy, with TLS", in `examples/npm-clients/proxies.test.js`. It also checks that each pair of files differs only by TLS.

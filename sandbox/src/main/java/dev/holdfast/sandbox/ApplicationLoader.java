@@ -11,13 +11,18 @@ import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
+import java.sql.Driver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
@@ -40,6 +45,8 @@ public final class ApplicationLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
+  private static final String NAME = "application";
+
   /** Waits of a second are counted, so that a pause of the whole process uses up only one. */
   private static final int WAITS_FOR_RETIREMENT_MAX = 60;
 
@@ -50,9 +57,14 @@ public final class ApplicationLoader extends URLClassLoader {
 
   private final CountDownLatch stopWanted = new CountDownLatch(1);
   private final CountDownLatch retired;
+  private final Holdings holdings = new Holdings();
+  private final NativeCopies natives = new NativeCopies(holdings);
+  private final AtomicBoolean hasDrivers = new AtomicBoolean();
 
   /** The call of the authenticator that has overflowed its stack here, or this if several have. */
   private volatile @Nullable Object spoiler;
+
+  private volatile boolean isBanished;
 
   /** Reads only these jars and folders, whatever else their manifests name. */
   public ApplicationLoader(List<URL> classPath, ClassLoader parent) {
@@ -60,14 +72,52 @@ public final class ApplicationLoader extends URLClassLoader {
   }
 
   private ApplicationLoader(URLClassLoader files, ClassLoader parent, boolean needsSuccessor) {
-    super("application", files.getURLs(), parent);
+    super(NAME, files.getURLs(), parent);
     this.files = files;
     retired = needsSuccessor ? new CountDownLatch(1) : stopWanted;
   }
 
-  /** Returns how many loaders this process has retired. */
+  /** Returns how many loads have ceased to serve in this process. */
   public static int retirements() {
     return RETIREMENTS.get();
+  }
+
+  /** The JDK looks for the JDBC drivers that jars name only once in a process. */
+  public void registerDrivers() {
+    if (findResource("META-INF/services/" + Driver.class.getName()) == null) {
+      return;
+    }
+    try {
+      ServiceLoader.load(Driver.class, this).stream()
+          .filter(it -> it.type().getClassLoader() == this)
+          .forEach(ServiceLoader.Provider::get);
+    } catch (ServiceConfigurationError | LinkageError e) {
+      // The JDK passes over such a driver too.
+      log.warn("A JDBC driver that the application's jars name does not load", e);
+    }
+  }
+
+  Holdings holdings() {
+    return holdings;
+  }
+
+  NativeCopies natives() {
+    return natives;
+  }
+
+  @Override
+  protected @Nullable String findLibrary(String name) {
+    return natives.named(name);
+  }
+
+  private void sweepDrivers() {
+    String name = DriverSweep.class.getName();
+    try (InputStream in = DriverSweep.class.getResourceAsStream("DriverSweep.class")) {
+      byte[] code = Objects.requireNonNull(in).readAllBytes();
+      ((Runnable) defineClass(name, code, 0, code.length).getConstructor().newInstance()).run();
+    } catch (IOException | ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Returns a loader of the same code that has loaded nothing yet. */
@@ -85,10 +135,38 @@ public final class ApplicationLoader extends URLClassLoader {
     return stopWanted.await(patience.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** Has the node let go of what it has made of classes that served until now. */
+  static void countRetirement() {
+    RETIREMENTS.incrementAndGet();
+  }
+
   /** Declares that nothing which these classes compute from now on is used. */
   void retire() {
-    RETIREMENTS.incrementAndGet();
     retired.countDown();
+  }
+
+  /** Whether some of its code waits to be stopped, or may have left something half changed. */
+  boolean isInDoubt() {
+    return stopWanted.getCount() == 0 || isSpoiled();
+  }
+
+  /**
+   * For a load that is discarded, and has been closed: ends the threads that it has started, at
+   * their next checkpoint or wait. They have inherited this as their context class loader.
+   */
+  void banish() {
+    isBanished = true;
+    Thread.getAllStackTraces()
+        .forEach((thread, frames) -> {
+          if (thread.getContextClassLoader() == this
+              && Stream.of(frames).anyMatch(it -> NAME.equals(it.getClassLoaderName()))) {
+            thread.interrupt();
+          }
+        });
+  }
+
+  boolean isBanished() {
+    return isBanished;
   }
 
   boolean isRetired() {
@@ -184,7 +262,11 @@ public final class ApplicationLoader extends URLClassLoader {
           connection instanceof JarURLConnection jar
               ? enter(jar, name)
               : new CodeSource(folderOf(file, name), (CodeSigner[]) null);
-      return defineClass(name, rewritten, 0, rewritten.length, source);
+      Class<?> defined = defineClass(name, rewritten, 0, rewritten.length, source);
+      if (Driver.class.isAssignableFrom(defined) && hasDrivers.compareAndSet(false, true)) {
+        holdings.add(Driver.class, this::sweepDrivers);
+      }
+      return defined;
     } catch (IOException | URISyntaxException e) {
       throw new ClassNotFoundException(name, e);
     }
