@@ -53,7 +53,7 @@ final class TurnRunner implements TurnTask {
   /** The event source has had nothing in this batch, so its other arrivals need not ask again. */
   private boolean sourceIsQuiet;
 
-  /** When the batch began, or else when its last turn ended. */
+  /** When the batch began, or its last turn ended. It is read before the next turn's time. */
   private long nowNanos;
 
   /** A mailbox entry that has passed the quarantine check, and runs as soon as a worker is back. */
@@ -229,6 +229,12 @@ final class TurnRunner implements TurnTask {
     if (batchIsOver) {
       mailbox.putBack(entry);
       return Next.YIELD;
+    }
+    if (!wasCleared && entry.postedAtNanos - nowNanos > 0) {
+      // A3: it may have come long after the turn's time was read, as during a slow load.
+      mailbox.putBack(entry);
+      nowNanos = clock.nanos();
+      return Next.GO_ON;
     }
     lookahead.before(entry);
     Refusal refusal = refusalOf(entry, noRoom);
