@@ -131,6 +131,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [Backup and restore](backup.md): a consistent cut that holds only the outboxes.
 - [Continuous backup](continuous-backup.md): dating the log, idle shards that cost nothing, and a deposed owner that goes on vouching.
 - [The stored cursor is the only truth](the-stored-cursor-is-the-truth.md): the change stream's transactions, and a lease that is only advice.
+- [The backup's backlog](the-backups-backlog.md): entries that store themselves, so that no restart leaves a gap.
+- [Reading the backup back](reading-the-backup-back.md): one node finds the true lag and the lost files, and what that costs in requests.
 - [What a restore must prove](what-a-restore-must-prove.md): a shard that opened with part of its backup, a forgotten jar, and what `accept-loss` says.
 - [A restore is bound to one cluster](restore-is-bound-to-one-cluster.md): a cluster that was replaced during a restore, and jars that were admitted before the backup's schemas arrived.
 - [Damaged backups, and losses after a restore](damaged-backups-and-later-losses.md): a checksum over every byte, and remembering which shards have opened.

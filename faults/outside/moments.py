@@ -17,13 +17,15 @@ from datetime import datetime, timezone
 
 now = time.time
 ROUNDING = 0.002  # A moment is a whole millisecond.
+CLOCK_ERROR_MAX = 10  # Nodes correct a lone clock that is further out, and forget it within twice as long.
+NEW_BACKUP_SECONDS = 30  # A rebuilt coordinator begins another backup, which needs its bases.
 DATABASE_PORT, STAND_IN_PORT, RESTORED_PORT = 6998, 6997, 8000
 STEPS = "heldAt", "paidAt", "endedAt"
 TITLES = {
     "P194": "a moment has the writes saved before it, and no later one",
     "P195": "a moment has only saved writes, and whole turns",
     "P196": "a moment has no ticket twice, or without its cause",
-    "P197": "a moment can be restored, unless all crashed near it",
+    "P197": "every moment can be restored",
     "P199": "a restore into more shards keeps holds, keys, timers, calls and messages",
     "P200": "the stream has only saved changes, in order, and misses none",
     "P201": "PostgreSQL's tables show their cursor's moment",
@@ -73,7 +75,7 @@ class Database:
         s.do("pg_ctl", "stop", "-m", "immediate")
 
     def ask(s, query):
-        command = [f"{s.tools}/psql", "-XAt", "-h127.0.0.1", f"-p{DATABASE_PORT}", "-Upostgres", "-c", query]
+        command = [f"{s.tools}/psql", "-XAtq", "-h127.0.0.1", f"-p{DATABASE_PORT}", "-Upostgres", "-c", query]
         return whole_lines(subprocess.run(command, capture_output=True, text=True).stdout)
 
 
@@ -102,9 +104,14 @@ class Operator:
     def __init__(s, folder, options):
         s.folder, s.server, s.dice = folder, options.server, random.Random(f"operator {options.seed}")
         s.place, s.over, s.readers, s.lives = folder + "/backup", threading.Event(), {}, itertools.count()
-        s.samples, s.exits, s.database = [], [], None
+        s.samples, s.exits, s.database, s.followed = [], [], None, s.place
         s.thread = threading.Thread(target=s.follow, daemon=True)
         os.makedirs(s.place, exist_ok=True)
+
+    def folder_at(s, moment):
+        """That of the generation which had begun by then, or the place while it has only one."""
+        begun = sorted((os.path.getmtime(it), os.path.dirname(it)) for it in glob.glob(s.place + "/*/continuous-backup"))
+        return [it for at, it in begun if at <= moment or it == begun[0][1]][-1] if len(begun) > 1 else s.place
 
     def begin(s):
         s.database = Database()
@@ -119,10 +126,23 @@ class Operator:
         url = f"jdbc:postgresql://127.0.0.1:{DATABASE_PORT}/postgres?user=postgres"
         flags = ["--to", url] if reader == "tables" else ["--cursor", s.folder + "/cursor"]
         s.readers[reader] = subprocess.Popen(
-            [s.server, "changes", "show", "--backup", s.place, "--follow", *flags],
+            [s.server, "changes", "show", "--backup", s.followed, "--follow", *flags],
             stdout=open(f"{s.folder}/{reader}.{next(s.lives):03}.out", "w"),
             stderr=open(f"{s.folder}/{reader}.err", "a"),
         )
+
+    def follow_afresh(s, folder):
+        """A reader rightly ends when another generation's backup has begun."""
+        while s.readers:
+            (process := s.readers.popitem()[1]).kill()
+            process.wait()
+        subprocess.run(["rm", "-f", s.folder + "/cursor"], check=True)
+        s.database.ask("drop schema if exists holdfast cascade")
+        with open(f"{s.folder}/lines.{next(s.lives):03}.out", "w") as out:
+            print(json.dumps({"generation": folder}), file=out)
+        s.followed = folder
+        s.restart("lines")
+        s.restart("tables")
 
     def follow(s):
         """Samples the tables, and now and then kills a reader or the database."""
@@ -130,6 +150,8 @@ class Operator:
         s.restart("tables")
         while not s.over.wait(2):
             s.samples += s.database.ask(SAMPLE)
+            if s.followed != (newest := s.folder_at(now())):
+                s.follow_afresh(newest)
             if (roll := s.dice.random()) < 0.08:
                 s.restart("lines" if roll < 0.04 else "tables")
             elif roll < 0.1:
@@ -157,7 +179,7 @@ class Operator:
             shutil.rmtree(database.folder)
 
     def export(s, kind, name, moment):
-        command = [s.server, "export", kind, "--backup", s.place, "--at", instant(moment)]
+        command = [s.server, "export", kind, "--backup", s.folder_at(moment), "--at", instant(moment)]
         done = subprocess.run(command, capture_output=True, text=True)
         return done.stderr[-500:] if done.returncode else maps_in(whole_lines(done.stdout), name)
 
@@ -167,25 +189,28 @@ class Operator:
     def look_back(s, run, restored_type, read_ledgers):
         """With the cluster gone, reads moments from around its faults and its end, and restores one of the former."""
         with open(s.folder + "/lines.last.out", "w") as out:
-            last = [s.server, "changes", "show", "--backup", s.place, "--cursor", s.folder + "/cursor"]
+            last = [s.server, "changes", "show", "--backup", s.folder_at(now()), "--cursor", s.folder + "/cursor"]
             subprocess.run(last, stdout=out)
         edges = [edge for fault in run["faults"] for edge in (fault.applied, fault.healing)]
         times = [edge + s.dice.uniform(-0.3, 1) for edge in s.dice.sample(edges, min(7, len(edges)))] + [run["ended"]]
+        for crash in (it for it in run["faults"] if it.kind == "kill all"):
+            times += [crash.applied - 0.2, crash.healed]
         with ThreadPoolExecutor(3) as pool:
-            moments = list(pool.map(s.read, (round(it, 3) for it in times)))
+            moments = list(pool.map(s.read, (round(it, 3) for it in times if it <= run["ended"])))
         usable = [moment for moment, *parts in moments if not any(isinstance(it, str) for it in parts)]
         return dict(
             moments=moments,
-            restored=usable and s.restore(usable[0], run["ops"], restored_type, read_ledgers),
+            restored=usable and s.restore(usable[0], run, restored_type, read_ledgers),
             stream=[whole_lines(open(it).read()) for it in sorted(glob.glob(s.folder + "/lines.*.out"))],
         )
 
-    def restore(s, moment, ops, restored_type, read_ledgers):
+    def restore(s, moment, run, restored_type, read_ledgers):
+        ops, late = run["ops"], ROUNDING + CLOCK_ERROR_MAX * bool(run["clocks"].steps)
         provider = StandInServer(("127.0.0.1", STAND_IN_PORT), StandIn)
         threading.Thread(target=provider.serve_forever, daemon=True).start()
         folder = s.folder + "/cluster/restored"
         flags = f"--nodes 3 --shards 30 --heap 768m --base-port {RESTORED_PORT} --node-option=--rehearsal=0s".split()
-        flags += ["--dir", folder, "--restore", s.place, "--at", instant(moment)]
+        flags += ["--dir", folder, "--restore", s.folder_at(moment), "--at", instant(moment)]
         launcher = subprocess.Popen(
             [s.server, "cluster", *flags, "--payments", f"http://127.0.0.1:{STAND_IN_PORT}"],
             stdout=open(s.folder + "/restored.log", "w"),
@@ -203,7 +228,7 @@ class Operator:
                 before = state
                 time.sleep(3)
             answered = [(op, it) for op in ops if op.key and op.kind in ("hold", "release") for it in op.tries]
-            kept = [(op, it) for op, it in answered if it.status in (200, 201, 409) and it.ended < moment - ROUNDING]
+            kept = [(op, it) for op, it in answered if it.status in (200, 201, 409) and it.ended < moment - late]
             kept.sort(key=lambda pair: pair[1].ended)
             repeats = [
                 (str(op), (it.status, json.loads(it.body)), cluster.repeat(op))
@@ -258,12 +283,19 @@ class Verdicts:
         else:
             s.check("P199", False, 0, lambda: f"nothing was restored: {s.restored}")
 
+    def slack(s, moment):
+        """By how much the nodes' clocks may date a write late, and by how much early."""
+        reach = 2 * CLOCK_ERROR_MAX
+        least, most = s.judge.clocks.errors(s.judge.stalls, moment - reach, moment + reach)
+        return (ROUNDING + min(CLOCK_ERROR_MAX, max(0, it)) for it in (most, -least))
+
     def dating(s, promise, show, moment, version):
-        least = s.judge.seen[show].by(moment - ROUNDING)
+        late, early = s.slack(moment)
+        least = s.judge.seen[show].by(moment - late)
         later = (
             body["version"]
             for op, _, body in s.judge.answers[show]
-            if "version" in body and op.tries[0].began > moment + ROUNDING
+            if "version" in body and op.tries[0].began > moment + early
         )
         most = min(later, default=version)
         s.check(
@@ -274,9 +306,10 @@ class Verdicts:
         )
 
     def gap(s, moment, words):
-        crashed = any(fault.kind == "kill all" for fault in s.judge.near(moment - 60, moment + 5))
-        s.judge.notes["gaps met near a crash of all"] += crashed
-        s.check("P197", crashed, moment, lambda: f"{instant(moment)}: {words}")
+        """Only the time between one generation's backup and the next may be missing."""
+        rebuilt = any(it.kind == "rebuild" for it in s.judge.near(moment - NEW_BACKUP_SECONDS, moment + 6))
+        s.judge.notes["moments refused between two generations"] += rebuilt
+        s.check("P197", rebuilt, moment, lambda: f"{instant(moment)}: {words}")
 
     def moment(s, moment, shows, accounts):
         if refusal := next((it for it in (shows, accounts) if isinstance(it, str)), None):
@@ -292,8 +325,9 @@ class Verdicts:
             for got, due in zip(tickets, s.judge.accounts[account] + [None] * len(tickets)):
                 sound = got == due and got["paidAt"] <= versions[got["show"]]
                 s.check("P196", sound, moment, lambda: f"{account} at {instant(moment)} has {got} for {due}")
+        saved_by = moment - next(s.slack(moment))
         for op, attempt, body in s.judge.answers[None]:
-            if attempt.ended < moment - ROUNDING:
+            if attempt.ended < saved_by:
                 enough = len(accounts.get(op.about, ())) >= len(body["tickets"])
                 s.check("P194", enough, moment, lambda: f"{instant(moment)} lacks tickets of {op}")
 
@@ -305,12 +339,18 @@ class Verdicts:
     def lines(s):
         """A reader that was killed may repeat its last lines, so order is judged within each of its lives."""
         holds, rows = {(show, it["heldAt"]): it for show in s.ledgers for it in s.ledgers[show]}, []
+        is_first, began_state = True, False
         for life in s.stream:
-            latest = {}
+            latest, may_be_in_state = {}, began_state
+            began_state = is_first or (began_state and not life) or any("restart" in row for row in life)
+            is_first = False
             for row in life:
-                if "restart" in row:
+                if "generation" in row:
+                    is_first, rows = True, []
+                elif "restart" in row:
                     since = re.search(r"\d{4}-\S+Z", row["restart"])
-                    s.gap(datetime.fromisoformat(since[0]).timestamp() if since else 0, row["restart"])
+                    if not (may_be_in_state and "ended within its state" in row["restart"]):
+                        s.gap(datetime.fromisoformat(since[0]).timestamp() if since else 0, row["restart"])
                     latest, rows = {}, []
                 elif row.get("map") == "holds":
                     name, version = (row["id"], row["key"]), version_of(row["value"])

@@ -145,6 +145,30 @@ class ReadBackStoriesTest extends BackupStory {
     audit.check(new Restored(moments().at(before)));
   }
 
+  @Test
+  void theLossOfEveryNodesNewestFilesDoesNotPassForAnEarlierEnd() {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(5));
+    Set<String> early = Set.copyOf(filesIn(LogName.FOLDER));
+    write(seconds(30));
+    cluster.machines().forEach(Machine::destroy);
+    filesIn(LogName.FOLDER).stream().filter(it -> !early.contains(it)).forEach(site.bucket()::lose);
+
+    assertThatThrownBy(this::newest)
+        .hasMessageContainingAll("it once reached", "The newest moment that can be restored is");
+  }
+
+  @Test
+  @KnownBug("the-backup-waits-for-a-shut-shard")
+  void theOtherShardsWritesCanBeRestoredWhileOneIsShut() throws IOException {
+    start(Layout.ordinary(7).withShape(7, 3, 7), USUAL);
+    write(seconds(2));
+    cluster.coordinator().record(0).electors().stream().limit(2).forEach(it -> cluster.machine(it).kill());
+    scheduler.runFor(seconds(20));
+
+    assertThat(newest().millis()).isGreaterThan(cluster.wallMillis() - 10_000);
+  }
+
   private long worstLagMillis() {
     return standings().stream().mapToLong(BackupStanding::lagMillis).max().orElseThrow();
   }

@@ -32,7 +32,7 @@ public final class Uploads implements AutoCloseable {
   private static final int THREADS = 4;
 
   /** Only the node that reads the backup back has them. It queues some dozens of reads at most. */
-  private static final int READERS = 16;
+  private static final int READERS = 64;
 
   private final Location location;
   private final Loop loop;

@@ -13,16 +13,24 @@ public final class Horizon {
 
   /** Returns 0 if nothing has been removed. */
   public static long of(Bucket bucket, Compression compression) throws IOException {
-    byte[] bytes = bucket.get(NAME, 0, 1024);
+    return read(NAME, bucket, compression);
+  }
+
+  static long read(String name, Bucket bucket, Compression compression) throws IOException {
+    byte[] bytes = bucket.get(name, 0, 1024);
     try {
-      return bytes == null ? 0 : new Decoder(Sealed.open(NAME, bytes, compression)).number();
+      return bytes == null ? 0 : new Decoder(Sealed.open(name, bytes, compression)).number();
     } catch (DamagedFileException _) {
-      return 0; // It only explains why a moment is gone, which the other files show anyway.
+      return 0; // No moment is made from it.
     }
   }
 
   /** Records the horizon. */
   public static void write(Bucket bucket, Compression compression, long millis) throws IOException {
-    bucket.put(NAME, Sealed.seal(NAME, new Encoder().number(millis).toBytes(), compression));
+    write(NAME, bucket, compression, millis);
+  }
+
+  static void write(String name, Bucket bucket, Compression compression, long millis) throws IOException {
+    bucket.put(name, Sealed.seal(name, new Encoder().number(millis).toBytes(), compression));
   }
 }

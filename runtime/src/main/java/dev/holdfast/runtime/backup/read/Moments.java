@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.backup.read;
 
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.LogName;
@@ -33,7 +34,11 @@ public final class Moments {
    * Returns the newest moment, unless damage or a gap has taken later ones that nodes vouched for.
    */
   public Moment newest(long nowMillis) throws IOException {
+    long reached = Reached.of(archive.bucket(), archive.compression());
     Search found = search(ENDLESS, nowMillis);
+    if (found.millis < reached) {
+      found.catalog.flaws().addFirst(new Catalog.Flaw(reached, "it once reached " + textOf(reached) + ", and files are gone"));
+    }
     long claimed = found.catalog.claimedThrough(shards);
     // The last files of a run that has ended leave no flaw, but a hole in their shards' chains.
     boolean isCutShort =

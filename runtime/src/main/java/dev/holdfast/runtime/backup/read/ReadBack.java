@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.backup.read;
 
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Claim;
 import dev.holdfast.runtime.backup.file.LogName;
@@ -91,6 +92,7 @@ public final class ReadBack {
       }
       dropLostBases();
       momentMillis = known.newestUpTo(Long.MAX_VALUE, shards);
+      noteReached();
     }
     return Optional.of(findingOf(known, nowMillis));
   }
@@ -146,6 +148,16 @@ public final class ReadBack {
         unrolled,
         certain.size() < holes.size(),
         known.runsInUse());
+  }
+
+  private void noteReached() throws IOException {
+    if (momentMillis > Reached.of(archive.bucket(), archive.compression())) {
+      try {
+        Reached.write(archive.bucket(), archive.compression(), momentMillis);
+      } catch (IOException _) {
+        // The uploads report a place that takes no files. It can still be read back.
+      }
+    }
   }
 
   private boolean hasAllLogs(Catalog known) throws IOException {

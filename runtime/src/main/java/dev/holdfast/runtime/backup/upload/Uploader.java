@@ -271,7 +271,7 @@ final class Uploader {
   /** A shard that has no majority holds the frontier back, but not the other shards' entries. */
   private boolean isWorthAFile(Frontier pending, long nowNanos) {
     return hasBacklog
-        || nowNanos - pending.nanos() >= settings.periodNanos()
+        || (!shards.active().isEmpty() && nowNanos - pending.nanos() >= settings.periodNanos())
         || (pending.isConfirmed() && shards.active().stream().allMatch(ShardUpload::hasAppliedCut));
   }
 

@@ -1,0 +1,32 @@
+# What is not uploaded yet is part of the shard
+
+## The problem
+
+The continuous backup borrowed the log that replicas retain for followers. That is scratch, so each way of getting a copy was [a way of making a gap](bugs/the-backup-had-gaps-after-restarts.md).
+
+## The options
+
+| option | why not |
+|---|---|
+| a new owner fetches the entries from a peer | a crash of all replicas still loses them, and it is one more protocol |
+| keep the write-ahead log's segments | a snapshot lacks them, and one slow shard would pin every shard's log |
+| copy the retained entries into the store at each checkpoint | replicas' stores would differ, and recovery would need the same rule |
+| the owner puts a second copy in each entry | twice the bytes on the wire and in the log |
+| **an entry says that it is to be kept, and under which key** | chosen |
+
+Only the last was built. It is one new kind of change, whose value is the rest of the entry (`Changes.keeping`). Stores, snapshots and recovery see an ordinary put, so none of them changed.
+The row is the entry as it was before, so the backup's files keep their layout.
+
+## How it works
+
+- Each entry also puts one row in the head, which says after which position all entries are kept, and how many bytes wait. So a new owner knows the backlog's size exactly, and the bound holds through restarts.
+- The entry that logs the ledger deletes the rows one by one. A deleted range would keep the store from writing a generation as one table, so that is left for backlogs of over 16,384 entries.
+- Barriers and bookkeeping have no row. That is their mark, where the uploader used to guess from an entry's first key.
+- The rows have the last kind of key. A base and `holdfast backup` stop before them.
+- The owner enforces the bound, for all its shards together. So a node stores about three times the bound if all nodes are at it. An exact bound for followers would need a protocol.
+- Until an upgrade is finished, entries are read from the retained log as before. That code stays for as long as format 11 can be upgraded by restarts in turn.
+- An owner without `--backup` deletes the backlog. It could not date its entries, and nothing else would ever free the rows.
+
+## What it costs
+
+COSTS
