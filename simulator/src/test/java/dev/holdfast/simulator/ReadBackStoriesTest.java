@@ -163,7 +163,9 @@ class ReadBackStoriesTest extends BackupStory {
   void theOtherShardsWritesCanBeRestoredWhileOneIsShut() throws IOException {
     start(Layout.ordinary(7).withShape(7, 3, 7), USUAL);
     write(seconds(2));
-    cluster.coordinator().record(0).electors().stream().limit(2).forEach(it -> cluster.machine(it).kill());
+    cluster.coordinator().record(0).electors().stream()
+        .limit(2)
+        .forEach(it -> cluster.machine(it).kill());
     scheduler.runFor(seconds(20));
 
     assertThat(newest().millis()).isGreaterThan(cluster.wallMillis() - 10_000);

@@ -30,7 +30,8 @@ public final class Horizon {
     write(NAME, bucket, compression, millis);
   }
 
-  static void write(String name, Bucket bucket, Compression compression, long millis) throws IOException {
+  static void write(String name, Bucket bucket, Compression compression, long millis)
+      throws IOException {
     bucket.put(name, Sealed.seal(name, new Encoder().number(millis).toBytes(), compression));
   }
 }

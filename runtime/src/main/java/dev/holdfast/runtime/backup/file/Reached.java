@@ -1,7 +1,5 @@
 package dev.holdfast.runtime.backup.file;
 
-import dev.holdfast.replication.wire.Decoder;
-import dev.holdfast.replication.wire.Encoder;
 import java.io.IOException;
 
 /**

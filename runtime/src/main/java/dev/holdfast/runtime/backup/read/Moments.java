@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.backup.read;
 
-import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.LogName;
+import dev.holdfast.runtime.backup.file.Reached;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,7 +37,12 @@ public final class Moments {
     long reached = Reached.of(archive.bucket(), archive.compression());
     Search found = search(ENDLESS, nowMillis);
     if (found.millis < reached) {
-      found.catalog.flaws().addFirst(new Catalog.Flaw(reached, "it once reached " + textOf(reached) + ", and files are gone"));
+      found
+          .catalog
+          .flaws()
+          .addFirst(
+              new Catalog.Flaw(
+                  reached, "it once reached " + textOf(reached) + ", and files are gone"));
     }
     long claimed = found.catalog.claimedThrough(shards);
     // The last files of a run that has ended leave no flaw, but a hole in their shards' chains.

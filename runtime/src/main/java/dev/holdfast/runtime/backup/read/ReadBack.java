@@ -1,9 +1,9 @@
 package dev.holdfast.runtime.backup.read;
 
-import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Claim;
 import dev.holdfast.runtime.backup.file.LogName;
+import dev.holdfast.runtime.backup.file.Reached;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
