@@ -17,11 +17,13 @@ The retries of calls and messages notice a clock that was set back (E7). Those o
 
 ## The fix
 
-E7 now holds for timers. If the last retry lies further ahead than any back-off, `Retries` goes through the waiting timers, 256 in a turn, and makes each retry due. Requests wait meanwhile, which ends the twin too.
+E7 now holds for timers. If the last retry lies further ahead than any back-off, `Retries` goes through the waiting timers, 256 in a turn, and gives each retry back the time for which its timer was set. A retry stores that time from format 12. Requests wait meanwhile, which ends the twin too.
 `Waker` no longer leaves timers out when a clock goes back.
 
-`CorrectedClockTest` fails in all five ways without it, the twin included. The script passes.
+`CorrectedClockTest` fails without it, the twin included. The script passes.
 
-**What failed.** We first had `Waker` only scan the wake rows again, so as to wake no other object. A scan passes over objects that are in memory, so an idle one was never tried again.
+**What failed.** Our first fix made every such retry due at once, and stored nothing new. Seed 27 of the workshop showed a timer that had thrown only because the clock was ahead, and then fired 45 s early by a right one.
 
-**Cost.** When a clock goes back by over a second, each object that has an alarm for a timer is woken once.
+We first had `Waker` only scan the wake rows again, so as to wake no other object. A scan passes over objects that are in memory, so an idle one was never tried again.
+
+**Cost.** A format. A retry that was stored before it still waits for the wrong time, and requests pass it. When a clock goes back by over a second, each object that has an alarm for a timer is woken once.

@@ -27,23 +27,42 @@ public final class Schedule {
    * @param state the table that has the entry's place
    * @param blocker what the place of a blocked entry begins with, and otherwise empty
    * @param detail whatever the lane's kind keeps besides
+   * @param setForMillis the time that a timer had before its first retry, or 0 if that is not kept
    */
   public record Entry(
-      Key name, Lane.Table state, Key blocker, long dueMillis, int failures, byte[] detail) {
+      Key name,
+      Lane.Table state,
+      Key blocker,
+      long dueMillis,
+      int failures,
+      byte[] detail,
+      long setForMillis) {
 
     /** Makes an entry that waits for its time. */
     public Entry(Key name, long dueMillis, int failures, byte[] detail) {
-      this(name, Lane.Table.WAITING, Index.START, dueMillis, failures, detail);
+      this(name, Lane.Table.WAITING, Index.START, dueMillis, failures, detail, 0);
     }
 
     /** Returns this entry in another state. */
     public Entry in(Lane.Table newState, Key newBlocker) {
-      return new Entry(name, newState, newBlocker, dueMillis, failures, detail);
+      return new Entry(name, newState, newBlocker, dueMillis, failures, detail, setForMillis);
+    }
+
+    /** Returns this entry as one that waits for another time. */
+    public Entry at(long newDueMillis, int newFailures, long newSetForMillis) {
+      return new Entry(
+          name,
+          Lane.Table.WAITING,
+          Index.START,
+          newDueMillis,
+          newFailures,
+          detail,
+          newSetForMillis);
     }
 
     /** Returns this entry as one that waits for an operator, and will then begin afresh. */
     public Entry parked() {
-      return new Entry(name, Lane.Table.PARKED, Index.START, dueMillis, 0, detail);
+      return new Entry(name, Lane.Table.PARKED, Index.START, dueMillis, 0, detail, 0);
     }
 
     /** Returns whether it waits for an operator. */
@@ -54,7 +73,13 @@ public final class Schedule {
     static Entry decode(Key name, byte[] stored) {
       var in = new Decoder(stored);
       return new Entry(
-          name, in.choice(TABLES), new Key(in.bytes()), in.number(), in.count(), in.bytes());
+          name,
+          in.choice(TABLES),
+          new Key(in.bytes()),
+          in.number(),
+          in.count(),
+          in.bytes(),
+          in.hasMore() ? in.number() : 0);
     }
 
     static long dueMillisIn(Decoder stored) {
@@ -65,7 +90,8 @@ public final class Schedule {
 
     byte[] encode() {
       var out = new Encoder(32 + detail.length).choice(state);
-      return out.bytes(blocker.bytes()).number(dueMillis).number(failures).bytes(detail).toBytes();
+      out.bytes(blocker.bytes()).number(dueMillis).number(failures).bytes(detail);
+      return (setForMillis == 0 ? out : out.number(setForMillis)).toBytes();
     }
 
     private Key place() {

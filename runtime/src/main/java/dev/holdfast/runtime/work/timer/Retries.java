@@ -18,10 +18,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the time of the last retry is stored. A later activation takes every retry until then for
  * overdue.
  *
- * <p>E7: if that time is further ahead than any back-off, a clock has been set back, and every
- * retry is due at once. Requests would otherwise wait for it, or pass it, until that time had come.
+ * <p>E7: if that time is further ahead than any back-off, a clock has been set back, and each retry
+ * goes back to the time for which its timer was set. Requests would otherwise wait for it, or pass
+ * it, until the wrong time had come. It cannot simply be due at once: it may have fired only
+ * because that clock was ahead.
  */
 final class Retries {
+  /** From this format on, a retry keeps the time for which its timer was set. */
+  private static final int FIRST_FORMAT = 12;
+
   private static final long FIRST_MILLIS = 100;
   private static final long LONGEST_MILLIS =
       FIRST_MILLIS << (Notice.Kind.TIMER.throwsUntilParked() - 2);
@@ -57,11 +62,12 @@ final class Retries {
   }
 
   /** Returns what takes the place of a timer that has just thrown. */
-  Schedule.Entry after(Schedule.Entry timer, long nowMillis) {
+  Schedule.Entry after(Schedule.Entry timer, long nowMillis, int format) {
     long firstMillis =
         lane.table(Lane.Table.PARKED).isEmpty() ? FIRST_MILLIS : HURRIED_FIRST_MILLIS;
     long dueMillis = nowMillis + (firstMillis << timer.failures());
-    var retry = new Schedule.Entry(timer.name(), dueMillis, timer.failures() + 1, timer.detail());
+    long setForMillis = timer.failures() == 0 ? timer.dueMillis() : timer.setForMillis();
+    var retry = timer.at(dueMillis, timer.failures() + 1, format < FIRST_FORMAT ? 0 : setForMillis);
     promisedMillis.merge(Cohort.of(retry), asPromised(timer).dueMillis(), Math::min);
     lane.set(
         Lane.Figure.LATEST_RETRY_MILLIS,
@@ -81,9 +87,11 @@ final class Retries {
         schedule.waitingAfter(reviewed, nowMillis + 1, REVIEWED_AT_ONCE_MAX);
     queues.onUndo(() -> reviewed = null);
     for (Schedule.Entry timer : page) {
-      if (timer.failures() > 0) {
-        schedule.replace(
-            timer, new Schedule.Entry(timer.name(), nowMillis, timer.failures(), timer.detail()));
+      long millis = timer.setForMillis();
+      if (millis > nowMillis) {
+        schedule.replace(timer, timer.at(millis, 0, 0));
+      } else if (millis != 0) {
+        schedule.replace(timer, timer.at(nowMillis, timer.failures(), millis));
       }
     }
     boolean hasMore =
@@ -104,7 +112,7 @@ final class Retries {
       return timer;
     }
     long millis = promisedMillis.getOrDefault(Cohort.of(timer), overdueBefore(timer.dueMillis()));
-    return new Schedule.Entry(timer.name(), millis, timer.failures(), timer.detail());
+    return timer.at(millis, timer.failures(), timer.setForMillis());
   }
 
   /** Returns a time before which no timer was set to fire, given one before which none is due. */

@@ -209,7 +209,7 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
   }
 
   void retryLater(Schedule.Entry timer) {
-    schedule.replace(timer, retries.after(timer, turn.wallMillis()));
+    schedule.replace(timer, retries.after(timer, turn.wallMillis(), turn.state().format()));
   }
 
   /**

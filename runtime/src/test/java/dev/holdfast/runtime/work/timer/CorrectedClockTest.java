@@ -42,8 +42,21 @@ class CorrectedClockTest {
     assertThat(rig.store.countTimers()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatWasDueOnlyByTheWrongClockWaitsForItsOwnTime(boolean changesOwner) {
+    rig.poison.add("soon");
+    rig.turn("x", thing -> thing.timers.set("soon", Duration.ofSeconds(45)));
+    throwAhead(changesOwner);
+
+    rig.passMillis(44_000);
+    assertThat(rig.diary("x")).containsExactly("close");
+    rig.passMillis(1000);
+    assertThat(rig.diary("x")).containsExactly("close", "soon");
+  }
+
   @Test
-  void soAreMoreThanOneTurnLooksAt() {
+  void moreThanOneTurnLooksAtAreAllTriedAgain() {
     List<String> names = IntStream.range(0, 600).mapToObj(i -> "t" + i).toList();
     rig.poison.addAll(names);
     rig.turn("x", thing -> names.forEach(it -> thing.timers.set(it, Duration.ofMillis(10))));
