@@ -82,7 +82,21 @@ public abstract class CheckedThread extends Thread {
         && STACK.walk(
             frames -> frames.anyMatch(it -> it.getDeclaringClass().getClassLoader() == loader))) {
       currentThread().interrupt(); // Or it could catch this, and wait for ever.
+      UncaughtExceptionHandler handler = currentThread().getUncaughtExceptionHandler();
+      if (!(handler instanceof QuietEnd)) {
+        currentThread().setUncaughtExceptionHandler(new QuietEnd(handler));
+      }
       throw new Aborted("Its jar has been discarded.");
+    }
+  }
+
+  /** The process's handler may be the serving jar's, which would take this end for a failure. */
+  private record QuietEnd(UncaughtExceptionHandler others) implements UncaughtExceptionHandler {
+    @Override
+    public void uncaughtException(Thread thread, Throwable cause) {
+      if (!(cause instanceof Aborted)) {
+        others.uncaughtException(thread, cause);
+      }
     }
   }
 
