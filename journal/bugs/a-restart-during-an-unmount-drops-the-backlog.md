@@ -1,6 +1,6 @@
 # A restart during an unmount drops the backlog
 
-**Open.** The live data is whole. The backup loses the outage's moments for good.
+**Fixed.** The live data was whole, but the backup lost the outage's moments for good.
 
 **Found by** an independent test of the backup, at 1fc48b9e.
 
@@ -12,6 +12,8 @@ Without the restart no moment was left out. Nor was one when only the restarted 
 **Cause,** by reading. A node that has failed for five seconds tells its peers that it reaches no backup, so `Uploader.readMarker` lets the restarted one begin. `FolderBucket.knownKey` does not outlast a process.
 `ShardUpload.begin` then meets another id, and gives the backlog up. `FolderBucket.requireGiven` accepts any folder that has a marker, which lets the others follow.
 
-**A fix to try.** Let a peer's word tell a place that fails from one that was found emptied, and begin only on the latter. Or keep the folder's identity across restarts.
+**Fix.** The node notes the folder's device and inode in its data folder (`KnownFolder`). Peers' word would not have helped when all machines boot without the mount. A restart used to be the way to begin afresh in a replaced folder. Now that is to make the cluster's folder in it.
 
-**Test.** `faults/outside/open/slow/a-restart-during-an-unmount-drops-the-backlog.py`, also with `--shared`.
+**What is left.** A node that has never seen the backup, such as one with a new disk, still begins its own in a bare mount point if no peer has reached the backup for five seconds.
+
+**Tests.** `FolderBucketTest.norIsItAfterARestart…`, and `faults/outside/mended/a-restart-during-an-unmount-drops-the-backlog.py`, also with `--shared`.

@@ -10,7 +10,7 @@ A longer unmount also spoiled the moments before it.
 **Fix.**
 
 - The reading node names the shards whose chain is broken, and their owners make bases. The pruner runs only right after a whole moment has been seen.
-- `FolderBucket` remembers which folder had the marker, and refuses another that has none. So `rm -r` and `mkdir` of the place itself now need a restart, where deleting its contents does not.
+- `FolderBucket` remembers which folder had the marker, and refuses another that has none. So `rm -r` and `mkdir` of the place itself now need the cluster's folder made too, where deleting its contents does not.
 - A node makes no marker while a peer reaches one. It keeps its backlog, so a mount that comes late leaves no gap.
 - Each series of files has a folder of its own. Readers go by a file's time before its number, which mends the backups that exist.
 - Every 30 s the newest whole moment is written to the file `reached`. A restore refuses to take an older one as the newest. The loss of every file of the last 30 s still looks like an earlier end of the cluster, and nothing in the place could tell those apart.

@@ -11,6 +11,7 @@ import dev.holdfast.server.bucket.Zstandard;
 import dev.holdfast.server.loop.Loop;
 import dev.holdfast.server.metrics.Metrics;
 import dev.holdfast.server.store.ScratchStore;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -63,6 +64,11 @@ public final class Uploads implements AutoCloseable {
             schemas,
             BackupSettings.keeping(target.retention().toMillis()));
     loop.execute(() -> node.backUpTo(site));
+  }
+
+  /** Call it before the node starts, so that it takes no bare mount point for an emptied place. */
+  public void rememberPlaceIn(Path dataFolder) {
+    bucket.rememberIn(dataFolder);
   }
 
   /** Adds its gauges, and logs its troubles from now on. */

@@ -30,14 +30,18 @@ final class FolderBucket implements OpenBucket {
 
   private final Path given;
   private final Path root;
-
-  /** Identifies the folder that {@code given} was when it last had the marker. */
-  private volatile @Nullable Object knownKey;
+  private final KnownFolder known;
 
   /** It makes {@code root}, but never {@code given}, in which that lies. */
   FolderBucket(Path given, Path root) {
     this.given = given;
     this.root = root;
+    known = new KnownFolder(root);
+  }
+
+  @Override
+  public void rememberIn(Path folder) {
+    known.rememberIn(folder);
   }
 
   @Override
@@ -61,10 +65,10 @@ final class FolderBucket implements OpenBucket {
 
   @Override
   public byte @Nullable [] get(String name, long offset, int length) throws IOException {
-    Object key = name.equals(Marker.NAME) ? keyOfGiven() : null;
+    String key = name.equals(Marker.NAME) ? keyOfGiven() : null;
     try (var file = FileChannel.open(root.resolve(name))) {
       if (key != null) {
-        knownKey = key;
+        known.learn(key);
       }
       var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
       while (bytes.hasRemaining()) {
@@ -206,21 +210,23 @@ final class FolderBucket implements OpenBucket {
 
   /** A bare mount point is a folder too, but it is not the place, and not an emptied one. */
   private void requireGiven() throws IOException {
-    Object key = keyOfGiven();
-    Object known = knownKey;
-    if (known != null && !known.equals(key) && !Files.exists(root.resolve(Marker.NAME))) {
+    if (known.isAnother(keyOfGiven()) && !isMeantForBackup()) {
       throw new IOException(
-          given
-              + " is no longer the folder that has the backup. Mount that again, or restart the"
-              + " nodes to begin a new one here");
+          "%s is no longer the folder that has the backup. Mount that again, or make the folder %s to begin a new one"
+              .formatted(given, root));
     }
   }
 
-  private Object keyOfGiven() throws IOException {
+  private boolean isMeantForBackup() throws IOException {
+    return Files.exists(root.resolve(Marker.NAME))
+        || (Files.isDirectory(root) && Folders.list(root).isEmpty());
+  }
+
+  private String keyOfGiven() throws IOException {
     try {
       BasicFileAttributes found = Files.readAttributes(given, BasicFileAttributes.class);
       if (found.isDirectory()) {
-        return Objects.requireNonNullElse(found.fileKey(), given);
+        return Objects.requireNonNullElse(found.fileKey(), given).toString();
       }
     } catch (NoSuchFileException _) {
       // It is reported below.

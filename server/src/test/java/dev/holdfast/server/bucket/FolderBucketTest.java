@@ -57,6 +57,32 @@ class FolderBucketTest extends BucketContract {
   }
 
   @Test
+  void norIsItAfterARestartUntilAnOperatorMakesTheClustersFolder() throws IOException {
+    Path mount =
+        Files.createSymbolicLink(
+            folder.resolve("mount"), Files.createDirectory(folder.resolve("share")));
+    Path bare = Files.createDirectory(folder.resolve("bare"));
+    var marker = new Marker(Marker.LAYOUT, "cluster", 1, 7);
+    marker.settleIn(ofANode(mount));
+    Files.delete(mount);
+    Files.createSymbolicLink(mount, bare);
+
+    assertThatThrownBy(() -> marker.settleIn(ofANode(mount)))
+        .hasMessageContaining("make the folder " + mount.resolve("cluster"));
+    assertThat(bare).isEmptyDirectory();
+    Files.createDirectory(mount.resolve("cluster"));
+    assertThat(marker.settleIn(ofANode(mount))).isEqualTo(marker);
+    assertThat(marker.settleIn(ofANode(Files.createDirectory(folder.resolve("other")))))
+        .isEqualTo(marker);
+  }
+
+  private Bucket ofANode(Path place) {
+    OpenBucket opened = new Location.Folder(place).open("cluster");
+    opened.rememberIn(folder);
+    return opened;
+  }
+
+  @Test
   void aFolderThatCannotBeLookedAtIsNotLeftOutOfAListing() throws IOException {
     Path run = Files.createDirectories(folder.resolve("cluster/log")).resolve("run");
     Files.createSymbolicLink(run, run);
