@@ -9,7 +9,7 @@
 |---|---|
 | Changes wait in a file until the commit. | No transaction is open while the bucket is slow or away, so the server may end any that is silent for 20 s. And a commit can be tried again, so a database's restart no longer costs a reading of the whole backup. |
 | The lease is only advice. Whoever commits first has it. | It needs no thread to renew it. A reader that spends minutes on its start may lose the lease, and a second then starts too. One wins, and the other stands by. |
-| Statements use the simple protocol. | They leave no name in a pooler's session. And each is one message: between the messages of the extended protocol a server is not idle, so no time-out before PostgreSQL 17 ends a transaction whose reader was paused there. |
+| Statements use the simple protocol. | They leave no name in a pooler's session. And each is one message: between the messages of the extended protocol a server is not idle, so no time-out before PostgreSQL 17 ends a transaction whose reader was paused there. With the extended protocol, our test of that hangs on PostgreSQL 18 too. |
 | Tables are locked first, with `nowait`. | A reader that held one table and waited for another could make a restore the victim of a deadlock. |
 | Each transaction tries the advisory lock that the last release held. | So a new reader stands by for an old one. An old one that starts later calls the new cursor damaged, and stops. |
 | The lease has a table of its own. | A first reader has a lease before it has a cursor, and new columns would need a lock that any dump blocks. |

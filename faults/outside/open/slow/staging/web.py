@@ -75,14 +75,14 @@ def listens(port: int) -> bool:
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-def proxy(kind: str, rig: Rig, port: int, front: Path | None = None, is_shipped: bool = False) -> str:
+def proxy(kind: str, rig: Rig, port: int, front: Path | None = None) -> str:
     """Starts nginx or HAProxy with the settings in deploy/proxies, and returns its address.
 
-    With `front`, a certificate's folder, it speaks TLS and HTTP/2 to clients. It speaks TLS to nodes that have it, unless it `is_shipped`.
+    With `front`, a certificate's folder, it speaks TLS and HTTP/2 to clients. It speaks TLS to nodes that have it.
     """
     staged(shutil.which(kind), f"apt-get install {kind}")
     folder, text = scratch(), Path(glob.glob(f"deploy/proxies/{kind}.*")[0]).read_text()
-    encrypts = rig.tls and not is_shipped
+    encrypts = rig.tls
     for n in rig.nodes:
         text = text.replace(f"host{n[1:]}:7000 check port 7001", f"host{n[1:]}:7000 check port {rig.port(n, 'admin')}")
         more = f" ssl ca-file {rig.tls}/ca.pem check-ssl" if encrypts and kind == "haproxy" else ""

@@ -130,9 +130,7 @@ final class RecordType implements ValueType {
 
   @Override
   public Object read(Decoder in, int depth) {
-    if (depth >= DEPTH_MAX) {
-      throw new MalformedException("stored records nest too deep");
-    }
+    requireShallow(depth);
     if (compiled != null) {
       return compiled.read(in, depth);
     }
@@ -144,6 +142,12 @@ final class RecordType implements ValueType {
       }
     }
     return new Fields(this, values);
+  }
+
+  static void requireShallow(int depth) {
+    if (depth >= DEPTH_MAX) {
+      throw new MalformedException("stored records nest too deep");
+    }
   }
 
   /** Makes a Java record. It fills the gaps in {@code values}, for components that are absent. */

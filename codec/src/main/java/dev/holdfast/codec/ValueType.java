@@ -95,17 +95,23 @@ sealed interface ValueType
     public Object read(Decoder in, int depth) {
       long head = in.number();
       LooseMap.Mark mark = LooseMap.Mark.of(head);
-      long size = mark != null ? in.number() : head;
-      if (size < 0 || size > in.remaining()) {
-        throw new MalformedException("a stored map is longer than its input");
-      }
+      int size = sizeAfter(head, in);
       var map = new LinkedHashMap<>();
-      for (long left = size; left > 0; left--) {
+      for (int left = size; left > 0; left--) {
         if (map.put(key.read(in, depth), value.read(in, depth)) != null) {
           throw new MalformedException("a stored map has one key twice");
         }
       }
       return Containers.map(map, mark);
+    }
+
+    /** A map's first number is its size, or else a mark that its size follows. */
+    static int sizeAfter(long head, Decoder in) {
+      long size = LooseMap.Mark.of(head) != null ? in.number() : head;
+      if (size < 0 || size > in.remaining()) {
+        throw new MalformedException("a stored map is longer than its input");
+      }
+      return (int) size;
     }
 
     @Override

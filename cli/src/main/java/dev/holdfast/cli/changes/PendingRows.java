@@ -7,10 +7,10 @@ import dev.holdfast.json.Json;
 import dev.holdfast.runtime.node.inspect.Change;
 import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.port.ObjectAddress;
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,8 +32,11 @@ final class PendingRows implements AutoCloseable {
 
   private static final int BYTES_PER_ROW = 160;
 
-  /** The driver copies a statement several times. One has more only for its last row. */
+  /** The driver copies a statement several times. Only one with a single row has more. */
   private static final int STATEMENT_BYTES = 1 << 20;
+
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final byte[] BETWEEN = ",\n".getBytes(UTF_8);
 
   private final Spool spool = new Spool();
   private final Set<String> deleted = new LinkedHashSet<>();
@@ -52,7 +55,7 @@ final class PendingRows implements AutoCloseable {
 
   interface Statements {
     /** {@code rows} is a JSON array, which has a line break only after each comma between rows. */
-    void run(Action action, String rows) throws SQLException, IOException;
+    void run(Action action, byte[] rows) throws SQLException, IOException;
   }
 
   private record Row(Action action, byte[] json) {}
@@ -105,7 +108,10 @@ final class PendingRows implements AutoCloseable {
   void replay(Statements target) throws SQLException, IOException {
     var in = new DataInputStream(spool.read());
     for (long left = statements; left > 0; left--) {
-      target.run(Action.values()[in.readByte()], new String(in.readNBytes(in.readInt()), UTF_8));
+      Action action = Action.values()[in.readByte()];
+      var rows = new byte[in.readInt()];
+      in.readFully(rows);
+      target.run(action, rows);
     }
   }
 
@@ -141,25 +147,22 @@ final class PendingRows implements AutoCloseable {
   }
 
   private void write(Action action, List<byte[]> rows) throws IOException {
-    var statement = new ByteArrayOutputStream();
-    for (byte[] row : rows) {
-      statement.writeBytes((statement.size() == 0 ? "[" : ",\n").getBytes(UTF_8));
-      statement.writeBytes(row);
-      if (statement.size() >= STATEMENT_BYTES) {
-        end(action, statement);
+    var out = new DataOutputStream(new BufferedOutputStream(spool.appender(), BUFFER_BYTES));
+    for (int from = 0, to = 0; from < rows.size(); from = to) {
+      int length = 0;
+      do {
+        length += rows.get(to++).length + BETWEEN.length;
+      } while (to < rows.size() && length + rows.get(to).length <= STATEMENT_BYTES);
+      out.writeByte(action.ordinal());
+      out.writeInt(length); // The brackets are as long as what the first row lacks before it.
+      out.write('[');
+      for (int row = from; row < to; row++) {
+        out.write(BETWEEN, 0, row == from ? 0 : BETWEEN.length);
+        out.write(rows.get(row));
       }
+      out.write(']');
+      statements++;
     }
-    if (statement.size() > 0) {
-      end(action, statement);
-    }
-  }
-
-  private void end(Action action, ByteArrayOutputStream statement) throws IOException {
-    statement.write(']');
-    var head = ByteBuffer.allocate(1 + Integer.BYTES);
-    spool.add(head.put((byte) action.ordinal()).putInt(statement.size()).array());
-    spool.add(statement.toByteArray());
-    statement.reset();
-    statements++;
+    out.flush();
   }
 }

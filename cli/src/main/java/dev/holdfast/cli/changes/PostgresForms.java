@@ -1,13 +1,14 @@
 package dev.holdfast.cli.changes;
 
-import dev.holdfast.codec.PlainValues.Pair;
 import java.math.BigDecimal;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.JsonGeneratorDelegate;
+import tools.jackson.databind.JacksonSerializable;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.jsontype.TypeSerializer;
 
 /** Gives each key and value a form that PostgreSQL can store, and that no other has. */
 final class PostgresForms {
@@ -25,20 +26,41 @@ final class PostgresForms {
     return ofText(key.toString());
   }
 
-  /** Takes what {@link dev.holdfast.codec.PlainValues} has read. */
-  static @Nullable Object ofValue(@Nullable Object value) {
-    return switch (value) {
-      case String text -> ofText(text);
-      case BigDecimal number when !fits(number) -> number.toString();
-      case List<?> list -> list.stream().map(PostgresForms::ofValue).toList();
-      case Pair pair -> new Pair(ofValue(pair.key()), ofValue(pair.value()));
-      case Map<?, ?> map -> {
-        var form = LinkedHashMap.<String, @Nullable Object>newLinkedHashMap(map.size());
-        map.forEach((name, it) -> form.put(ofText(name.toString()), ofValue(it)));
-        yield form;
+  /** Returns what writes a value's JSON in that form. A large one is never in memory as a whole. */
+  static JacksonSerializable ofValue(@Nullable Object value) {
+    return new JacksonSerializable.Base() {
+      @Override
+      public void serialize(JsonGenerator out, SerializationContext context) {
+        context.writeValue(new Escaping(out), value);
       }
-      case null, default -> value;
+
+      @Override
+      public void serializeWithType(
+          JsonGenerator out, SerializationContext context, TypeSerializer types) {
+        serialize(out, context);
+      }
     };
+  }
+
+  private static final class Escaping extends JsonGeneratorDelegate {
+    Escaping(JsonGenerator out) {
+      super(out, /* delegateCopyMethods= */ false);
+    }
+
+    @Override
+    public JsonGenerator writeName(String name) {
+      return super.writeName(ofText(name));
+    }
+
+    @Override
+    public JsonGenerator writeString(String text) {
+      return super.writeString(ofText(text));
+    }
+
+    @Override
+    public JsonGenerator writeNumber(BigDecimal number) {
+      return fits(number) ? super.writeNumber(number) : super.writeString(number.toString());
+    }
   }
 
   private static boolean fits(BigDecimal number) {

@@ -1,5 +1,7 @@
 package dev.holdfast.cli.changes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.holdfast.cli.changes.Database.Transaction;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -13,6 +15,11 @@ import tools.jackson.databind.json.JsonMapper;
 final class PostgresTables {
   /** PostgreSQL cuts a name of over 63 bytes short, and the longest ends in {@code _cells_pkey}. */
   private static final int TYPE_LENGTH_MAX = 52;
+
+  /** The driver needs some ten times a statement's length, so longer rows go ahead in pieces. */
+  private static final int PIECE_BYTES = 4 << 20;
+
+  private static final String PIECES = "(select string_agg(piece, '' order by place) from pieces)";
 
   private final Table cells;
   private final Table maps;
@@ -110,7 +117,7 @@ final class PostgresTables {
     return in.ask("select to_regclass(?)::text", table.name).isPresent();
   }
 
-  private void run(PendingRows.Action action, String rows, Transaction in)
+  private void run(PendingRows.Action action, byte[] rows, Transaction in)
       throws SQLException, IOException {
     List<String> statements =
         switch (action) {
@@ -122,14 +129,32 @@ final class PostgresTables {
         };
     for (String statement : statements) {
       try {
-        in.run(statement, rows);
+        send(statement, rows, in);
       } catch (SQLException failure) {
         if (Database.isAboutData(failure)) {
-          nameTheRow(statement, rows, in);
+          nameTheRow(statement, new String(rows, UTF_8), in);
         }
         throw failure;
       }
     }
+  }
+
+  private static void send(String statement, byte[] rows, Transaction in) throws SQLException {
+    if (rows.length <= PIECE_BYTES) {
+      in.run(statement, new String(rows, UTF_8));
+      return;
+    }
+    in.run("create temporary table if not exists pieces (place int, piece text) on commit drop");
+    for (int from = 0, to; from < rows.length; from = to) {
+      to = Math.min(rows.length, from + PIECE_BYTES);
+      while (to < rows.length && (rows[to] & 0xc0) == 0x80) {
+        to++; // It is within a character.
+      }
+      in.run(
+          "insert into pieces values (" + from + ", ?)", new String(rows, from, to - from, UTF_8));
+    }
+    in.run(statement.replace("?", PIECES));
+    in.run("truncate pieces");
   }
 
   /**
@@ -140,7 +165,7 @@ final class PostgresTables {
     in.beginAgain();
     for (String row : rows.substring(1, rows.length() - 1).split(",\n", -1)) {
       try {
-        in.run(statement, "[" + row + "]");
+        send(statement, ("[" + row + "]").getBytes(UTF_8), in);
       } catch (SQLException failure) {
         if (!Database.isAboutData(failure)) {
           throw failure;

@@ -26,9 +26,28 @@ public final class Spool implements AutoCloseable {
     file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
   }
 
-  public synchronized void add(byte[] bytes) throws IOException {
+  void add(byte[] bytes) throws IOException {
+    add(bytes, 0, bytes.length);
+  }
+
+  /** Returns what adds to it. That need not be closed. */
+  public OutputStream appender() {
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        add(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        add(bytes, offset, length);
+      }
+    };
+  }
+
+  private synchronized void add(byte[] bytes, int offset, int length) throws IOException {
     try {
-      Channels.newOutputStream(file).write(bytes);
+      Channels.newOutputStream(file).write(bytes, offset, length);
     } catch (ClosedChannelException interrupted) {
       throw interrupted; // Another node has failed, and the attempt is over.
     } catch (IOException failure) {

@@ -28,7 +28,7 @@ class PendingRowsTest {
       }
       rows.endBatch();
       rows.replay((action, json) -> {
-        lengths.add(json.length());
+        lengths.add(json.length);
         if (action == PendingRows.Action.DELETE_OBJECTS) {
           times.clear();
           return;
@@ -39,7 +39,7 @@ class PendingRowsTest {
       });
     }
 
-    assertThat(lengths).hasSizeGreaterThan(100).allMatch(it -> it < 3 * page.length());
+    assertThat(lengths).hasSizeGreaterThan(100).allMatch(it -> it <= 1 << 20);
     assertThat(times).hasSize(60).containsEntry("91", 191L).containsEntry("50", 250L);
   }
 }

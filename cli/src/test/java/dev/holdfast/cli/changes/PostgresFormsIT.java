@@ -3,7 +3,6 @@ package dev.holdfast.cli.changes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.holdfast.codec.PlainValues.Pair;
 import dev.holdfast.runtime.node.inspect.Change;
 import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -36,6 +35,8 @@ class PostgresFormsIT extends PostgresRig {
   private static final Pattern ESCAPE = Pattern.compile("\\\\u(0000|005c|d[89a-f][0-9a-f]{2})");
 
   private final Random dice = new Random(1);
+
+  record Pair(String key, Object value) {}
 
   @ParameterizedTest
   @ValueSource(strings = {"UTF8", "SQL_ASCII"})
@@ -87,6 +88,19 @@ class PostgresFormsIT extends PostgresRig {
 
     assertThat(read(database.url(), "select key, value#>>'{}' from holdfast.box_maps"))
         .isEqualTo(keys);
+  }
+
+  @Test
+  void aValueThatGoesInPiecesArrivesWhole() throws Exception {
+    PostgresSink sink = filled(database.url());
+    var texts = Map.of("one", "😀'\0".repeat(700_000), "two", "é" + "😀".repeat(1_500_000));
+    sink.accept(new Change.Deletion(BOX), 1);
+    texts.forEach((key, text) -> put(sink, key, text));
+    sink.commit(cursor(2));
+
+    assertThat(
+            read(database.url(), "select key, value#>>'{}' from holdfast.box_maps").equals(texts))
+        .isTrue();
   }
 
   @Test
