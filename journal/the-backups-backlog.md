@@ -29,4 +29,6 @@ The row is the entry as it was before, so the backup's files keep their layout.
 
 ## What it costs
 
-COSTS
+An entry grows by about 30 bytes, and the owner copies it once more. Each replica's store takes every entry's bytes a second time, and a deletion for it. The uploader reads them back from the store.
+
+With values of 3.9 MB and heaps of 256 MB, a backlog of 470 MB outlasted a kill of all three nodes, and was uploaded in 7 s. One of 1.3 GB was given up and healed by a base, and a node's folder went from 1,028 MB back to 172. That is one run.
