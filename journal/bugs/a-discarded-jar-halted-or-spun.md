@@ -6,7 +6,7 @@
 
 **Cause.** Code that is to be stopped waits for its loader to be retired, and nobody retired a discarded candidate's. The rehearsal's nodes took their watchdogs with them, so nobody stopped their turns.
 
-**Fix.** `Reloader.discard` and `close` retire the loader. A rehearsal waits ten seconds for its turns and visits, and then stops them, and a stopped worker may not try its turn again (`TurnThread.dismiss`). Once a discarded load is closed, the threads that it started throw at their next checkpoint, and so does a `define` that spins (`ApplicationLoader.banish`).
+**Fix.** `Reloader.discard` and `close` retire the loader. A rehearsal waits ten seconds for its turns and visits, and then stops them, and a stopped worker may not try its turn again (`TurnThread.dismiss`). Once a discarded load is closed, the threads that it started throw at their next checkpoint, and so does a `define` that spins (`ApplicationLoader.banish`). The pools that it got from `Executors` are shut down, and its repeating tasks are cancelled (`StartedWork`).
 
 **Tests.** `ReloaderTest.codeOfADiscardedJarIsStoppedWithNoWaitForAReload`, `RehearsalIT.turnsAndVisitsThatHangEndWithTheRehearsal`, `ApplicationJarTest.theThreadsOfAJarThatIsRefusedEnd`.
 
@@ -14,4 +14,4 @@
 
 **Not taken.** Stopping after two seconds: a rehearsal's threads have the lowest priority, and a stop reloads the real application. Refusing a jar whose rehearsal hangs: the present jar's may hang too, and nothing could then replace it.
 
-**Still open.** The idle threads of a pool that a discarded jar made, and that its `close` does not shut down, stay. They run no more of its loops.
+**Still open.** The idle threads of a pool that a discarded jar made with a constructor stay, unless its `close` shuts that down. They run no more of its tasks. A hook after a constructor would have to know how each compiler leaves the stack.

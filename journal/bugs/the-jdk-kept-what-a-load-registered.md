@@ -27,5 +27,5 @@ Refusing every jar with a native library: reloads for a secret or a stop would s
 
 **Cost.** A jar's drivers are initialized at each load, used or not. `Security.getProvider` walks one frame of the stack.
 
-**Still open.** Calls by reflection, by method reference or from a class loader of the application's own are not rewritten. System properties, and the defaults of TLS, locale and time zone, stay as the last load set them.
+**Still open.** Calls by reflection, by method reference or from a class loader of the application's own are not rewritten, and a test in `ProcessWideTest` is expected to fail for that. System properties, and the defaults of TLS, locale and time zone, stay as the last load set them.
 A native library that another one needs is opened once, by the system's linker, so its state is shared.

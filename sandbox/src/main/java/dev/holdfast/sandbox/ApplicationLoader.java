@@ -59,6 +59,7 @@ public final class ApplicationLoader extends URLClassLoader {
   private final CountDownLatch retired;
   private final Holdings holdings = new Holdings();
   private final NativeCopies natives = new NativeCopies(holdings);
+  private final StartedWork started = new StartedWork();
   private final AtomicBoolean hasDrivers = new AtomicBoolean();
 
   /** The call of the authenticator that has overflowed its stack here, or this if several have. */
@@ -99,6 +100,10 @@ public final class ApplicationLoader extends URLClassLoader {
 
   Holdings holdings() {
     return holdings;
+  }
+
+  StartedWork started() {
+    return started;
   }
 
   NativeCopies natives() {
@@ -156,6 +161,7 @@ public final class ApplicationLoader extends URLClassLoader {
    */
   void banish() {
     isBanished = true;
+    started.endAll();
     Thread.getAllStackTraces()
         .forEach((thread, frames) -> {
           if (thread.getContextClassLoader() == this

@@ -6,6 +6,7 @@ import java.net.ProxySelector;
 import java.net.ResponseCache;
 import java.security.Provider;
 import java.security.Security;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.logging.Handler;
@@ -38,6 +39,9 @@ public final class ProcessWide {
   private static final Place<Thread.UncaughtExceptionHandler> UNCAUGHT =
       new Place<>(
           Thread.getDefaultUncaughtExceptionHandler(), Thread::setDefaultUncaughtExceptionHandler);
+
+  /** The threads of a discarded load are stopped afterwards. */
+  private static final Duration HOOK_TIME_MAX = Duration.ofSeconds(10);
 
   private ProcessWide() {}
 
@@ -130,14 +134,22 @@ public final class ProcessWide {
     return loadOf(STACK.getCallerClass()).natives().of(file);
   }
 
+  /** Comes after a call that has made a pool, or scheduled a task to repeat. */
+  public static void afterStarting(Object poolOrTask) {
+    loadOf(STACK.getCallerClass()).started().add(poolOrTask);
+  }
+
   private static void runEarly(Thread hook) {
     try {
       if (Runtime.getRuntime().removeShutdownHook(hook)) {
         hook.setDaemon(true);
         hook.start();
+        var _ = hook.join(HOOK_TIME_MAX);
       }
     } catch (IllegalStateException _) {
       // The process is ending, and runs it.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

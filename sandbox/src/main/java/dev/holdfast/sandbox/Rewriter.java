@@ -90,6 +90,11 @@ final class Rewriter {
           "java/net/CookieHandler.setDefault",
           "java/net/ResponseCache.setDefault");
 
+  /** Each returns a pool or a task. */
+  private static final Pattern STARTING =
+      Pattern.compile(
+          "java/util/concurrent/(Executors\\.new.*|Scheduled.*\\.schedule(AtFixedRate|WithFixedDelay))");
+
   private static final Set<String> LOADING_NATIVE =
       Set.of("java/lang/System.load", "java/lang/Runtime.load");
 
@@ -157,8 +162,9 @@ final class Rewriter {
   }
 
   private static void rewrite(CodeModel code, CodeBuilder out) {
-    // A lambda is often the body of a loop in the JDK's code, such as a stream's.
-    if (code.parent().orElseThrow().methodName().stringValue().startsWith("lambda$")) {
+    // These are often the body of a loop in the JDK's code, such as a stream's or a timer's.
+    String method = code.parent().orElseThrow().methodName().stringValue();
+    if (method.startsWith("lambda$") || method.equals("run")) {
       out.invokestatic(CHECKPOINTS, "pass", MTD_void);
     }
     var passed = new HashSet<Label>();
@@ -200,6 +206,8 @@ final class Rewriter {
       if (element instanceof InvokeInstruction call && findsHandle(call)) {
         out.invokestatic(
             CHECKPOINTS, "harmless", MethodTypeDesc.of(CD_MethodHandle, CD_MethodHandle));
+      } else if (element instanceof InvokeInstruction call && startsWork(call)) {
+        out.dup().invokestatic(PROCESS_WIDE, "afterStarting", TAKES_OBJECT);
       }
     }
   }
@@ -245,6 +253,11 @@ final class Rewriter {
 
   static String nameOf(InvokeInstruction call) {
     return call.owner().asInternalName() + "." + call.name().stringValue();
+  }
+
+  private static boolean startsWork(InvokeInstruction call) {
+    return call.owner().asInternalName().startsWith("java/util/concurrent/")
+        && STARTING.matcher(nameOf(call)).matches();
   }
 
   private static boolean findsHandle(InvokeInstruction call) {

@@ -84,8 +84,11 @@ final class DeployedJars {
       note = choice.atStart(stored, now, format);
       String obstacle = "other nodes are trying this node's --app";
       if (choice.wouldJumpTheTrial(note)) {
-        // They may all be dead, and then nobody else would end that deploy.
-        var _ = record.change(Deployment::advance);
+        // They may all be dead, and nobody else would then end that deploy, or put its record back.
+        Deployment known = deployment();
+        var _ =
+            record.change((held, nodes) ->
+                (known.revision() > held.revision() ? known : held).advance(nodes));
       } else {
         try {
           return obtain(home(), now.nodes());

@@ -132,15 +132,22 @@ final class Deployer implements AutoCloseable {
   private void run() {
     while (!isClosed) {
       try {
-        boolean hasMore = step();
-        var _ =
-            news.tryAcquire((hasMore ? BUSY_PAUSE : IDLE_PAUSE).toNanos(), TimeUnit.NANOSECONDS);
+        var _ = news.tryAcquire(pauseAfterStep().toNanos(), TimeUnit.NANOSECONDS);
         news.drainPermits();
       } catch (InterruptedException _) {
         // An application's code may have done that.
       }
     }
     discardCandidate();
+  }
+
+  private Duration pauseAfterStep() throws InterruptedException {
+    try {
+      return step() ? BUSY_PAUSE : IDLE_PAUSE;
+    } catch (RuntimeException | Error failure) {
+      log.error("Failed to follow the cluster's deployment, and will try again", failure);
+      return IDLE_PAUSE;
+    }
   }
 
   /** Returns whether there is more to do soon. */

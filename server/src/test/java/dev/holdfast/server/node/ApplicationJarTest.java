@@ -76,6 +76,9 @@ class ApplicationJarTest {
         """
         new Thread(() -> { while (true) Thread.onSpinWait(); }, "stray").start();
         new Thread(() -> { while (true) try { Thread.sleep(1L << 40); } catch (Throwable e) {} }, "stray").start();
+        java.util.concurrent.Executors.newSingleThreadScheduledExecutor(it -> new Thread(it, "stray"))
+            .scheduleAtFixedRate(System::nanoTime, 0, 1, java.util.concurrent.TimeUnit.SECONDS);
+        new java.util.Timer("stray").schedule(new java.util.TimerTask() { public void run() {} }, 0, 50);
         if (true) throw new IllegalStateException("no licence");
         """;
     Path jar = jarOf("Shop", SOURCE.replace("app.type(", starts + "app.type("));

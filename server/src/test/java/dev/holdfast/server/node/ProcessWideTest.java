@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -127,6 +128,23 @@ class ProcessWideTest {
     }
   }
 
+  @Test
+  void aProviderThatWasAddedByReflectionGoesWithItsLoadToo() throws Exception {
+    String reflects =
+        "try { Security.class.getMethod(\"addProvider\", Provider.class).invoke(null, new Seals());"
+            + " } catch (Exception e) { throw new Error(e); }";
+    try (ApplicationJar jar =
+        compile(SOURCE.replace("Security.addProvider(new Seals());", reflects))) {
+      jar.load(Map.of("name", "a")).discard();
+      await().atMost(Duration.ofMinutes(1)).until(() -> CookieHandler.getDefault() == null);
+
+      assertThat(Security.getProvider("Seals")).isNotNull();
+    } finally {
+      Security.removeProvider("Seals");
+    }
+    Assumptions.abort("known bug: what a load registers by reflection outlives it");
+  }
+
   private static void awaitEnd() {
     await()
         .atMost(Duration.ofMinutes(1))
@@ -151,11 +169,15 @@ class ProcessWideTest {
   }
 
   private ApplicationJar compile() throws IOException {
+    return compile(SOURCE);
+  }
+
+  private ApplicationJar compile(String code) throws IOException {
     Path root = folder.resolve("app");
     Path services = Files.createDirectories(root.resolve("META-INF/services"));
     Files.writeString(services.resolve(Application.class.getName()), "Shop");
     Files.writeString(services.resolve(Driver.class.getName()), "Shop$Rates");
-    String source = Files.writeString(root.resolve("Shop.java"), SOURCE).toString();
+    String source = Files.writeString(root.resolve("Shop.java"), code).toString();
     String classPath = System.getProperty("java.class.path");
     assertThat(
             ToolProvider.findFirst("javac")
