@@ -82,6 +82,8 @@ public abstract class CheckedThread extends Thread {
         && STACK.walk(
             frames -> frames.anyMatch(it -> it.getDeclaringClass().getClassLoader() == loader))) {
       currentThread().interrupt(); // Or it could catch this, and wait for ever.
+      // Its end is wanted, and is no failure to report.
+      currentThread().setUncaughtExceptionHandler((_, _) -> {});
       throw new Aborted("Its jar has been discarded.");
     }
   }
