@@ -36,3 +36,11 @@ Objects drop their instances at the switch, and not again when that load is reti
 | goes through the stages | One lost node ended it, and it is needed most when the present jar kills nodes. |
 | is settled at once | If the earlier jar no longer loads, as after a change of secrets, no node could restart. |
 | is settled once any one node has checked the jar | **Chosen.** |
+
+## What was run
+
+Three nodes of 2d95dd09 with a deployed jar were restarted in turn on this release, one of them back again and one with an empty disk, under writes. While the releases were mixed, each one's command deployed and rolled back through a node of the other.
+All were then restarted on another `--app` under format 11, which became the cluster's jar at `finish-upgrade`. Every step ended on the right jar, and each of 1,492 writes got the next total. That was one run.
+
+An application with Bouncy Castle 1.80, H2 2.3.232 and sqlite-jdbc 3.49.1.0 went through four deploys, a refused one and a rollback. All 7,824 requests succeeded, and a minute later each node had one load in memory.
+A heap dump on the way had shown that the history of jars kept every node's first load for good, through the classes that its declarations name. It now keeps decoded copies.
