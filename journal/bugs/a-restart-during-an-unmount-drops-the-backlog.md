@@ -7,7 +7,8 @@
 **How it showed.** The share was unmounted for all three nodes. They reported that, and kept their backlog. After 15 s one was restarted, and began a new backup in its bare mount point.
 Once the mount was back, a moment from before that restart was refused: "shard 0 had no base yet, or its files are gone". The change stream began again with the whole state.
 Where the nodes had one mount point, the others followed into the bare folder, and `status` said 1.1 s behind while the share had nothing of the last half minute.
-Without the restart no moment was left out. Nor was one when only the restarted node lacked the mount.
+Without the restart no moment was left out. Nor was one when only the restarted node lacked the mount, and the others ran.
+A second way, seen once: all nodes were killed, and one whose mount was missing started 6 s before the others. It began a backup of its own too, though the others reached the real one, and its shards got a gap.
 
 **Cause,** by reading. A node that has failed for five seconds tells its peers that it reaches no backup, so `Uploader.readMarker` lets the restarted one begin. `FolderBucket.knownKey` does not outlast a process.
 `ShardUpload.begin` then meets another id, and gives the backlog up. `FolderBucket.requireGiven` accepts any folder that has a marker, which lets the others follow.
