@@ -21,3 +21,10 @@ These were weighed, and not built.
 - **Polling the session's lock, with keep-alives on the server's side.** It mends the standby and the lost machine, but not a pooler, a restore or a paused reader.
 - **A lease that excludes, with a thread that renews it.** That thread would keep the lease, and an open transaction, for a reader whose mount hangs.
 - **Ending the other reader's session.** Behind a pooler it may be somebody else's by then.
+
+## The whole sale
+
+One run of `bench/backups.py stream --calm` at 45306006, on 32 cores with PostgreSQL 18.6 beside the cluster, had 12 core-seconds of steal.
+None of 3,307,325 rows of shows or 913,657 of accounts differed from `export`, and neither stream restarted. The show's tables took 12,294 holds a second, and were up to 59.4 s behind. The accounts' were at most 2 s behind.
+
+Buyers had a p99 of 1,163 ms. The same commit had 83.5 ms with no backup, at a steal of 18. The backup, both readers and the database shared the machine, so this run does not say which of them cost that.
