@@ -8,7 +8,7 @@
 
 **Fix.** `deploy` and `status` compare the reports with the nodes that are up, and with the jar that each should run. `Deployment.rollBack` refuses, and says why, after restarts and after a deploy that stopped by itself. The jar to replace is read within the record's change. A rollback is settled once any one node has checked its jar.
 
-**Tests.** `DeployOrdersIT`, four tests of rollbacks in `DeploymentTest`, and `DeploySeedsTest`.
+**Tests.** `DeployOrdersIT`, four tests of rollbacks in `DeploymentTest`, and `DeploySeedsTest`. The test of an order in another deploy's last seconds passes on 2d95dd09 too, since its jar is too small to open that window. A jar of 150 MB on real nodes showed the bug, and no longer does.
 
 **Cost.** A rollback no longer rehearses. After a refused deploy, going back takes the earlier jar by its name, or a repeat of the last good deploy and then a rollback. `status` exits with 3 for a node that is up and has no session, once anything has been deployed.
 
