@@ -1,5 +1,6 @@
 package dev.holdfast.simulator;
 
+import static dev.holdfast.simulator.core.Promise.DATES_ARE_TRUE;
 import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 import static dev.holdfast.simulator.core.Promise.PROGRESS;
 import static dev.holdfast.simulator.core.Time.millis;
@@ -15,6 +16,7 @@ import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.simulator.backup.DateAudit;
 import dev.holdfast.simulator.backup.FakeSite;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.backup.LagAudit;
@@ -54,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  * every message must arrive once, and whose own backup must have them all.
  *
  * <p>In some seeds the place loses files, the backlog's bound is tiny, or the cluster is upgraded.
- * In the others, no moment may be left out.
+ * In the others, no moment may be left out. In some, one clock or most are days off for a while.
  */
 final class BackupSimulation {
   private static final long TIMEOUT = seconds(120);
@@ -82,6 +84,11 @@ final class BackupSimulation {
   private final FakeSite site;
   private final LagAudit lags;
   private final RestoreAudit audit;
+  private final DateAudit dates;
+
+  /** For the clocks that are days off, and for the dates that are asked for. */
+  private final Dice calendar;
+
   private final List<String> mailboxes;
   private final Correspondents clients;
   private final List<Restored> restores = new ArrayList<>();
@@ -113,6 +120,8 @@ final class BackupSimulation {
     cluster.backUpTo(site);
     clocks = new Clocks(cluster);
     audit = new RestoreAudit(cluster, oracle, clocks);
+    dates = new DateAudit(cluster, oracle, clocks);
+    calendar = new Dice(~seed);
     lags = new LagAudit(cluster, clocks);
     mailboxes = IntStream.range(0, dice.between(2, 8)).mapToObj(i -> "m" + i).toList();
     var internet = new Internet(cluster, application.router(), dice.fork());
@@ -130,9 +139,12 @@ final class BackupSimulation {
       scheduler.after(dice.between(0, seconds(10)), () -> cluster.useFormat(Integer.MAX_VALUE));
     }
     var vandal = new Vandal(dice.fork());
+    long rightAt = calendar.chance(0.4) ? misleadClocks() : 0;
     cluster.machines().forEach(Machine::start);
     if (dice.chance(0.5)) {
-      cluster.machines().forEach(it -> clocks.set(it, dice.between(-2_000, 2_000)));
+      cluster
+          .machines()
+          .forEach(it -> clocks.set(it, it.clockErrorMillis() + dice.between(-2_000, 2_000)));
     }
     clients.arrive();
     var provider = new Provider(scheduler, dice.fork(), story, Map.of());
@@ -152,10 +164,17 @@ final class BackupSimulation {
       }
       scheduler.runFor(dice.between(0, millis(600)));
       audit.note(mail.lastSerial());
+      dates.note();
       restoreSome();
+      askForADate();
     }
     storm.end();
-    clocks.agree();
+    if (rightAt == 0) {
+      clocks.agree();
+    } else {
+      scheduler.runFor(Math.max(0, rightAt - scheduler.now()));
+      cluster.machines().forEach(it -> clocks.set(it, 0));
+    }
     cluster.machines().forEach(it -> site.set(it.id(), Trouble.NONE));
     clients.leave();
     PROGRESS.check(
@@ -165,8 +184,60 @@ final class BackupSimulation {
     if (hardship == Hardship.NONE && settings.backlogBytes() == NO_BOUND) {
       requireNoGap();
     }
+    for (int i = 0; i < 10; i++) {
+      askForADate();
+    }
+    if (rightAt > 0) {
+      awaitTrueDates();
+    }
     Rest.await(cluster);
     dice.shuffled(restores).stream().limit(2).forEach(this::reopen);
+  }
+
+  /** Sets one clock or most wrong, from the start or later, and returns when they are right. */
+  private long misleadClocks() {
+    int all = cluster.machines().size();
+    int count = calendar.chance(0.5) ? 1 : calendar.between(all / 2 + 1, all);
+    List<Machine> misled = calendar.shuffled(cluster.machines()).subList(0, count);
+    long errorMillis =
+        calendar.scaled(2 * DateAudit.PLAUSIBLE_MILLIS_MAX, 40 * DAY_MILLIS)
+            * (calendar.chance(0.7) ? 1 : -1);
+    long from = calendar.chance(0.3) ? 0 : calendar.between(0, seconds(5));
+    long until = from + calendar.scaled(seconds(1), seconds(25));
+    Runnable mislead = () -> misled.forEach(it -> clocks.set(it, errorMillis));
+    if (from == 0) {
+      mislead.run();
+    } else {
+      scheduler.after(from, mislead);
+    }
+    scheduler.after(until, () -> misled.forEach(it -> clocks.set(it, 0)));
+    return until;
+  }
+
+  private void askForADate() {
+    long date = dates.drawDate(calendar);
+    Archive.Read<Moments, Moment> dated = moments -> moments.dated(date, cluster.wallMillis());
+    Optional<Restored> found = restore(site.bucket(), dated);
+    found.ifPresent(it -> dates.check(date, it));
+    DATES_ARE_TRUE.check(
+        found.isPresent()
+            || harmedAt >= 0
+            || !dates.isRetained(date, settings.retentionMillis())
+            || restore(site.bucket().unpruned(), dated).isEmpty(),
+        () -> date + " has been removed within the retention");
+  }
+
+  /** Once the clocks are right, the backup's dates must become so by themselves. */
+  private void awaitTrueDates() {
+    for (long deadline = scheduler.now() + TIMEOUT; ; ) {
+      long date = cluster.wallMillis();
+      scheduler.runFor(12 * settings.periodNanos());
+      if (restore(site.bucket(), moments -> moments.dated(date, cluster.wallMillis()))
+          .isPresent()) {
+        return;
+      }
+      DATES_ARE_TRUE.check(scheduler.now() < deadline, () -> "the backup's dates stay wrong");
+    }
   }
 
   private void troubleBucket() {
@@ -320,7 +391,7 @@ final class BackupSimulation {
             layout, time, dice.fork(), new Story(time, null, false), application, (_, _) -> {});
     // The new site's clocks may be behind the backup's time.
     next.requireRestore(
-        restored, dice.chance(0.5) ? cluster.wallMillis() : restored.millis() - 600_000);
+        restored, dice.chance(0.5) ? cluster.wallMillis() : restored.dateMillis() - 600_000);
     var nextSite = new FakeSite(time, dice.fork(), settings.withBacklog(NO_BOUND));
     next.backUpTo(nextSite);
     next.machines().forEach(Machine::start);
@@ -359,7 +430,7 @@ final class BackupSimulation {
       try {
         Moments moments = Moments.of(place.bucket().open().orElseThrow());
         var newest = new Restored(moments.newest(restored.wallMillis()));
-        if (newest.millis() >= from) {
+        if (newest.dateMillis() >= from) {
           EVERY_MOMENT_RESTORES.check(
               RestoreAudit.mailboxesOf(newest).equals(live),
               () -> "a restored cluster's backup lacks some of its data");

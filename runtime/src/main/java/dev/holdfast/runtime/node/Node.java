@@ -114,7 +114,7 @@ public final class Node {
   /** Has the node upload its shards' logs. Call it before the start. */
   public void backUpTo(Site site) {
     replicator.keepLogsForBackup();
-    shards.backup().uploadTo(site, ports.store(), () -> replicator.roster().members().keySet());
+    shards.backup().uploadTo(site, ports.store(), replicator::roster);
   }
 
   /** Starts the node, and runs {@code ready} once it answers its peers. */
@@ -168,6 +168,7 @@ public final class Node {
    */
   public void onFrame(Peer from, byte[] frame) {
     reachability.onHeard(from.node());
+    shards.backup().greet(from);
     switch (new Decoder(frame).tag()) {
       case Replicator.PROTOCOL -> replicator.onFrame(from, frame);
       case Detours.PROTOCOL -> detours.onFrame(from, frame);

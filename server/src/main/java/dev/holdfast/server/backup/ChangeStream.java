@@ -2,6 +2,7 @@ package dev.holdfast.server.backup;
 
 import dev.holdfast.replication.port.StoreReader;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.read.BrokenTailException;
@@ -258,7 +259,7 @@ public final class ChangeStream {
             entry,
             change -> {
               hasChanges = true;
-              sink.accept(change, stamps[shard]);
+              sink.accept(change, Eras.dateOf(stamps[shard]));
             });
   }
 

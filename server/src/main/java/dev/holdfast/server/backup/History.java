@@ -5,6 +5,7 @@ import dev.holdfast.host.thread.Together;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.read.Archive;
+import dev.holdfast.runtime.backup.read.Calendar;
 import dev.holdfast.runtime.backup.read.Moment;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -94,11 +95,13 @@ public final class History implements AutoCloseable {
     return archive;
   }
 
-  /** Returns the moment that a backup's id stands for, if it is one of this backup's. */
+  /**
+   * Returns the name of the moment that a backup's id stands for, if it is one of this backup's.
+   */
   public Optional<Instant> momentOf(String backupId) {
     Matcher id = ID.matcher(backupId);
     return id.matches() && id.group(1).equals(archive.marker().cluster())
-        ? Optional.of(Instant.ofEpochMilli(Long.parseLong(id.group(2))))
+        ? Optional.of(Instant.ofEpochMilli(Calendar.nameOf(Long.parseLong(id.group(2)))))
         : Optional.empty();
   }
 
@@ -160,7 +163,8 @@ public final class History implements AutoCloseable {
   }
 
   private static Moment find(Moments moments, @Nullable Instant at) throws IOException {
-    return at == null ? moments.newest(System.currentTimeMillis()) : moments.at(at.toEpochMilli());
+    long nowMillis = System.currentTimeMillis();
+    return at == null ? moments.newest(nowMillis) : moments.dated(at.toEpochMilli(), nowMillis);
   }
 
   private static List<Manifest.Shard> writeShards(

@@ -1,6 +1,7 @@
 package dev.holdfast.server.backup;
 
 import dev.holdfast.runtime.backup.file.Bucket;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.read.Cursor;
 import dev.holdfast.server.bucket.Location;
@@ -39,7 +40,7 @@ final class Successors {
     boolean hasFiles = false;
     for (String run : cluster.folders(LogName.FOLDER)) {
       Optional<LogName> first = LogName.first(cluster, run, 0);
-      if (first.isPresent() && first.get().millis() <= millis) {
+      if (first.isPresent() && Eras.dateOf(first.get().millis()) <= Eras.dateOf(millis)) {
         return false;
       }
       hasFiles |= first.isPresent();

@@ -48,6 +48,7 @@ class WireVersionTest {
           "a3770f02",
           "76065a89",
           "5ed08582",
+          "5ed08582",
           "5ed08582");
 
   private static final List<String> OTHER_FRAMES =

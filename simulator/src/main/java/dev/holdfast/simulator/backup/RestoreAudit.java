@@ -58,7 +58,7 @@ public final class RestoreAudit {
           "at " + restored.millis() + ", " + broken.getMessage(), broken);
     }
     long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
-    var later = serials.higherEntry(restored.millis() - slowestMillis + 1);
+    var later = serials.higherEntry(restored.dateMillis() - slowestMillis + 1);
     for (Mail.Contents contents : mailboxes.values()) {
       for (Letter letter : contents.sent()) {
         EVERY_MOMENT_RESTORES.check(
@@ -76,7 +76,7 @@ public final class RestoreAudit {
     long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
     return restored.positions().keySet().stream()
         .flatMapToLong(shard -> oracle.succeededAt(shard, restored.epochOf(shard)).stream())
-        .allMatch(nanos -> wallMillisAt(nanos) + slowestMillis > restored.millis() + 1);
+        .allMatch(nanos -> wallMillisAt(nanos) + slowestMillis > restored.dateMillis() + 1);
   }
 
   /** A reader that was at {@code last} must be given the true log's next entries, and skip none. */
@@ -144,7 +144,7 @@ public final class RestoreAudit {
   private boolean isSucceededLate(Restored restored, int shard) {
     long fastestMillis = clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMax();
     long beganNanos = oracle.succeededAt(shard, restored.epochOf(shard)).orElseThrow();
-    return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.millis();
+    return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.dateMillis();
   }
 
   private long wallMillisAt(long nanos) {

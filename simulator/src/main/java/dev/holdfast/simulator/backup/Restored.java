@@ -2,6 +2,7 @@ package dev.holdfast.simulator.backup;
 
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.read.Moment;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.Tail;
@@ -58,6 +59,10 @@ public final class Restored implements RestoreRegistry {
 
   public long millis() {
     return moment.millis();
+  }
+
+  public long dateMillis() {
+    return Eras.dateOf(millis());
   }
 
   public SortedMap<Integer, Long> positions() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** Sets the machines' wall clocks, and remembers how wrong they were: a timer goes by them. */
 public final class Clocks {
@@ -33,6 +34,13 @@ public final class Clocks {
   public long spreadMillisSince(long time) {
     LongSummaryStatistics errors = errorsMillis(_ -> true, time, Long.MAX_VALUE);
     return errors.getMax() - errors.getMin();
+  }
+
+  /** Every error that a machine's clock has had. */
+  public LongStream errorsOf(Machine machine) {
+    return LongStream.concat(
+        jumps.stream().filter(it -> it.machine() == machine).mapToLong(Jump::fromErrorMillis),
+        LongStream.of(machine.clockErrorMillis()));
   }
 
   /** Every error that the clocks of some machines had between two times. */

@@ -42,6 +42,11 @@ public enum Promise {
   MESSAGES_OUTLIVE_A_LOSS,
   /** Each moment of a continuous backup is a consistent cut, and the backup catches up. */
   EVERY_MOMENT_RESTORES,
+  /**
+   * Whatever the clocks do, a date gives a moment with all that was saved by then, or is refused,
+   * and no moment leaves the retention early.
+   */
+  DATES_ARE_TRUE,
   /** A socket's writes, and what they send, happen once and in order. Its close is handled once. */
   SOCKETS,
   /**

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.backup.read;
 
 import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.LogName;
 import java.io.IOException;
@@ -33,7 +34,7 @@ public final class Moments {
    * Returns the newest moment, unless damage or a gap has taken later ones that nodes vouched for.
    */
   public Moment newest(long nowMillis) throws IOException {
-    Search found = search(ENDLESS, nowMillis);
+    Search found = search(ENDLESS, new Calendar(archive).latest(nowMillis));
     long claimed = found.catalog.claimedThrough(shards);
     // The last files of a run that has ended leave no flaw, but a hole in their shards' chains.
     boolean isCutShort =
@@ -43,6 +44,11 @@ public final class Moments {
       throw refusal(found, ENDLESS);
     }
     return new Moment(archive, found.catalog, found.millis, shards);
+  }
+
+  /** Returns the moment that a date stands for. See {@link Calendar#timeOf}. */
+  public Moment dated(long dateMillis, long nowMillis) throws IOException {
+    return at(new Calendar(archive).timeOf(dateMillis, nowMillis));
   }
 
   /** Returns exactly this moment. */
@@ -72,7 +78,7 @@ public final class Moments {
 
   /** Writes a time as the commands take it. */
   public static String textOf(long millis) {
-    return Instant.ofEpochMilli(millis).toString();
+    return Instant.ofEpochMilli(Eras.dateOf(millis)).toString();
   }
 
   private record Search(Catalog catalog, long millis) {}

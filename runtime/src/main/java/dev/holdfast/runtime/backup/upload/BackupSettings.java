@@ -56,6 +56,16 @@ public record BackupSettings(
     return 10 * periodNanos;
   }
 
+  /** A peer that has said nothing for so long is taken to be gone. */
+  long silenceNanos() {
+    return 25 * periodNanos;
+  }
+
+  /** A step of the clocks is followed once it has outlasted every reading from before it. */
+  long doubtNanos() {
+    return 30 * periodNanos;
+  }
+
   /** A shard that writes little notes its progress in its log only so often. */
   long ledgerNanos() {
     return 10 * periodNanos;

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.backup.upload;
 
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.read.Archive;
@@ -67,12 +68,13 @@ final class BackupWatch {
     momentSeenNanos = startedNanos;
   }
 
-  /** The backup's time stands still after a clock has been ahead, so the node's own counts too. */
+  /** The backup's time may stand still, or begin an era, so the node's own counts too. */
   long lagMillis() {
     long seenMillis = TimeUnit.NANOSECONDS.toMillis(clock.nanos() - momentSeenNanos);
-    return verdict.backup() == 0
+    long nowMillis = logClock.now();
+    return verdict.backup() == 0 || Eras.of(nowMillis) != Eras.of(verdict.momentMillis())
         ? seenMillis
-        : Math.max(seenMillis, logClock.now() - verdict.momentMillis());
+        : Math.max(seenMillis, nowMillis - verdict.momentMillis());
   }
 
   Verdict verdict() {
@@ -159,6 +161,7 @@ final class BackupWatch {
     if (backup != null
         && reading == null
         && isReachable
+        && logClock.now() > 0
         && clock.nanos() - startedNanos >= 2 * settings.periodNanos()
         && peers.entrySet().stream()
             .filter(it -> it.getValue().backup == backup.id())
@@ -186,7 +189,7 @@ final class BackupWatch {
   }
 
   private void forgetSilentPeers() {
-    peers.values().removeIf(it -> clock.nanos() - it.nanos > 5 * settings.idleNanos() / 2);
+    peers.values().removeIf(it -> clock.nanos() - it.nanos > settings.silenceNanos());
   }
 
   private boolean isAwaitingOwnFrontier() {
@@ -243,9 +246,7 @@ final class BackupWatch {
     }
     hear(new Verdict(backup.id(), Math.max(verdict.millis() + 1, logClock.now()), moment));
     if (isRecount && pruner.isDue(clock.nanos())) {
-      long retainedMillis =
-          Math.min(logClock.now(), logClock.wallMillis()) - settings.retentionMillis();
-      pruner.prune(backup, Math.min(found.momentMillis(), retainedMillis), clock.nanos());
+      pruner.prune(backup, found.momentMillis(), logClock.now(), clock.nanos());
     }
     onFound.accept(
         wordWith(found.holes(), found.unrolled().stream().map(LogName::toString).toList()));

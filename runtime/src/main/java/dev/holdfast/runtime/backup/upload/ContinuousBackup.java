@@ -3,6 +3,7 @@ package dev.holdfast.runtime.backup.upload;
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.Roster;
 import dev.holdfast.replication.cluster.ShardMap;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.port.Network;
@@ -10,12 +11,14 @@ import dev.holdfast.replication.port.Store;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.port.ObjectAddress;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Layout;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,8 +40,12 @@ public final class ContinuousBackup {
   /** From this one on, that frame may go on with a {@link Word}, or with the answer to a cut. */
   private static final int LINK_VERSION_WITH_WORDS = 15;
 
+  /** From this one on, it may go on with what the sender's wall clock shows. */
+  private static final int LINK_VERSION_WITH_READINGS = 16;
+
   private static final int WORD = 0;
   private static final int ANSWER = 1;
+  private static final int READING = 2;
 
   final LogClock clock;
   final Voters voters;
@@ -50,6 +57,7 @@ public final class ContinuousBackup {
   private Supplier<Set<NodeId>> members = Set::of;
   private long answeredMillis;
   private final Map<NodeId, Long> toldMillis = new HashMap<>();
+  private final Map<NodeId, Peer> greeted = new HashMap<>();
 
   /** Makes the part of a node that uploads nothing. */
   public ContinuousBackup(Peer self, ShardMap map, Network network, RuntimePorts ports) {
@@ -63,9 +71,9 @@ public final class ContinuousBackup {
   }
 
   /** Has the node upload. Call it before the node starts. */
-  public void uploadTo(Site site, Store store, Supplier<Set<NodeId>> members) {
-    this.members = members;
-    clock.followWall();
+  public void uploadTo(Site site, Store store, Supplier<Roster> roster) {
+    members = () -> roster.get().members().keySet();
+    clock.follow(() -> electorateOf(roster.get()), site.settings());
     // Each has a new id, or an emptied folder could get the one that it had before.
     Supplier<Marker> marker =
         () ->
@@ -97,11 +105,26 @@ public final class ContinuousBackup {
     return dated;
   }
 
+  /**
+   * Call it before any frame is answered, so that no peer serves a shard by its own clock alone.
+   */
+  public void greet(Peer peer) {
+    if (uploader != null && !peer.equals(greeted.get(peer.node())) && sendReading(peer.node())) {
+      greeted.put(peer.node(), peer);
+    }
+  }
+
   /** Takes a peer's time, and whatever else it has to say. */
   public void onFrame(NodeId from, byte[] frame) {
     var in = new Decoder(frame);
     in.tag();
-    clock.hear(in.number());
+    long millis = in.number();
+    clock.hear(millis);
+    if (!network.speaks(from, LINK_VERSION_WITH_READINGS)
+        && network.speaks(from, LINK_VERSION)
+        && millis > 0) {
+      clock.onReading(from, Eras.dateOf(millis), millis, false);
+    }
     if (in.flag()) {
       hurry();
     }
@@ -109,6 +132,7 @@ public final class ContinuousBackup {
       switch (in.tag()) {
         case WORD -> onWord(from, in.number(), Word.read(in));
         case ANSWER -> onAnswer(from, in.number(), in.number());
+        case READING -> clock.onReading(from, in.number(), millis, in.flag());
         default -> throw new MalformedException("unknown word on the backup");
       }
     }
@@ -116,6 +140,7 @@ public final class ContinuousBackup {
 
   /** The peer may have died. */
   public void onLinkClosed(NodeId peer) {
+    greeted.remove(peer);
     if (uploader != null) {
       uploader.watch().forget(peer);
     }
@@ -189,8 +214,12 @@ public final class ContinuousBackup {
   void tellPeers(boolean hasWrites, long cutMillis, Word word) {
     byte[] time = timeFrame(hasWrites).toBytes();
     byte[] whole = wordFrame(hasWrites, cutMillis, word);
+    byte[] reading = readingFrame();
     for (NodeId peer : members.get()) {
       if (!peer.equals(self.node()) && network.speaks(peer, LINK_VERSION)) {
+        if (network.speaks(peer, LINK_VERSION_WITH_READINGS)) {
+          network.sendLingering(peer, reading);
+        }
         network.sendLingering(peer, network.speaks(peer, LINK_VERSION_WITH_WORDS) ? whole : time);
       }
     }
@@ -208,6 +237,8 @@ public final class ContinuousBackup {
         send(from, wordFrame(false, 0, uploader.watch().word()));
       }
       uploader.heal(word);
+    } else {
+      sendReading(from);
     }
   }
 
@@ -233,6 +264,28 @@ public final class ContinuousBackup {
     if (network.speaks(peer, LINK_VERSION_WITH_WORDS)) {
       network.send(peer, Network.Lane.LIVE, frame);
     }
+  }
+
+  private boolean sendReading(NodeId peer) {
+    boolean isLinked = network.speaks(peer, LINK_VERSION_WITH_READINGS);
+    if (isLinked) {
+      network.send(peer, Network.Lane.LIVE, readingFrame());
+    }
+    return isLinked;
+  }
+
+  /** Nodes that are gone have no say, but never are so few left that one clock decides for all. */
+  private Set<NodeId> electorateOf(Roster roster) {
+    var nodes = new HashSet<>(Set.of(self.node()));
+    roster.available().forEach(it -> nodes.add(it.node()));
+    Optional.ofNullable(map.record(0)).ifPresent(it -> nodes.addAll(it.electors()));
+    return nodes;
+  }
+
+  private byte[] readingFrame() {
+    var _ = clock.now();
+    long wallMillis = Math.max(0, ports.clock().wallMillis());
+    return timeFrame(false).tag(READING).number(wallMillis).flag(clock.isSettled()).toBytes();
   }
 
   private byte[] wordFrame(boolean hasWrites, long cutMillis, Word word) {

@@ -4,6 +4,7 @@ import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Notice;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.port.ObjectAddress;
@@ -46,7 +47,7 @@ public final class DatedShard {
     shard = ownership.shard();
     epoch = ownership.epoch();
     stampMillis = head.record(Layout.BACKUP_CLOCK).map(Decoder::number).orElse(0L);
-    node.clock.hear(stampMillis);
+    node.clock.beginWith(stampMillis);
     head.recordsUnder(Layout.BACKUP_NOTICES).stream().map(Notice::read).forEach(this::remember);
   }
 
@@ -84,6 +85,10 @@ public final class DatedShard {
     if (epoch > 1 && remember(upload.beginning())) {
       unlogged.add(upload.beginning());
     }
+  }
+
+  boolean isOfAnEarlierEra() {
+    return Eras.of(stampMillis) < Eras.of(node.clock.now());
   }
 
   byte[] preface() {

@@ -1,39 +1,61 @@
 package dev.holdfast.runtime.backup.upload;
 
+import static dev.holdfast.runtime.backup.file.Eras.STEP_MILLIS;
+
+import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.port.Clock;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time by which a node dates its entries. It never goes back, and is never behind a time that
  * the node has heard of. So an effect is never dated before its cause, whatever the wall clocks
- * say. It follows the wall clock only on a node that uploads. For the loop only.
+ * say.
+ *
+ * <p>On a node that uploads, it runs by the monotonic clock, and leaves that course only as far as
+ * a majority's wall clocks demand. It follows their drift at once, and a step only if that lasts,
+ * in a new {@linkplain Eras era}. See journal/the-backups-time.md. For the loop only.
  */
 final class LogClock {
-  private static final long STEP_MILLIS_MAX = 5_000;
-
-  /** Time cannot be taken back, so a step forward must outlast the peers' correcting it. */
-  private static final long STEP_DOUBTED_NANOS = 10_000_000_000L;
+  /** A clock that is no further ahead of the majority's readings may just be fresher. */
+  private static final long FRESHER_MILLIS_MAX = 1_000;
 
   private final Clock clock;
+  private final ClockReadings readings;
+  private Supplier<Set<NodeId>> electorate = Set::of;
+  private @Nullable BackupSettings settings;
   private long millis;
-  private boolean followsWall;
-  private long wallLeadMillis;
-  private long believedAtNanos;
+  private long era;
+
+  /** Of the date over the monotonic clock. */
+  private long leadMillis;
+
+  private boolean isRunning;
+
+  /** Until then, the time may be that of the cluster's last write before an outage. */
+  private boolean isSettled;
+
+  private @Nullable Step doubted;
+
+  private record Step(long leadMillis, long sinceNanos) {}
 
   LogClock(Clock clock) {
     this.clock = clock;
+    readings = new ClockReadings(clock);
   }
 
-  void followWall() {
-    followsWall = true;
-    believedAtNanos = clock.nanos();
-    wallLeadMillis = clock.clusterMillis() - TimeUnit.NANOSECONDS.toMillis(believedAtNanos);
+  /** Has it follow the wall clocks of those nodes, this one included, and of any that it hears. */
+  void follow(Supplier<Set<NodeId>> electorate, BackupSettings settings) {
+    this.electorate = electorate;
+    this.settings = settings;
   }
 
-  /** It is 0 in a cluster that has never been backed up continuously. */
+  /** It is 0 until the node has heard a time or served a shard, since it does not know the era. */
   long now() {
-    if (followsWall) {
-      millis = Math.max(millis, wallMillis());
+    if (isRunning) {
+      millis = Math.max(millis, courseMillis());
     }
     return millis;
   }
@@ -43,8 +65,49 @@ final class LogClock {
     return millis;
   }
 
+  /** Unlike {@link #now}, it never stands still. */
+  long courseMillis() {
+    return Eras.timeOf(era, readings.steadyMillis() + leadMillis);
+  }
+
+  boolean isSettled() {
+    return isSettled;
+  }
+
   void hear(long theirs) {
-    millis = Math.max(millis, theirs);
+    if (theirs > millis) {
+      millis = theirs;
+      if (settings != null && (!isRunning || theirs - courseMillis() > STEP_MILLIS)) {
+        setCourse(theirs);
+        isSettled = false;
+      }
+    }
+  }
+
+  /** Takes a peer's wall clock, and its time, which has been {@linkplain #hear heard}. */
+  void onReading(NodeId peer, long wallMillis, long theirs, boolean isTheirsSettled) {
+    readings.add(peer, wallMillis);
+    if (isRunning && !isSettled) {
+      if (isTheirsSettled && Eras.of(theirs) == era) {
+        setCourse(Math.max(theirs, courseMillis()));
+        isSettled = true;
+      }
+      review(false);
+    }
+  }
+
+  /** A shard is about to be served. A node that has heard no other clock must go by its own. */
+  void beginWith(long stampMillis) {
+    hear(stampMillis);
+    if (settings != null && !isSettled) {
+      if (!isRunning) {
+        setCourse(1);
+      }
+      if (readings.peers().isEmpty()) {
+        leadMillis = Math.max(leadMillis, readings.ownLead());
+      }
+      review(false);
+    }
   }
 
   /** Returns the present moment, after which all later entries will be dated. */
@@ -54,15 +117,52 @@ final class LogClock {
     return moment;
   }
 
-  long wallMillis() {
-    long nanos = clock.nanos();
-    long steadyMillis = TimeUnit.NANOSECONDS.toMillis(nanos);
-    long leadMillis = clock.clusterMillis() - steadyMillis;
-    if (leadMillis - wallLeadMillis <= STEP_MILLIS_MAX
-        || nanos - believedAtNanos > STEP_DOUBTED_NANOS) {
-      wallLeadMillis = leadMillis;
-      believedAtNanos = nanos;
+  /** Compares its course with the wall clocks. */
+  void review(boolean mayStep) {
+    if (!isRunning || settings == null) {
+      return;
     }
-    return steadyMillis + wallLeadMillis;
+    readings.forgetOlderThan(settings.silenceNanos());
+    long own = readings.ownLead();
+    long[] leads = readings.leadsWith(own);
+    Set<NodeId> nodes = electorate.get();
+    long strangers = readings.peers().stream().filter(it -> !nodes.contains(it)).count();
+    int majority = (int) Math.max(leads.length, nodes.size() + strangers) / 2 + 1;
+    if (leads.length < majority) {
+      doubted = null;
+      if (!isSettled && leads.length > 1) {
+        leadMillis = Math.max(leadMillis, leads[0]); // A shard may be served with so few.
+      }
+      return;
+    }
+    long least = leads[leads.length - majority];
+    long most = leads[majority - 1];
+    long wanted = demandOf(own, least, most);
+    if (Math.abs(wanted - leadMillis) <= STEP_MILLIS || (!isSettled && wanted > leadMillis)) {
+      leadMillis = wanted;
+      doubted = null;
+    } else if (Math.abs(wanted - own) > STEP_MILLIS) {
+      doubted = null; // The readings may be stale. If not, their own nodes will take the step.
+    } else if (doubted == null || Math.abs(wanted - doubted.leadMillis) > STEP_MILLIS) {
+      doubted = new Step(wanted, clock.nanos());
+    } else if (mayStep && clock.nanos() - doubted.sinceNanos > settings.doubtNanos()) {
+      setCourse(Eras.timeOf(Math.min(era + 1, Eras.LAST), readings.steadyMillis() + wanted));
+    }
+    isSettled |= most - least <= STEP_MILLIS;
+  }
+
+  /** A majority has at least one lead, and a majority at most the other. */
+  private long demandOf(long own, long least, long most) {
+    long floor = own - least <= FRESHER_MILLIS_MAX ? Math.max(own, least) : least;
+    // Readings that are delayed must not hold back a time that the node's own clock bears out.
+    long ceiling = own - leadMillis <= STEP_MILLIS ? Math.max(own, most) : most;
+    return Math.max(floor, Math.min(leadMillis, ceiling));
+  }
+
+  private void setCourse(long nowMillis) {
+    era = Eras.of(nowMillis);
+    leadMillis = Eras.dateOf(nowMillis) - readings.steadyMillis();
+    isRunning = true;
+    doubted = null;
   }
 }

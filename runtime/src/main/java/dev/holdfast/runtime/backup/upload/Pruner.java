@@ -53,14 +53,17 @@ final class Pruner {
     return !isWorking && (lastNanos == null || nowNanos - lastNanos >= periodNanos);
   }
 
-  /** For the loop. It must just have been seen that the horizon or a later moment is whole. */
-  void prune(Marker backup, long horizonMillis, long nowNanos) {
+  /** For the loop. It must just have been seen that {@code wholeMillis} can be restored. */
+  void prune(Marker backup, long wholeMillis, long nowMillis, long nowNanos) {
     lastNanos = nowNanos;
-    if (horizonMillis > 0) {
+    if (wholeMillis > 0) {
       isWorking = true;
       errands.run(
           () -> {
-            pruneUpTo(backup, horizonMillis);
+            long retainedMillis = Retention.beginningAt(nowMillis, bucket, site.settings());
+            if (retainedMillis > 0) {
+              pruneUpTo(backup, Math.min(wholeMillis, retainedMillis));
+            }
             return "";
           },
           this::finish,

@@ -130,6 +130,13 @@ final class ShardUpload {
     }
   }
 
+  /** After an outage, any one shard must be able to tell its owner the era. */
+  void noteEra() {
+    if (!isFenced && dated.isOfAnEarlierEra()) {
+      ownership.appendLingering(new byte[0]);
+    }
+  }
+
   /** Returns what to log in place of the next entry. */
   byte[] wrap(byte[] entry) {
     long before = backlog.unsentBytes();

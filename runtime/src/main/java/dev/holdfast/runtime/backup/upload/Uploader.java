@@ -3,6 +3,7 @@ package dev.holdfast.runtime.backup.upload;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.runtime.backup.file.Claim;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
@@ -61,6 +62,7 @@ final class Uploader {
   private boolean isMarkerInDoubt = true;
   private boolean isMarkerAbsent;
   private long toldBackup;
+  private long notedEra;
   private long markerReadNanos;
   private long dueNanos;
   private long choresNanos;
@@ -122,6 +124,7 @@ final class Uploader {
     if (node.format() >= Backlog.FIRST_FORMAT) {
       shard.keepBacklog();
     }
+    shard.noteEra();
   }
 
   void release(ShardUpload shard, boolean wasClaimed) {
@@ -210,7 +213,7 @@ final class Uploader {
       readMarker(nowNanos);
     } else if (upload != null) {
       send(upload);
-    } else if (cut == null && !isCutOff && isCutDue(nowNanos)) {
+    } else if (cut == null && !isCutOff && node.clock.last() > 0 && isCutDue(nowNanos)) {
       cut(nowNanos);
     } else if (cut == null) {
       dueNanos = nextPeriodNanos();
@@ -221,6 +224,12 @@ final class Uploader {
   }
 
   private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
+    node.clock.review(node.format() >= Eras.FIRST_FORMAT);
+    if (Eras.of(node.clock.now()) != notedEra) {
+      notedEra = Eras.of(node.clock.last());
+      List.copyOf(shards.all()).forEach(ShardUpload::noteEra);
+      hurry();
+    }
     watch.volunteer();
     shards.spare(shortOfDisk);
     if (!hasLooked()) {
@@ -255,7 +264,7 @@ final class Uploader {
   }
 
   private long idlePeriod() {
-    return node.clock.wallMillis() / TimeUnit.NANOSECONDS.toMillis(settings.idleNanos());
+    return node.clock.courseMillis() / TimeUnit.NANOSECONDS.toMillis(settings.idleNanos());
   }
 
   private void cut(long nowNanos) {
@@ -278,7 +287,7 @@ final class Uploader {
   /** All nodes cut at about the same moments, since a restore gets only as far as the slowest. */
   private long nextPeriodNanos() {
     long period = settings.periodNanos();
-    long millis = Math.floorMod(node.clock.wallMillis(), TimeUnit.NANOSECONDS.toMillis(period));
+    long millis = Math.floorMod(node.clock.courseMillis(), TimeUnit.NANOSECONDS.toMillis(period));
     return clock.nanos() + period - TimeUnit.MILLISECONDS.toNanos(millis);
   }
 

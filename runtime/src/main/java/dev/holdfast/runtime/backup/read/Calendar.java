@@ -1,0 +1,208 @@
+package dev.holdfast.runtime.backup.read;
+
+import static dev.holdfast.runtime.backup.file.Eras.STEP_MILLIS;
+
+import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Eras;
+import dev.holdfast.runtime.backup.file.LogFile;
+import dev.holdfast.runtime.backup.file.LogName;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the moment that a date stands for. Wrong clocks may have left a date out, or shown it
+ * twice. It refuses such a date, since the moment that bears it may lack writes that were saved by
+ * then.
+ */
+public final class Calendar {
+  private static final int RUNS_AT_ONCE = 16;
+
+  /** In the last format of which this is true, the time stood still while it was ahead. */
+  private static final int LAST_FORMAT_THAT_STOOD = 12;
+
+  /** Three frontiers of a node are so close together only then. */
+  private static final long STANDSTILL_MILLIS = 25;
+
+  private final Archive archive;
+  private final List<String> runs;
+
+  /** The time of each era's first file. */
+  private final List<Long> starts = new ArrayList<>();
+
+  /** Reads which eras the backup has. */
+  public Calendar(Archive archive) throws IOException {
+    this.archive = archive;
+    runs = archive.runs();
+    for (Optional<LogName> first = fileFrom(0); first.isPresent(); ) {
+      starts.add(first.get().millis());
+      first = fileFrom(Eras.timeOf(Eras.of(first.get().millis()) + 1, 0));
+    }
+  }
+
+  /** Returns a date, after the year 2108, that stands for this moment whatever the clocks did. */
+  public static long nameOf(long millis) {
+    return millis + Eras.MILLIS;
+  }
+
+  /** Returns the time that has this date in the last era. */
+  long latest(long dateMillis) {
+    return starts.isEmpty() ? dateMillis : inEraOf(starts.getLast(), dateMillis);
+  }
+
+  /** Takes a date or a {@linkplain #nameOf name}. {@code nowMillis} is the reader's own date. */
+  public long timeOf(long dateMillis, long nowMillis) throws IOException {
+    if (dateMillis >= Eras.MILLIS) {
+      return dateMillis - Eras.MILLIS;
+    } else if (starts.isEmpty() || dateMillis < 0) {
+      return dateMillis;
+    }
+    var bearers = new ArrayList<Long>();
+    var trusted = new ArrayList<Long>();
+    boolean isNextUndone = false;
+    boolean isSkipped = false;
+    for (int i = starts.size() - 1; i >= 0; i--) {
+      boolean isLast = i == starts.size() - 1;
+      boolean isUndone = !isNextUndone && i > 0 && !isLast && isSetBack(i) != isSetBack(i + 1);
+      long millis = inEraOf(starts.get(i), dateMillis);
+      long laterDate = isLast ? nowMillis : Eras.dateOf(starts.get(i + 1));
+      if (millis >= starts.get(i) && (starts.size() == 1 || reaches(millis))) {
+        if (isLeaptOver(millis, inEraOf(millis, laterDate))) {
+          isSkipped = true;
+        } else {
+          bearers.addFirst(millis);
+          if (!isUndone) {
+            trusted.add(millis);
+          }
+        }
+      }
+      isNextUndone = isUndone;
+    }
+    if (trusted.size() == 1) {
+      return trusted.getFirst();
+    } else if (bearers.isEmpty() && !isSkipped) {
+      // Beyond either end, the search for the moment says what the backup has.
+      if (latest(dateMillis) >= starts.getLast()) {
+        return latest(dateMillis);
+      } else if (dateMillis < Eras.dateOf(starts.getFirst())) {
+        return inEraOf(starts.getFirst(), dateMillis);
+      }
+    }
+    throw refusal(dateMillis, bearers);
+  }
+
+  private NoSuchMomentException refusal(long dateMillis, List<Long> bearers) {
+    String way =
+        bearers.isEmpty()
+            ? "No moment bears that date. The writes of that time bear the date that the clocks"
+                  + " showed"
+            : "To take a moment that bears that date all the same, give "
+                + bearers.stream()
+                    .map(it -> Instant.ofEpochMilli(nameOf(it)).toString())
+                    .collect(Collectors.joining(", or for a later one "));
+    return new NoSuchMomentException(
+        "the backup cannot tell which moment %s was, since the cluster's clocks were wrong. %s"
+            .formatted(Moments.textOf(dateMillis), way),
+        ShardChain.NONE);
+  }
+
+  /** Whether an era began at a date that the one before it had passed. */
+  private boolean isSetBack(int index) throws IOException {
+    return reaches(inEraOf(starts.get(index - 1), Eras.dateOf(starts.get(index))));
+  }
+
+  /** Whether a node vouched for this time before its era ended. One that is cut off names files. */
+  private boolean reaches(long millis) throws IOException {
+    if (isWitnessed(millis)) {
+      return true;
+    }
+    for (String run : runs) {
+      List<LogName> later =
+          LogName.page(archive.bucket(), run, millis, null).stream()
+              .filter(it -> Eras.of(it.millis()) == Eras.of(millis))
+              .toList();
+      if (lastFrontierOf(later) >= millis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An idle node overwrites its last file, whose name then says nothing of how far it reaches. */
+  private boolean isWitnessed(long millis) throws IOException {
+    for (String run : runs) {
+      long fromMillis = millis - 2 * LogName.ROLL_MILLIS_MAX;
+      if (lastFrontierOf(LogName.list(archive.bucket(), run, fromMillis, millis)) >= millis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A stretch with no files is an outage, unless the clocks have since shown a date before its end,
+   * or the time stood still after it.
+   */
+  private boolean isLeaptOver(long millis, long laterMillis) throws IOException {
+    Optional<LogName> next = fileFrom(millis).filter(it -> Eras.of(it.millis()) == Eras.of(millis));
+    if (next.isEmpty() || next.get().millis() - millis <= STEP_MILLIS) {
+      return false;
+    }
+    boolean isRefuted =
+        next.get().millis() - laterMillis > STEP_MILLIS
+            && (laterMillis >= millis || next.equals(fileFrom(laterMillis)));
+    return (isRefuted || standsStillFrom(next.get())) && !isWitnessed(millis);
+  }
+
+  private boolean standsStillFrom(LogName first) throws IOException {
+    var frontiers = new TreeSet<Long>();
+    for (LogName name : LogName.page(archive.bucket(), first.run(), first.millis(), null)) {
+      if (frontiers.size() == 3 || name.millis() - first.millis() > STANDSTILL_MILLIS) {
+        break;
+      }
+      headerOf(name)
+          .filter(it -> it.format() <= LAST_FORMAT_THAT_STOOD)
+          .map(LogFile.Header::frontierMillis)
+          .filter(it -> Math.abs(it - first.millis()) <= STANDSTILL_MILLIS)
+          .ifPresent(frontiers::add);
+    }
+    return frontiers.size() == 3;
+  }
+
+  private long lastFrontierOf(List<LogName> files) throws IOException {
+    for (LogName name : files.reversed()) {
+      Optional<LogFile.Header> header = headerOf(name);
+      if (header.isPresent()) {
+        return header.get().frontierMillis();
+      }
+    }
+    return ShardChain.NONE;
+  }
+
+  private Optional<LogFile.Header> headerOf(LogName name) throws IOException {
+    try {
+      return Optional.of(LogFile.read(archive.bucket(), name, archive.compression()).header());
+    } catch (DamagedFileException _) {
+      return Optional.empty(); // The search for the moment reports it, if it matters.
+    }
+  }
+
+  private Optional<LogName> fileFrom(long millis) throws IOException {
+    var firsts = new ArrayList<LogName>();
+    archive.readAll(
+        runs,
+        RUNS_AT_ONCE,
+        run -> LogName.first(archive.bucket(), run, millis),
+        (_, first) -> first.ifPresent(firsts::add));
+    return firsts.stream().min(Comparator.comparingLong(LogName::millis));
+  }
+
+  private static long inEraOf(long millis, long dateMillis) {
+    return Eras.timeOf(Eras.of(millis), dateMillis);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.holdfast.simulator.backup;
+
+import static dev.holdfast.simulator.core.Promise.DATES_ARE_TRUE;
+
+import dev.holdfast.runtime.backup.file.Stamps;
+import dev.holdfast.runtime.backup.upload.Backlog;
+import dev.holdfast.simulator.check.Clocks;
+import dev.holdfast.simulator.check.Oracle;
+import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Compares the backup's dates with the true time, which no node knows. */
+public final class DateAudit {
+  /** A greater error is longer than any seed, so its dates cannot pass for true ones. */
+  public static final long PLAUSIBLE_MILLIS_MAX = 1_000_000;
+
+  /** A node goes by its own clock while that is so near to the majority's. */
+  private static final long SLACK_MILLIS = 1_100;
+
+  private final Cluster cluster;
+  private final Oracle oracle;
+  private final Clocks clocks;
+
+  /** By true time: how many entries each shard had committed. */
+  private final NavigableMap<Long, List<Integer>> committed = new TreeMap<>();
+
+  public DateAudit(Cluster cluster, Oracle oracle, Clocks clocks) {
+    this.cluster = cluster;
+    this.oracle = oracle;
+    this.clocks = clocks;
+  }
+
+  public void note() {
+    committed.put(
+        cluster.wallMillis(),
+        IntStream.range(0, cluster.layout().shards())
+            .mapToObj(shard -> oracle.committedLog(shard).size())
+            .toList());
+  }
+
+  /** Returns a true time since the first note. */
+  public long drawDate(Dice dice) {
+    return dice.between(committed.firstKey(), cluster.wallMillis());
+  }
+
+  /** The moment that was given for a date must have all that was committed by then. */
+  public void check(long dateMillis, Restored restored) {
+    Map.Entry<Long, List<Integer>> due = committed.floorEntry(dateMillis - slackMillis());
+    if (due == null) {
+      return;
+    }
+    restored
+        .positions()
+        .forEach((shard, position) -> {
+          for (int at = position.intValue(); at < due.getValue().get(shard); at++) {
+            DATES_ARE_TRUE.check(
+                Stamps.isVoid(Backlog.unwrap(oracle.committedLog(shard).get(at).changes())),
+                () ->
+                    "at %d, shard %d lacks what it had committed by %d"
+                        .formatted(dateMillis, shard, due.getKey()));
+          }
+        });
+  }
+
+  /** Returns whether a true time is younger than the retention, by all plausible clocks. */
+  public boolean isRetained(long dateMillis, long retentionMillis) {
+    var errors =
+        cluster.machines().stream().flatMapToLong(this::plausibleErrorsOf).summaryStatistics();
+    long spreadMillis = errors.getMax() - errors.getMin();
+    return cluster.wallMillis() - dateMillis + spreadMillis + SLACK_MILLIS < retentionMillis;
+  }
+
+  private LongStream plausibleErrorsOf(Machine machine) {
+    return clocks.errorsOf(machine).filter(it -> Math.abs(it) <= PLAUSIBLE_MILLIS_MAX);
+  }
+
+  /** One clock alone, however wrong, gives no slack. */
+  private long slackMillis() {
+    long[] aheads =
+        cluster.machines().stream()
+            .mapToLong(it -> plausibleErrorsOf(it).max().orElse(0))
+            .sorted()
+            .toArray();
+    return SLACK_MILLIS + Math.max(0, aheads[aheads.length - 2]);
+  }
+}
