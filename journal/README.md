@@ -129,6 +129,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The state store](state-store.md): RocksDB, the first design of folds, and what counts as damage.
 - [Sieving the folds](sieving-the-folds.md): keeping short-lived keys out of RocksDB.
 - [Backup and restore](backup.md): a consistent cut that holds only the outboxes.
+- [The backup's time](the-backups-time.md): a majority of clocks, eras, and a retention that no leap can use up.
 - [Continuous backup](continuous-backup.md): dating the log, idle shards that cost nothing, and a deposed owner that goes on vouching.
 - [The stored cursor is the only truth](the-stored-cursor-is-the-truth.md): the change stream's transactions, and a lease that is only advice.
 - [What a restore must prove](what-a-restore-must-prove.md): a shard that opened with part of its backup, a forgotten jar, and what `accept-loss` says.

@@ -17,16 +17,19 @@ from datetime import datetime, timezone
 
 now = time.time
 ROUNDING = 0.002  # A moment is a whole millisecond.
+SKEW = 1.1  # A node goes by its own clock while that is within a second of the majority's.
+STALE = 1.5  # The gauge is renewed each second.
 DATABASE_PORT, STAND_IN_PORT, RESTORED_PORT = 6998, 6997, 8000
 STEPS = "heldAt", "paidAt", "endedAt"
 TITLES = {
     "P194": "a moment has the writes saved before it, and no later one",
     "P195": "a moment has only saved writes, and whole turns",
     "P196": "a moment has no ticket twice, or without its cause",
-    "P197": "a moment can be restored, unless all crashed near it",
+    "P197": "every moment can be restored",
     "P199": "a restore into more shards keeps holds, keys, timers, calls and messages",
     "P200": "the stream has only saved changes, in order, and misses none",
     "P201": "PostgreSQL's tables show their cursor's moment",
+    "X5": "the backup's lag is no less than what a restore would lose",
 }
 # A show is as it was at a version if it has that many changes, and none above it.
 SAMPLE = """
@@ -40,6 +43,17 @@ ROWS = "select json_build_object('id', id, 'map', map, 'key', key::bigint, 'valu
 
 def instant(moment):
     return datetime.fromtimestamp(moment + 0.0001, timezone.utc).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def time_in(text):
+    found = re.search(r"\d{4}-[\d-]+T[\d:.]+Z", text)
+    return datetime.fromisoformat(found[0]).timestamp() if found else 0
+
+
+def slack_at(moment, clocks):
+    """However wrong one clock is, it moves a moment by no more than this."""
+    errors = clocks.errors({it.node for it in clocks.steps}, moment - 3, moment + 3) if clocks.steps else [0]
+    return min(SKEW, max(map(abs, errors))) + ROUNDING
 
 
 def maps_in(lines, name):
@@ -102,24 +116,42 @@ class Operator:
     def __init__(s, folder, options):
         s.folder, s.server, s.dice = folder, options.server, random.Random(f"operator {options.seed}")
         s.place, s.over, s.readers, s.lives = folder + "/backup", threading.Event(), {}, itertools.count()
-        s.samples, s.exits, s.database = [], [], None
-        s.thread = threading.Thread(target=s.follow, daemon=True)
+        s.samples, s.exits, s.lags, s.database, s.threads, s.followed = [], [], [], None, [], {}
         os.makedirs(s.place, exist_ok=True)
 
-    def begin(s):
+    def begin(s, cluster):
         s.database = Database()
-        s.thread.start()
+        s.threads = [threading.Thread(target=job, daemon=True) for job in (s.follow, lambda: s.compare_lags(cluster))]
+        for thread in s.threads:
+            thread.start()
+
+    def backup_at(s, moment):
+        """Each rebuild of the coordinator begins a folder."""
+        markers = sorted((os.path.getmtime(it), it) for it in glob.glob(s.place + "/*/continuous-backup"))
+        return os.path.dirname(max(markers[:1] + [it for it in markers if it[0] <= moment])[1])
+
+    def source_for(s, reader, backup):
+        """As the manual says, a reader whose cursor is another cluster's is given --afresh."""
+        if reader == "tables":
+            cursor = "".join(s.database.ask("select to_json(it::text) from holdfast.cursors it"))
+        else:
+            cursor = "".join(open(it).read() for it in glob.glob(s.folder + "/cursor"))
+        if backup == s.backup_at(0):
+            return ["--backup", s.place]
+        return ["--backup", backup, *["--afresh"] * (os.path.basename(backup) not in cursor)]
 
     def restart(s, reader):
+        backup = s.backup_at(now())
         if old := s.readers.get(reader):
-            if old.poll() is not None:
+            if old.poll() is not None and s.followed[reader] == backup:
                 s.exits.append((reader, now(), old.returncode))
             old.kill()
             old.wait()
         url = f"jdbc:postgresql://127.0.0.1:{DATABASE_PORT}/postgres?user=postgres"
         flags = ["--to", url] if reader == "tables" else ["--cursor", s.folder + "/cursor"]
+        s.followed[reader] = backup
         s.readers[reader] = subprocess.Popen(
-            [s.server, "changes", "show", "--backup", s.place, "--follow", *flags],
+            [s.server, "changes", "show", *s.source_for(reader, backup), "--follow", *flags],
             stdout=open(f"{s.folder}/{reader}.{next(s.lives):03}.out", "w"),
             stderr=open(f"{s.folder}/{reader}.err", "a"),
         )
@@ -130,24 +162,46 @@ class Operator:
         s.restart("tables")
         while not s.over.wait(2):
             s.samples += s.database.ask(SAMPLE)
+            for reader in [it for it, backup in s.followed.items() if backup != s.backup_at(now())]:
+                s.restart(reader)
             if (roll := s.dice.random()) < 0.08:
                 s.restart("lines" if roll < 0.04 else "tables")
             elif roll < 0.1:
                 s.database.crash()
                 s.database.start()
 
+    def compare_lags(s, cluster):
+        """Asks the nodes that are ready, and then for the newest moment, which can only have got newer."""
+
+        def lag_of(node):
+            if cluster.ask(node, "GET", "/health/ready", admin=True, timeout=0.5)[0] == 200:
+                status, text = cluster.ask(node, "GET", "/metrics", admin=True, timeout=0.5)
+                if status == 200:
+                    return float(re.search(rb"^holdfast_backup_lag_seconds\S* (\S+)", text, re.M)[1])
+
+        rested = 0
+        while not s.over.wait(1):
+            asked, lags = now(), [lag for lag in map(lag_of, cluster.nodes) if lag is not None]
+            if lags and now() > rested:
+                command = [s.server, "export", "account", "--backup", s.backup_at(asked)]
+                said = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True).stderr
+                s.lags.append((asked, max(lags), said[-500:]))
+                rested = now() + 5
+
+    def stop(s):
+        s.over.set()
+        while s.threads:
+            s.threads.pop().join()
+
     def catch_up(s, ended):
         """Gives both readers a minute to reach the end of the sale."""
-        s.over.set()
-        s.thread.join()
+        s.stop()
         while now() < ended + 60 and not any(moment > ended for moment, _ in s.database.ask(SAMPLE)):
             time.sleep(1)
-        return dict(samples=s.samples, exits=s.exits, tables=maps_in(s.database.ask(ROWS), "holds"))
+        return dict(samples=s.samples, exits=s.exits, lags=s.lags, tables=maps_in(s.database.ask(ROWS), "holds"))
 
     def close(s):
-        s.over.set()
-        if s.thread.is_alive():
-            s.thread.join()
+        s.stop()
         while s.readers:
             (process := s.readers.popitem()[1]).kill()
             process.wait()
@@ -157,7 +211,7 @@ class Operator:
             shutil.rmtree(database.folder)
 
     def export(s, kind, name, moment):
-        command = [s.server, "export", kind, "--backup", s.place, "--at", instant(moment)]
+        command = [s.server, "export", kind, "--backup", s.backup_at(moment), "--at", instant(moment)]
         done = subprocess.run(command, capture_output=True, text=True)
         return done.stderr[-500:] if done.returncode else maps_in(whole_lines(done.stdout), name)
 
@@ -167,25 +221,29 @@ class Operator:
     def look_back(s, run, restored_type, read_ledgers):
         """With the cluster gone, reads moments from around its faults and its end, and restores one of the former."""
         with open(s.folder + "/lines.last.out", "w") as out:
-            last = [s.server, "changes", "show", "--backup", s.place, "--cursor", s.folder + "/cursor"]
-            subprocess.run(last, stdout=out)
+            last = [s.server, "changes", "show", *s.source_for("lines", s.backup_at(now()))]
+            subprocess.run([*last, "--cursor", s.folder + "/cursor"], stdout=out)
         edges = [edge for fault in run["faults"] for edge in (fault.applied, fault.healing)]
         times = [edge + s.dice.uniform(-0.3, 1) for edge in s.dice.sample(edges, min(7, len(edges)))] + [run["ended"]]
+        crashes = [fault for fault in run["faults"] if fault.kind in ("kill all", "amnesia", "leap")]
+        for fault in s.dice.sample(crashes, min(3, len(crashes))):
+            times += [fault.began - 0.1, fault.healed + s.dice.uniform(1, 10)]
         with ThreadPoolExecutor(3) as pool:
-            moments = list(pool.map(s.read, (round(it, 3) for it in times)))
+            moments = list(pool.map(s.read, (round(min(it, run["ended"]), 3) for it in times)))
         usable = [moment for moment, *parts in moments if not any(isinstance(it, str) for it in parts)]
+        slack = usable and slack_at(usable[0], run["clocks"])
         return dict(
             moments=moments,
-            restored=usable and s.restore(usable[0], run["ops"], restored_type, read_ledgers),
+            restored=usable and s.restore(usable[0], usable[0] - slack, run["ops"], restored_type, read_ledgers),
             stream=[whole_lines(open(it).read()) for it in sorted(glob.glob(s.folder + "/lines.*.out"))],
         )
 
-    def restore(s, moment, ops, restored_type, read_ledgers):
+    def restore(s, moment, saved_by, ops, restored_type, read_ledgers):
         provider = StandInServer(("127.0.0.1", STAND_IN_PORT), StandIn)
         threading.Thread(target=provider.serve_forever, daemon=True).start()
         folder = s.folder + "/cluster/restored"
         flags = f"--nodes 3 --shards 30 --heap 768m --base-port {RESTORED_PORT} --node-option=--rehearsal=0s".split()
-        flags += ["--dir", folder, "--restore", s.place, "--at", instant(moment)]
+        flags += ["--dir", folder, "--restore", s.backup_at(moment), "--at", instant(moment)]
         launcher = subprocess.Popen(
             [s.server, "cluster", *flags, "--payments", f"http://127.0.0.1:{STAND_IN_PORT}"],
             stdout=open(s.folder + "/restored.log", "w"),
@@ -203,7 +261,7 @@ class Operator:
                 before = state
                 time.sleep(3)
             answered = [(op, it) for op in ops if op.key and op.kind in ("hold", "release") for it in op.tries]
-            kept = [(op, it) for op, it in answered if it.status in (200, 201, 409) and it.ended < moment - ROUNDING]
+            kept = [(op, it) for op, it in answered if it.status in (200, 201, 409) and it.ended < saved_by]
             kept.sort(key=lambda pair: pair[1].ended)
             repeats = [
                 (str(op), (it.status, json.loads(it.body)), cluster.repeat(op))
@@ -251,6 +309,12 @@ class Verdicts:
                 s.dating("P201", show, moment, version)
         s.same_as_ledgers("P201", s.tables)
         s.lines()
+        for asked, lag, said in s.lags:
+            if not s.is_rebuilding(asked):
+                lost = asked - time_in(said.rpartition("can be restored is")[2])
+                s.judge.notes["lags of over 3 s compared"] += lost > 3
+                honest = lag + STALE + s.slack(asked) >= lost
+                s.check("X5", honest, asked, lambda: f"at {instant(asked)} the lag was {lag} s, and then: {said}")
         for reader, moment, status in s.exits:
             s.check("P200", False, moment, lambda: f"the reader of {reader} ended by itself, with {status}")
         if isinstance(s.restored, tuple):
@@ -258,12 +322,24 @@ class Verdicts:
         else:
             s.check("P199", False, 0, lambda: f"nothing was restored: {s.restored}")
 
+    def slack(s, moment):
+        return slack_at(moment, s.judge.clocks)
+
+    def is_rebuilding(s, moment):
+        """One cluster's backup ends as the runbook has its nodes killed, and the next begins with new bases."""
+        return any(
+            fault.healing - 2 < moment < min(end for _, end in s.judge.recoveries if end > fault.healed) + 5
+            for fault in s.judge.faults
+            if fault.kind == "rebuild"
+        )
+
     def dating(s, promise, show, moment, version):
-        least = s.judge.seen[show].by(moment - ROUNDING)
+        slack = s.slack(moment)
+        least = s.judge.seen[show].by(moment - slack)
         later = (
             body["version"]
             for op, _, body in s.judge.answers[show]
-            if "version" in body and op.tries[0].began > moment + ROUNDING
+            if "version" in body and op.tries[0].began > moment + slack
         )
         most = min(later, default=version)
         s.check(
@@ -273,14 +349,10 @@ class Verdicts:
             lambda: f"{show} at {instant(moment)} has version {version}, and not {least} to {most}",
         )
 
-    def gap(s, moment, words):
-        crashed = any(fault.kind == "kill all" for fault in s.judge.near(moment - 60, moment + 5))
-        s.judge.notes["gaps met near a crash of all"] += crashed
-        s.check("P197", crashed, moment, lambda: f"{instant(moment)}: {words}")
-
     def moment(s, moment, shows, accounts):
         if refusal := next((it for it in (shows, accounts) if isinstance(it, str)), None):
-            return s.gap(moment, refusal)
+            s.judge.notes["moments between two clusters"] += s.is_rebuilding(moment)
+            return s.check("P197", s.is_rebuilding(moment), moment, lambda: f"{instant(moment)}: {refusal}")
         s.judge.counts["P197"] += 1
         versions = {show: max(map(version_of, shows.get(show, ())), default=0) for show in s.ledgers}
         for show, version in versions.items():
@@ -292,8 +364,9 @@ class Verdicts:
             for got, due in zip(tickets, s.judge.accounts[account] + [None] * len(tickets)):
                 sound = got == due and got["paidAt"] <= versions[got["show"]]
                 s.check("P196", sound, moment, lambda: f"{account} at {instant(moment)} has {got} for {due}")
+        due_by = moment - s.slack(moment)
         for op, attempt, body in s.judge.answers[None]:
-            if attempt.ended < moment - ROUNDING:
+            if attempt.ended < due_by:
                 enough = len(accounts.get(op.about, ())) >= len(body["tickets"])
                 s.check("P194", enough, moment, lambda: f"{instant(moment)} lacks tickets of {op}")
 
@@ -309,8 +382,8 @@ class Verdicts:
             latest = {}
             for row in life:
                 if "restart" in row:
-                    since = re.search(r"\d{4}-\S+Z", row["restart"])
-                    s.gap(datetime.fromisoformat(since[0]).timestamp() if since else 0, row["restart"])
+                    asked = row is life[0] and any(it in row["restart"] for it in ("--afresh", "within its state"))
+                    s.check("P197", asked, time_in(row["restart"]), lambda: f"the stream has {row}")
                     latest, rows = {}, []
                 elif row.get("map") == "holds":
                     name, version = (row["id"], row["key"]), version_of(row["value"])

@@ -86,6 +86,21 @@ class FlawedBackupsTest {
     assertThat(valueAt(2_700)).containsExactly(2);
   }
 
+  @Test
+  void datesThatAFastClockLeaptOverAreRefusedEvenOnceItsTimeHasCome() throws IOException {
+    upload("a", 0, 2_000, List.of(), claim(1, 2), span(0, 2, write(1_500, 1)));
+    upload("a", 1, 90_000, List.of(), claim(1, 3), span(2, 3, write(90_000, 2)));
+    Moments moments = Moments.of(bucket.open().orElseThrow());
+    assertThatThrownBy(() -> moments.dated(10_000, 20_000)).hasMessageContaining("clocks");
+    assertThat(moments.dated(10_000, 100_000).millis()).as("as after an outage").isEqualTo(10_000);
+
+    upload("a", 2, 90_003, List.of(), claim(1, 3));
+    upload("a", 3, 90_006, List.of(), claim(1, 3));
+
+    assertThatThrownBy(() -> moments.dated(10_000, 100_000)).hasMessageContaining("clocks");
+    assertThat(moments.dated(1_800, 100_000).millis()).isEqualTo(1_800);
+  }
+
   private byte[] valueAt(long millis) throws IOException {
     Moments moments = Moments.of(bucket.open().orElseThrow());
     return Restored.despiteDamage(moments, moments.at(millis)).stateOf(0).get(ROW);

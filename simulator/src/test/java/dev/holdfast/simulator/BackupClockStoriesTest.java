@@ -1,0 +1,192 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.holdfast.runtime.backup.file.Eras;
+import dev.holdfast.runtime.backup.file.Horizon;
+import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.simulator.backup.MemoryBucket;
+import dev.holdfast.simulator.backup.RestoreAudit;
+import dev.holdfast.simulator.backup.Restored;
+import dev.holdfast.simulator.mail.Mail;
+import dev.holdfast.simulator.world.FakeNetwork.Cut;
+import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A date gives what the mailboxes had then, or is refused, whatever the clocks do. */
+class BackupClockStoriesTest extends BackupStory {
+  /** Nodes prune every minute. */
+  private static final BackupSettings SETTINGS = BackupSettings.keeping(480_000);
+
+  private record Seen(long dateMillis, SortedMap<String, Mail.Contents> mailboxes) {}
+
+  @ParameterizedTest
+  @ValueSource(longs = {4_000, DAY_MILLIS, -DAY_MILLIS, 200 * 365 * DAY_MILLIS})
+  void aNodeThatStartsWithAWrongClockMovesNoDate(long errorMillis) throws IOException {
+    start(Layout.ordinary(6), SETTINGS);
+    setClocks(1, errorMillis);
+    restart(cluster.machines().subList(0, 1));
+    Seen afterOne = writeAndLook();
+    restart(cluster.machines());
+    Seen afterAll = writeAndLook();
+
+    assertRestores(afterOne, afterAll);
+    assertThat(Eras.of(newest().millis())).isZero();
+  }
+
+  @Test
+  void norDoesOneWhoseClockIsWrongWhileItIsCutOff() throws IOException {
+    start(Layout.ordinary(6), SETTINGS);
+    Machine lonely = cluster.machines().getFirst();
+    for (Machine other : cluster.machines().subList(1, 3)) {
+      cluster.network().cut(lonely.id(), other.id(), Cut.DROPS);
+      cluster.network().cut(other.id(), lonely.id(), Cut.DROPS);
+    }
+    setClocks(1, DAY_MILLIS);
+    scheduler.runFor(seconds(40));
+    setClocks(1, 0);
+    cluster.network().healAll();
+    scheduler.runFor(seconds(3));
+
+    assertRestores(writeAndLook());
+    assertThat(Eras.of(newest().millis())).isZero();
+  }
+
+  @Test
+  void norDoAllClocksIfTheyAreSoonRightAgain() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, 40 * DAY_MILLIS);
+    Seen during = writeAndLook();
+    scheduler.runFor(seconds(7));
+    setClocks(3, 0);
+
+    assertRestores(during, writeAndLook());
+    assertThat(Eras.of(newest().millis())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40 * DAY_MILLIS, -40 * DAY_MILLIS, 20_000, -20_000})
+  void mostClocksThatStayWrongCostOnlyTheDatesOfThatTime(long errorMillis) throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    scheduler.runFor(seconds(70));
+    Seen before = writeAndLook();
+    setClocks(2, errorMillis);
+    scheduler.runFor(seconds(70));
+    Seen during = writeAndLook();
+    scheduler.runFor(seconds(70));
+    setClocks(2, 0);
+    scheduler.runFor(seconds(25));
+    Seen after = writeAndLook();
+    scheduler.runFor(seconds(130));
+
+    assertRestores(before, after);
+    assertRefused(during);
+    String refusal = catchThrowable(() -> dated(during.dateMillis + errorMillis)).getMessage();
+    var name = Pattern.compile("give (\\S+Z)").matcher(refusal);
+    assertThat(name.find()).as(refusal).isTrue();
+    assertThat(dated(Instant.parse(name.group(1)).toEpochMilli())).isEqualTo(during.mailboxes);
+  }
+
+  /** No node can tell that from an outage of 40 days. The last release left backups so too. */
+  @Test
+  void aClusterThatStartedWithAllItsClocksAheadKeepsItsPastAndGetsTrueDatesAgain()
+      throws IOException {
+    format = Eras.FIRST_FORMAT - 1;
+    start(Layout.ordinary(3), SETTINGS);
+    scheduler.runFor(seconds(70));
+    Seen before = writeAndLook();
+    scheduler.runFor(seconds(6));
+    setClocks(3, 40 * DAY_MILLIS);
+    restart(cluster.machines());
+    scheduler.runFor(seconds(130));
+    setClocks(3, 0);
+    Seen late = writeAndLook();
+    scheduler.runFor(seconds(30));
+    assertRestores(before);
+    assertRefused(late);
+
+    cluster.useFormat(Eras.FIRST_FORMAT);
+    scheduler.runFor(seconds(2));
+
+    assertRestores(before, writeAndLook());
+    assertRefused(late);
+  }
+
+  @Test
+  void shardsThatWereIdleSinceAnEraBeganKnowItAfterAnOutage() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, DAY_MILLIS);
+    scheduler.runFor(seconds(30));
+    setClocks(3, 0);
+    scheduler.runFor(seconds(30));
+    restart(cluster.machines());
+
+    assertRestores(writeAndLook());
+    assertThat(Eras.of(newest().millis())).isEqualTo(2);
+  }
+
+  @Test
+  void anEarlierEraStillPassesOutOfTheRetention() throws IOException {
+    start(Layout.ordinary(3), new BackupSettings(40_000, millis(100), 1 << 20, 1 << 20, 1_000));
+    write(seconds(2));
+    setClocks(3, -DAY_MILLIS);
+    write(seconds(8));
+    scheduler.runFor(seconds(90));
+
+    long horizon = Horizon.of(site.bucket(), MemoryBucket.PLAIN);
+    assertThat(newest().millis() - horizon).isBetween(39_000L, 50_000L);
+    assertThat(filesIn("log")).noneMatch(it -> it.contains("/001"));
+  }
+
+  private void setClocks(int count, long errorMillis) {
+    cluster.machines().subList(0, count).forEach(it -> clocks.set(it, errorMillis));
+  }
+
+  private void restart(List<Machine> machines) {
+    machines.forEach(Machine::kill);
+    scheduler.runFor(seconds(7));
+    machines.forEach(Machine::start);
+    assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(30))).isTrue();
+  }
+
+  /** Nothing is written for a second on either side of the date, and something is beyond that. */
+  private Seen writeAndLook() {
+    write(seconds(1));
+    scheduler.runFor(seconds(1));
+    var seen = new Seen(cluster.wallMillis(), live());
+    scheduler.runFor(seconds(1));
+    write(millis(500));
+    scheduler.runFor(seconds(1));
+    return seen;
+  }
+
+  private SortedMap<String, Mail.Contents> dated(long dateMillis) throws IOException {
+    var restored = new Restored(moments().dated(dateMillis, cluster.wallMillis()));
+    return RestoreAudit.mailboxesOf(restored);
+  }
+
+  private void assertRestores(Seen... all) throws IOException {
+    for (Seen seen : all) {
+      assertThat(dated(seen.dateMillis)).isNotEmpty().isEqualTo(seen.mailboxes);
+    }
+  }
+
+  private void assertRefused(Seen seen) {
+    assertThatThrownBy(() -> dated(seen.dateMillis))
+        .isInstanceOf(NoSuchMomentException.class)
+        .hasMessageContaining("clocks were wrong");
+  }
+}
