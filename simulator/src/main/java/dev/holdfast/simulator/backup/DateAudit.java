@@ -83,9 +83,11 @@ public final class DateAudit {
 
   /** One clock alone, however wrong, gives no slack. */
   private long slackMillis() {
+    long plausible =
+        cluster.machines().stream().flatMapToLong(this::plausibleErrorsOf).max().orElse(0);
     long[] aheads =
         cluster.machines().stream()
-            .mapToLong(it -> plausibleErrorsOf(it).max().orElse(0))
+            .mapToLong(it -> Math.min(plausible, clocks.errorsOf(it).max().orElseThrow()))
             .sorted()
             .toArray();
     return SLACK_MILLIS + Math.max(0, aheads[aheads.length - 2]);

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.backup.read;
 
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.Marker;
@@ -17,6 +18,9 @@ import java.util.SortedMap;
 public final class Tail {
   /** A backlog is worked off in steps of this much of the cluster's time. */
   private static final long STEP_MILLIS = 10_000;
+
+  /** Steps grow while they find nothing, until one spans every era. */
+  private static final long STEP_MILLIS_MAX = Eras.LAST * Eras.MILLIS;
 
   /** A former owner's last file may arrive after its successor's first. */
   private static final int GAP_LOOKS_MAX = 20;
@@ -64,7 +68,7 @@ public final class Tail {
     }
     hasMore |= claimed > limit;
     boolean hasEntries = claimed > cursor.millis() && replayUpTo(Math.min(claimed, limit), sink);
-    stepMillis = hasEntries || !hasMore ? STEP_MILLIS : 2 * stepMillis;
+    stepMillis = hasEntries || !hasMore ? STEP_MILLIS : Math.min(2 * stepMillis, STEP_MILLIS_MAX);
     stillLooks = claimed > before ? 0 : stillLooks + 1;
     if (stillLooks % STILL_LOOKS_MAX == STILL_LOOKS_MAX - 1) {
       requireSameBackup();
