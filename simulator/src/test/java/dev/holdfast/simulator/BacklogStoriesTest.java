@@ -174,9 +174,17 @@ class BacklogStoriesTest extends BackupStory {
             .filter(it -> it != fast && it != receiver)
             .findFirst()
             .orElseThrow();
-    cluster.network().intercept(frame -> frame.bytes()[0] == ContinuousBackup.PROTOCOL);
-    clocks.set(fast, 4_900);
+    // One clock alone moves no time, so all are fast, and one node never learns of the correction.
+    cluster.machines().forEach(it -> clocks.set(it, 4_900));
     scheduler.runFor(seconds(6));
+    cluster
+        .network()
+        .intercept(frame ->
+            frame.bytes()[0] == ContinuousBackup.PROTOCOL
+                && List.of(frame.from().node(), frame.to()).contains(fast.id()));
+    List.of(receiver, successor).forEach(it -> clocks.set(it, 0));
+    scheduler.runFor(seconds(12));
+    cluster.network().intercept(frame -> frame.bytes()[0] == ContinuousBackup.PROTOCOL);
     scheduler.runUntil(
         () ->
             (cluster.wallMillis() + 4_900) % 5_000 > 1_000
