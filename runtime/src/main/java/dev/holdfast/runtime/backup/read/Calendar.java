@@ -100,7 +100,7 @@ public final class Calendar {
     String way =
         bearers.isEmpty()
             ? "No moment bears that date. The writes of that time bear the date that the clocks"
-                  + " showed"
+                + " showed"
             : "To take a moment that bears that date all the same, give "
                 + bearers.stream()
                     .map(it -> Instant.ofEpochMilli(nameOf(it)).toString())

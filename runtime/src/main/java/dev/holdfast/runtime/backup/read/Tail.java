@@ -1,7 +1,7 @@
 package dev.holdfast.runtime.backup.read;
 
-import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
