@@ -44,6 +44,7 @@ public final class Catalog {
   private final Set<String> ended = new HashSet<>();
   private final Set<LogName> doubted = new HashSet<>();
   private long extensions;
+  private long unreadMillis;
   private int runsInUse;
   private boolean isFollowing;
 
@@ -149,7 +150,13 @@ public final class Catalog {
         });
     readAll(names, _ -> true);
     flaws.clear();
+    unreadMillis = later.stream().mapToLong(LogName::millis).min().orElse(0);
     return !later.isEmpty();
+  }
+
+  /** Returns the time of the first file that the last {@link #extend} has left, or 0. */
+  long unreadMillis() {
+    return unreadMillis;
   }
 
   /** Returns how many runs the last {@link #extend} has listed. */

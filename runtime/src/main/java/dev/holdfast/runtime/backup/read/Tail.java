@@ -1,8 +1,8 @@
 package dev.holdfast.runtime.backup.read;
 
 import dev.holdfast.runtime.backup.file.DamagedFileException;
-import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Horizon;
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,9 +18,6 @@ import java.util.SortedMap;
 public final class Tail {
   /** A backlog is worked off in steps of this much of the cluster's time. */
   private static final long STEP_MILLIS = 10_000;
-
-  /** Steps grow while they find nothing, until one spans every era. */
-  private static final long STEP_MILLIS_MAX = Eras.LAST * Eras.MILLIS;
 
   /** A former owner's last file may arrive after its successor's first. */
   private static final int GAP_LOOKS_MAX = 20;
@@ -68,7 +65,13 @@ public final class Tail {
     }
     hasMore |= claimed > limit;
     boolean hasEntries = claimed > cursor.millis() && replayUpTo(Math.min(claimed, limit), sink);
-    stepMillis = hasEntries || !hasMore ? STEP_MILLIS : Math.min(2 * stepMillis, STEP_MILLIS_MAX);
+    // Steps grow while they find nothing, and pass over an outage or the end of an era at once.
+    stepMillis =
+        hasEntries || !hasMore
+            ? STEP_MILLIS
+            : Math.max(
+                Math.min(2 * stepMillis, LogName.ROLL_MILLIS_MAX),
+                catalog.unreadMillis() - cursor.millis() + STEP_MILLIS);
     stillLooks = claimed > before ? 0 : stillLooks + 1;
     if (stillLooks % STILL_LOOKS_MAX == STILL_LOOKS_MAX - 1) {
       requireSameBackup();

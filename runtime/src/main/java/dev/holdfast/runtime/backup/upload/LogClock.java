@@ -79,7 +79,9 @@ final class LogClock {
       millis = theirs;
       if (settings != null && (!isRunning || theirs - courseMillis() > STEP_MILLIS)) {
         setCourse(theirs);
+        leadMillis = freshened(leadMillis, readings.ownLead());
         isSettled = false;
+        review(false);
       }
     }
   }
@@ -130,8 +132,9 @@ final class LogClock {
     int majority = (int) Math.max(leads.length, nodes.size() + strangers) / 2 + 1;
     if (leads.length < majority) {
       doubted = null;
+      // A shard may be served while so few are heard.
       if (!isSettled && leads.length > 1) {
-        leadMillis = Math.max(leadMillis, leads[0]); // A shard may be served with so few.
+        leadMillis = Math.max(leadMillis, freshened(leads[0], own));
       }
       return;
     }
@@ -153,10 +156,13 @@ final class LogClock {
 
   /** A majority has at least one lead, and a majority at most the other. */
   private long demandOf(long own, long least, long most) {
-    long floor = own - least <= FRESHER_MILLIS_MAX ? Math.max(own, least) : least;
     // Readings that are delayed must not hold back a time that the node's own clock bears out.
     long ceiling = own - leadMillis <= STEP_MILLIS ? Math.max(own, most) : most;
-    return Math.max(floor, Math.min(leadMillis, ceiling));
+    return Math.max(freshened(least, own), Math.min(leadMillis, ceiling));
+  }
+
+  private static long freshened(long lead, long own) {
+    return own - lead <= FRESHER_MILLIS_MAX ? Math.max(own, lead) : lead;
   }
 
   private void setCourse(long nowMillis) {
