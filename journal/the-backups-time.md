@@ -27,6 +27,7 @@ The names have room for 226 eras. In a new era each owner logs one entry, so tha
 ## A date and its moment
 
 `Calendar` gives a date's moment if exactly one era was vouched for at that date. It leaves out an era that was entered and left by opposite steps, and a stretch with no files that later clocks refute.
+Seed 347 showed that the sides of a partition change eras at different times, so it also leaves out a date at which some node was in another era.
 It does not try to give such moments their true dates: an idle node's files tell a step's size only to five seconds.
 
 A cluster whose clocks were *always* ahead, and are then put right, keeps its earlier dates. Refusing those would have cost a week of moments for any one correction, and for a majority that is briefly slow.

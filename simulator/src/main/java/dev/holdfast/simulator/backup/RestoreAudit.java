@@ -4,6 +4,8 @@ import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 
 import dev.holdfast.json.Json;
 import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.upload.Backlog;
 import dev.holdfast.runtime.node.inspect.StoredValue;
@@ -59,10 +61,17 @@ public final class RestoreAudit {
     }
     long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
     var later = serials.higherEntry(restored.dateMillis() - slowestMillis + 1);
+    // An owner that has yet to hear of an era dates its writes before it. No date is taken for such
+    // a moment.
+    boolean isBetweenEras =
+        restored.positions().keySet().stream()
+            .map(shard -> restored.stateOf(shard).get(Layout.BACKUP_CLOCK.bytes()))
+            .anyMatch(
+                it -> it != null && Eras.of(new Decoder(it).number()) < Eras.of(restored.millis()));
     for (Mail.Contents contents : mailboxes.values()) {
       for (Letter letter : contents.sent()) {
         EVERY_MOMENT_RESTORES.check(
-            later == null || letter.serial() <= later.getValue(),
+            later == null || isBetweenEras || letter.serial() <= later.getValue(),
             () -> letter + " was written after " + restored.millis());
       }
     }

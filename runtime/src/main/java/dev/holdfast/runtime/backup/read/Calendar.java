@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
  */
 public final class Calendar {
   private static final int RUNS_AT_ONCE = 16;
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** In the last format of which this is true, the time stood still while it was ahead. */
   private static final int LAST_FORMAT_THAT_STOOD = 12;
@@ -76,7 +77,7 @@ public final class Calendar {
           isSkipped = true;
         } else {
           bearers.addFirst(millis);
-          if (!isUndone) {
+          if (!isUndone && (starts.size() == 1 || !isSplit(millis))) {
             trusted.add(millis);
           }
         }
@@ -118,15 +119,44 @@ public final class Calendar {
 
   /** Whether a node vouched for this time before its era ended. One that is cut off names files. */
   private boolean reaches(long millis) throws IOException {
-    if (isWitnessed(millis)) {
-      return true;
-    }
     for (String run : runs) {
-      List<LogName> later =
-          LogName.page(archive.bucket(), run, millis, null).stream()
-              .filter(it -> Eras.of(it.millis()) == Eras.of(millis))
-              .toList();
-      if (lastFrontierOf(later) >= millis) {
+      if (reaches(run, millis)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean reaches(String run, long millis) throws IOException {
+    List<LogName> later =
+        LogName.page(archive.bucket(), run, millis, null).stream()
+            .filter(it -> Eras.of(it.millis()) == Eras.of(millis))
+            .toList();
+    return lastFrontierOf(later) >= millis || isWitnessedBy(run, millis);
+  }
+
+  /** Nodes that are cut off from each other may change eras at different times. */
+  private boolean isSplit(long millis) throws IOException {
+    long eraBegins = inEraOf(millis, 0);
+    for (String run : runs) {
+      long began = timeFrom(run, 0);
+      long entered = timeFrom(run, eraBegins);
+      boolean hasLeft = timeFrom(run, eraBegins + Eras.MILLIS) != NEVER;
+      if ((began < eraBegins && entered != NEVER && entered > millis)
+          || (began <= millis && hasLeft && !reaches(run, millis))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long timeFrom(String run, long millis) throws IOException {
+    return LogName.first(archive.bucket(), run, millis).map(LogName::millis).orElse(NEVER);
+  }
+
+  private boolean isWitnessed(long millis) throws IOException {
+    for (String run : runs) {
+      if (isWitnessedBy(run, millis)) {
         return true;
       }
     }
@@ -134,14 +164,9 @@ public final class Calendar {
   }
 
   /** An idle node overwrites its last file, whose name then says nothing of how far it reaches. */
-  private boolean isWitnessed(long millis) throws IOException {
-    for (String run : runs) {
-      long fromMillis = millis - 2 * LogName.ROLL_MILLIS_MAX;
-      if (lastFrontierOf(LogName.list(archive.bucket(), run, fromMillis, millis)) >= millis) {
-        return true;
-      }
-    }
-    return false;
+  private boolean isWitnessedBy(String run, long millis) throws IOException {
+    long fromMillis = millis - 2 * LogName.ROLL_MILLIS_MAX;
+    return lastFrontierOf(LogName.list(archive.bucket(), run, fromMillis, millis)) >= millis;
   }
 
   /**
