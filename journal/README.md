@@ -132,6 +132,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [The backup's time](the-backups-time.md): a majority of clocks, eras, and a retention that no leap can use up.
 - [Continuous backup](continuous-backup.md): dating the log, idle shards that cost nothing, and a deposed owner that goes on vouching.
 - [The stored cursor is the only truth](the-stored-cursor-is-the-truth.md): the change stream's transactions, and a lease that is only advice.
+- [The backup's backlog](the-backups-backlog.md): entries that store themselves, so that no restart leaves a gap.
+- [Reading the backup back](reading-the-backup-back.md): one node finds the true lag and the lost files, and what that costs in requests.
 - [What a restore must prove](what-a-restore-must-prove.md): a shard that opened with part of its backup, a forgotten jar, and what `accept-loss` says.
 - [A restore is bound to one cluster](restore-is-bound-to-one-cluster.md): a cluster that was replaced during a restore, and jars that were admitted before the backup's schemas arrived.
 - [Damaged backups, and losses after a restore](damaged-backups-and-later-losses.md): a checksum over every byte, and remembering which shards have opened.

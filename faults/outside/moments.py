@@ -378,11 +378,13 @@ class Verdicts:
     def lines(s):
         """A reader that was killed may repeat its last lines, so order is judged within each of its lives."""
         holds, rows = {(show, it["heldAt"]): it for show in s.ledgers for it in s.ledgers[show]}, []
-        for life in s.stream:
-            latest = {}
+        began_state, rebuilds = False, sum(fault.kind == "rebuild" for fault in s.judge.faults)
+        for number, life in enumerate(s.stream):
+            latest, causes = {}, ["within its state"] * began_state + ["--afresh"] * rebuilds
+            began_state = number == 0 or (began_state and not life) or any("restart" in row for row in life)
             for row in life:
                 if "restart" in row:
-                    asked = row is life[0] and any(it in row["restart"] for it in ("--afresh", "within its state"))
+                    asked = row is life[0] and any(it in row["restart"] for it in causes)
                     s.check("P197", asked, time_in(row["restart"]), lambda: f"the stream has {row}")
                     latest, rows = {}, []
                 elif row.get("map") == "holds":
