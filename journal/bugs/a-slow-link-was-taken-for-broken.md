@@ -1,6 +1,6 @@
 # A slow link was taken for a broken one
 
-**Fixed** for links of 4 Mbit/s or more, and for slower ones if messages are small.
+**Fixed.**
 
 **How it showed.** In an independent test of the clients, turns that wrote nothing sent 50 messages of 1 MB over a link of 600 kB a second. All but a few never came, and the socket stayed open.
 
@@ -12,4 +12,16 @@
 
 **Test.** `SocketStoriesTest.aLinkThatNeedsOverASecondForEachMessageIsNotTakenForBroken`.
 
-**Still open, more rarely.** An independent test of the fix lost three of eight such messages in 2 of 13 rounds, and the socket stayed open. A detour is the likely cause. That has no test.
+## A detour overtook them
+
+An independent test of that fix still lost three of eight such messages in 2 of 13 rounds, and the socket stayed open. In the simulator, one link of 400 kB a second lost seven of eight, and a slower one all.
+
+**Cause.** A frame outlasted the time that its size allows, so the owner took a detour. What it sent next came first. The entry node saw a gap, asked for a new stream, and ignored the old one's frames when they came. Only saved messages can be sent again.
+
+**Fix.** A node keeps its streams' frames until a ping shows that they have come (`NodeFlight`). When the way changes, they are sent again by the new one, before anything else. A stream already ignored repeats, so no frame is new.
+
+We did not have the entry node hold early frames. The owner goes on at the detour's pace, so they would pile up there without bound.
+
+**Cost.** Each change of way sends up to 1 MiB and one frame twice. A node keeps at most 16 MiB of such frames, and one that finds no room can be lost as before.
+
+**Test.** `SocketStoriesTest.unsavedMessagesThatADetourOvertakesAreNotDropped`. It was not tried on real nodes.

@@ -171,6 +171,19 @@ class SocketStoriesTest {
     assertThat(wire.carriedBytes).isLessThan(102_000_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {150_000, 300_000, 400_000, 450_000, 600_000})
+  void unsavedMessagesThatADetourOvertakesAreNotDropped(int bytesPerSecond) {
+    HallGuest talker = join(owner);
+    HallGuest listener = join(entry);
+    cluster.network().throttle(owner.id(), entry.id(), bytesPerSecond);
+
+    numbersBelow(8).forEach(it -> talker.say("show " + it + " 1000000"));
+    scheduler.runFor(seconds(70));
+
+    assertThat(listener.heard).isEqualTo(numbersBelow(8));
+  }
+
   @Test
   void aStreamOnADetourGoesNoFasterThanItsSecondHop() {
     HallGuest guest = join(entry);

@@ -4,6 +4,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.port.Network;
 import dev.holdfast.replication.wire.MalformedException;
+import dev.holdfast.runtime.admission.Budget;
 import dev.holdfast.runtime.port.Clock;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class Detours implements Network {
   /** How long a detour is kept after the last frame that took it. */
   private static final long KEEP_NANOS = 60_000_000_000L;
 
+  private static final long KEPT_BYTES_MAX = 16 << 20;
+
+  private final Budget keptFrames = new Budget(KEPT_BYTES_MAX);
   private final NodeId self;
   private final Network network;
   private final Clock clock;
@@ -59,11 +63,6 @@ public final class Detours implements Network {
       provenAtNanos = nowNanos;
       pingedAtNanos = nowNanos - PING_NANOS;
       wantedAtNanos = nowNanos;
-    }
-
-    void take(@Nullable NodeId helper, long nowNanos) {
-      via = helper;
-      provenAtNanos = nowNanos;
     }
   }
 
@@ -167,16 +166,36 @@ public final class Detours implements Network {
   }
 
   private void carry(NodeId to, Lane lane, byte[] frame, boolean isOfStream) {
+    transmit(to, lane, frame);
+    NodeFlight flight = flightTo(to);
+    if (isOfStream) {
+      flight.keep(frame, now());
+    }
+    if (flight.onSent(frame.length, isOfStream)) {
+      sendBy(helperFor(to), to, flight.ping(now()).toFrame());
+    }
+  }
+
+  /**
+   * What comes next would overtake the frames that are still on the former way. A stream would take
+   * those for lost, and nobody else has its unsaved messages. So they go first, and come twice.
+   */
+  private void take(NodeId node, Way way, @Nullable NodeId helper, long now) {
+    boolean changes = !Objects.equals(way.via, helper);
+    way.via = helper;
+    way.provenAtNanos = now;
+    if (changes) {
+      flightTo(node).repeatStreams(frame -> transmit(node, Lane.LIVE, frame));
+    }
+  }
+
+  private void transmit(NodeId to, Lane lane, byte[] frame) {
     Way way = ways.get(to);
     if (way == null || way.via == null || frame.length > DetourFrame.CONTENT_BYTES_MAX) {
       network.send(to, lane, frame);
     } else {
       way.wantedAtNanos = now();
       sendBy(way.via, to, frame);
-    }
-    NodeFlight flight = flightTo(to);
-    if (flight.onSent(frame.length, isOfStream)) {
-      sendBy(helperFor(to), to, flight.ping(now()).toFrame());
     }
   }
 
@@ -196,7 +215,7 @@ public final class Detours implements Network {
   }
 
   private NodeFlight flightTo(NodeId node) {
-    return flights.computeIfAbsent(node, _ -> new NodeFlight());
+    return flights.computeIfAbsent(node, _ -> new NodeFlight(keptFrames.share()));
   }
 
   private void ping(NodeId node, Way way, long now) {
@@ -227,7 +246,7 @@ public final class Detours implements Network {
     if (way != null
         && now - ping.sentAtNanos() < TIMEOUT_NANOS
         && (via == null || via.equals(way.via) || hasFailed(from, now))) {
-      way.take(via, now);
+      take(from, way, via, now);
     }
   }
 
@@ -255,7 +274,7 @@ public final class Detours implements Network {
     // Answers and pushes go back the same way, until this node's own pings find a better one.
     long now = now();
     if (hasFailed(origin, now)) {
-      ways.computeIfAbsent(origin, _ -> new Way(now)).take(via, now);
+      take(origin, ways.computeIfAbsent(origin, _ -> new Way(now)), via, now);
     }
     receiver.accept(passed.origin(), passed.content());
   }

@@ -1,12 +1,15 @@
 package dev.holdfast.runtime.routing;
 
+import dev.holdfast.runtime.admission.Budget;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * What has been sent to one node, and may not have come yet. A link knows only of its own queue,
  * and nothing of a kernel's or a helper's. So a ping follows each stretch of frames, and its answer
- * says that they have arrived or are lost. For the loop only.
+ * says that they have arrived or are lost. Streams' frames are kept until then, in case the way
+ * changes. For the loop only.
  */
 final class NodeFlight {
   private static final int STRETCH_BYTES = 128 << 10;
@@ -23,6 +26,8 @@ final class NodeFlight {
   private static final long LOST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ArrayDeque<Stretch> stretches = new ArrayDeque<>(1);
+  private final ArrayDeque<Kept> kept = new ArrayDeque<>(0);
+  private final Budget keptRoom;
   private long streamBytes;
   private long pingedAtNanos;
   private long movedAtNanos;
@@ -32,6 +37,13 @@ final class NodeFlight {
   private int newStreamBytes;
 
   private record Stretch(long pingedAtNanos, int bytes, int streamBytes) {}
+
+  /** Any ping from that time on follows it. */
+  private record Kept(byte[] frame, long nextPingNanos) {}
+
+  NodeFlight(Budget keptRoom) {
+    this.keptRoom = keptRoom;
+  }
 
   /** Returns whether a ping must follow this frame. */
   boolean onSent(int bytes, boolean isOfStream) {
@@ -43,9 +55,22 @@ final class NodeFlight {
     return newBytes >= STRETCH_BYTES;
   }
 
+  /** Keeps a stream's frame that has just been sent, if there is room. */
+  void keep(byte[] frame, long nowNanos) {
+    if (keptRoom.fits(frame.length)) {
+      keptRoom.add(frame.length);
+      kept.add(new Kept(frame, nextPingNanos(nowNanos)));
+    }
+  }
+
+  /** Gives the streams' frames that may not have come yet to {@code sender}, in their order. */
+  void repeatStreams(Consumer<byte[]> sender) {
+    kept.forEach(it -> sender.accept(it.frame));
+  }
+
   /** Returns a ping to send at once. No two have the same time, since that is all an answer has. */
   DetourFrame.Ping ping(long nowNanos) {
-    pingedAtNanos = Math.max(nowNanos, pingedAtNanos + 1);
+    pingedAtNanos = nextPingNanos(nowNanos);
     if (newBytes >= STRETCH_BYTES) {
       stretches.add(new Stretch(pingedAtNanos, newBytes, newStreamBytes));
       newBytes = 0;
@@ -82,7 +107,14 @@ final class NodeFlight {
             < timeoutNanos + next.bytes * NANOS_PER_BYTE;
   }
 
+  private long nextPingNanos(long nowNanos) {
+    return Math.max(nowNanos, pingedAtNanos + 1);
+  }
+
   private void forgetThrough(long nanos) {
+    while (!kept.isEmpty() && kept.element().nextPingNanos <= nanos) {
+      keptRoom.add(-kept.remove().frame.length);
+    }
     while (!stretches.isEmpty() && stretches.element().pingedAtNanos <= nanos) {
       streamBytes -= stretches.remove().streamBytes;
     }
