@@ -1,6 +1,11 @@
 # One node's slow clock let a late repeat run twice
 
-**Fixed** for the clients' keys: [a shard keeps their dates](../forgotten-keys-dates.md). What follows came before that, and still guards a caller's own keys.
+**Fixed** for every key that has a date: [a shard keeps those](../forgotten-keys-dates.md). What follows came before that.
+
+At first only the date in a client's key counted. A caller's own key could still run twice if most clocks went back, though it named its time in `Holdfast-Key-Time`. The entry node now passes that time on, as a detail that an earlier owner ignores.
+It costs such a request about 25 bytes on the link, and the refusals that the clients' keys have after the cluster has passed through the same time twice. `KeyDatesTest.soIsOneUnderACallersOwnKey…` and `GatewayTest.theTimeOfACallersOwnKey…` show it.
+
+Two cases cannot be mended. A key with no time is promised only its hour, since telling it from a new one would take keeping it for ever. And of keys that an earlier release has forgotten, no date was stored.
 
 **Found by** a review of [how nodes judge a key's age](../a-keys-age.md). Each went by its own clock, so a slow one admitted a repeat whose key had been forgotten. It also ended honest changes in `OutcomeUnknown`.
 

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.port;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +92,13 @@ public record ObjectRequest(
   public ObjectRequest withDetails(RequestDetails asked) {
     return new ObjectRequest(
         object, method, target, body, idempotencyKey, mayHaveDuplicates, caller, trace, asked);
+  }
+
+  /** Returns this request with one more detail, which is for the runtime and no route. */
+  public ObjectRequest withDetail(String name, @Nullable String value) {
+    var all = new ArrayList<RequestDetails.Detail>(details == null ? List.of() : details.details());
+    all.add(new RequestDetails.Detail(name, value));
+    return withDetails(new RequestDetails(all));
   }
 
   /** Returns roughly how much memory the request takes while it waits. */

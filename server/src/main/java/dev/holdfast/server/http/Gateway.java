@@ -128,7 +128,8 @@ public final class Gateway implements Service {
 
   private void dispatch(Exchange exchange, Routed routed) {
     switch (routed) {
-      case Routed.ToObject(ObjectRequest request) -> submit(exchange, traced(exchange, request));
+      case Routed.ToObject(ObjectRequest request) ->
+          submit(exchange, traced(exchange, KeyTime.dated(request, exchange.head().headers())));
       case Routed.Upgrade upgrade -> watchers.accept(exchange, upgrade);
       case Routed.Asset(String type, byte[] content) ->
           exchange.respond(HttpAnswer.success(200, type, content));

@@ -1,6 +1,7 @@
 package dev.holdfast.server.http;
 
 import dev.holdfast.runtime.app.Problems;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.serving.request.KeyDates;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a change from running again after its idempotency key has been forgotten. Every attempt
  * names the same time in {@code Holdfast-Key-Time}, and runs only while that is near the {@link
  * KeyClock}. So any two attempts that run are at most 55 minutes apart, however wrong the client's
- * clock is. The rest of a key's hour allows for the nodes' clocks to differ. A key with a date in
- * its text is safe even if they differ by more ({@link KeyDates}).
+ * clock is. The rest of a key's hour allows for the nodes' clocks to differ. The owner keeps the
+ * time too, so a key is safe even if they differ by more ({@link KeyDates}).
  */
 final class KeyTime {
   private static final AsciiString HEADER = AsciiString.cached("holdfast-key-time");
@@ -60,6 +61,14 @@ final class KeyTime {
   static boolean mayBeKept(HttpHeaders headers) {
     return timeIn(headers).orElseThrow()
         >= KeyClock.at(System.currentTimeMillis()) - KEPT_MILLIS_MAX;
+  }
+
+  /** For a request that was not refused: passes on a time that is not in its key's own text. */
+  static ObjectRequest dated(ObjectRequest request, HttpHeaders headers) {
+    String key = request.idempotencyKey();
+    return key == null || !headers.contains(HEADER) || KeyDates.dateOf(key).isPresent()
+        ? request
+        : KeyDates.dated(request, timeIn(headers).orElseThrow());
   }
 
   /** The keys that clients make have their time in them too, where no proxy can strip it. */

@@ -17,6 +17,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Refusal;
 import dev.holdfast.runtime.port.Response;
+import dev.holdfast.runtime.serving.request.KeyDates;
 import dev.holdfast.runtime.serving.request.LateRepeats;
 import dev.holdfast.server.admin.BrowserGuard;
 import dev.holdfast.server.loop.Loop;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 class GatewayTest {
   private final AtomicInteger reached = new AtomicInteger();
+  private volatile ObjectRequest lastRequest;
   private boolean authenticates;
   private boolean encrypted;
   private boolean givesUp;
@@ -163,6 +165,15 @@ class GatewayTest {
   @CsvSource({"noon", "1.5", "99999999999999999999"})
   void aKeysTimeThatIsNoWholeNumberIsABadRequest(String time) throws IOException {
     assertThat(ask("POST /things/200", "Holdfast-Key-Time: " + time).status()).isEqualTo(400);
+  }
+
+  @Test
+  void theTimeOfACallersOwnKeyGoesToTheOwner() throws IOException {
+    long time = System.currentTimeMillis();
+
+    ask("POST /things/200", "Idempotency-Key: k;Holdfast-Key-Time: " + time);
+
+    assertThat(KeyDates.dateOf(lastRequest)).hasValue(time);
   }
 
   @ParameterizedTest
@@ -374,6 +385,7 @@ class GatewayTest {
   private Runnable run(
       AppDefinition appDefinition, ObjectRequest request, Consumer<Response> answer) {
     reached.incrementAndGet();
+    lastRequest = request;
     if (LateRepeats.has(request)) {
       answer.accept(Problems.KEY_EXPIRED);
       return () -> {};

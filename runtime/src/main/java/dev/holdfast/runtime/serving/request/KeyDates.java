@@ -5,9 +5,13 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.object.turn.ObjectHost;
+import dev.holdfast.runtime.port.ObjectRequest;
+import dev.holdfast.runtime.port.RequestDetails;
+import dev.holdfast.runtime.port.RequestDetails.Detail;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Layout;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -15,15 +19,18 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard forgets keys, but never their dates. The date in a key's text is logged before the key
- * is, and an unknown key is refused if a dropped generation may have had one of that date. So no
- * dated key runs twice. The clock only chooses where the record may be coarse, which can refuse a
- * new key but never admit an old one. For any thread.
+ * A shard forgets keys, but never their dates. The date in a key's text, or else in its request, is
+ * logged before the key is, and an unknown key is refused if a dropped generation may have had one
+ * of that date. So no dated key runs twice. The clock only chooses where the record may be coarse,
+ * which can refuse a new key but never admit an old one. For any thread.
  */
 public final class KeyDates {
   private static final int FIRST_FORMAT = 8;
   private static final String PREFIX = "hf-";
   private static final Pattern DATED = Pattern.compile(PREFIX + "([0-9]{1,15})-[0-9a-f]{32}");
+
+  /** The detail that has the date of a caller's own key. No header can have this name. */
+  private static final String DETAIL = ":key-time";
 
   /** Dates that are ahead are kept singly, or a client could have those of others refused. */
   private static final int SPANS_MAX = 1024;
@@ -72,13 +79,28 @@ public final class KeyDates {
     return dated.matches() ? OptionalLong.of(Long.parseLong(dated.group(1))) : OptionalLong.empty();
   }
 
+  /** Returns a change whose owner will know the time at which its caller first sent its key. */
+  public static ObjectRequest dated(ObjectRequest change, long millis) {
+    return change.withDetail(DETAIL, Long.toString(millis));
+  }
+
+  /** Returns the date that a request's key counts as having. */
+  public static OptionalLong dateOf(ObjectRequest request) {
+    OptionalLong inText = dateOf(Objects.requireNonNull(request.idempotencyKey()));
+    RequestDetails details = request.details();
+    if (inText.isPresent() || details == null) {
+      return inText;
+    }
+    return details.find(DETAIL).map(Detail::value).stream().mapToLong(Long::parseLong).findAny();
+  }
+
   /**
    * Returns null if a key that was not found may run, and otherwise its refusal.
    *
    * @param generation the present one, as read after the search for the key
    */
-  @Nullable Response admit(String key, long generation) {
-    OptionalLong date = dateOf(key);
+  @Nullable Response admit(ObjectRequest request, long generation) {
+    OptionalLong date = dateOf(request);
     Dates known = dates;
     return date.isEmpty() || (known.generation >= generation && known.admits(date.getAsLong()))
         ? null

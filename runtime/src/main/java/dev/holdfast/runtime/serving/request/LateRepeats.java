@@ -1,9 +1,6 @@
 package dev.holdfast.runtime.serving.request;
 
 import dev.holdfast.runtime.port.ObjectRequest;
-import dev.holdfast.runtime.port.RequestDetails;
-import dev.holdfast.runtime.port.RequestDetails.Detail;
-import java.util.ArrayList;
 
 /**
  * A change whose key is too old to run, since an earlier attempt may have been forgotten. It goes
@@ -20,12 +17,7 @@ public final class LateRepeats {
 
   /** Returns the same change as one that must not run. */
   public static ObjectRequest mark(ObjectRequest change) {
-    var details = new ArrayList<Detail>();
-    if (change.details() != null) {
-      details.addAll(change.details().details());
-    }
-    details.add(new Detail(MARK, null));
-    return change.withDetails(new RequestDetails(details));
+    return change.withDetail(MARK, null);
   }
 
   /** Returns whether a request has been marked. */

@@ -184,9 +184,7 @@ public final class RequestEvent implements InvocationEvent {
       turn.emit(() -> metrics.count(RuntimeMetrics.Count.REPLAYED_REQUESTS));
     }
     Response response =
-        kept != null
-            ? kept
-            : LateRepeats.has(request) ? Problems.KEY_EXPIRED : keys.admit(keyed.key());
+        kept != null ? kept : LateRepeats.has(request) ? Problems.KEY_EXPIRED : keys.admit(request);
     if (response != null) {
       turn.emit(new Answer(response, done));
     }

@@ -152,8 +152,8 @@ public final class RequestKeys {
   }
 
   /** Once {@link #find} has found nothing: returns null if the key may run, or else its refusal. */
-  @Nullable Response admit(String key) {
-    return dates.admit(key, generation.number);
+  @Nullable Response admit(ObjectRequest request) {
+    return dates.admit(request, generation.number);
   }
 
   /** Within a turn: keeps its answer, in the same entry as its changes. */

@@ -34,6 +34,20 @@ class KeyDatesTest {
   }
 
   @Test
+  void soIsOneUnderACallersOwnKeyThatNamesItsTime() {
+    ObjectRequest change = KeyDates.dated(increment.withKey("order-7", true), rig.wallMillis());
+    rig.outsider.send(change);
+    pass(59);
+    assertThat(rig.outsider.send(change).body).isEqualTo("1");
+    pass(121);
+    rig.wallOffsetMillis -= 3 * HOUR;
+    rig.takeOver(rig.b);
+
+    assertThat(rig.outsider.send(change).body).contains("key_expired");
+    assertThat(rig.b.send(increment).body).isEqualTo("2");
+  }
+
+  @Test
   void aFastClocksKeyRunsOnceAndSpoilsNoOtherDate() {
     ObjectRequest change = datedAheadBy(6 * HOUR);
     assertThat(rig.a.send(change).body).isEqualTo("1");
