@@ -1,6 +1,6 @@
 # With payments off, a charged buyer got no refund
 
-**Fixed.**
+**Fixed,** but such a cluster can still be started with `off`, if it once ran so.
 
 **How it showed.** A cluster that had charged buyers was started with `payments=off`. A paid hold was released, and no refund was sent, then or later.
 
@@ -16,5 +16,9 @@ throws where it would have charged or refunded. The turn is undone: a release ge
 |---|---|
 | refuse any jar that lacks a destination, even one that has run before | No upgrade that adds a destination could be rolled back |
 | declare the calls under `off` too, and let refunds wait | It needs a URL that leads nowhere, and a cluster that never has payments would pile up a refund for each expiry |
+| keep the refunds that are owed in a map, and send them once payments are back | Expiries would no longer be parked. But one node with a wrong setting would then go unnoticed for longer, and every show would pay for two more declarations |
+| refuse a jar that lacks a destination if only its settings differ from a later one's | The history knows jars only by what they declare. And a node that crashed during a change of settings could not start again |
 
-**The tests.** `PaymentSettingsTest` has both ways to `off`. Both failed without the fix.
+These were weighed, and none was built. Nothing is lost meanwhile: once `payments` is set again, a retry through `holdfast parked` ends those holds and sends their refunds.
+
+**The tests.** `PaymentSettingsTest` has both ways to `off`. Both failed without the fix. `aClusterThatHasHadPaymentsRefusesToTurnThemOffAgain` is expected to fail.

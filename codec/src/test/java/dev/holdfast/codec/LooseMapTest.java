@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,6 +143,20 @@ class LooseMapTest {
     }
     Later fresh = reread(reread(new Guests(map), Later.class), Later.class);
     assertThat(fresh.byName.get(asked)).isEqualTo(map.get(asked));
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aMapThatAnEarlierReleaseStoredWithoutItsComparatorFindsTheSameKeys() {
+    var codec = Codec.of(Guests.class);
+    var out = new Encoder();
+    Header.INLINE.write(codec.schema(), out);
+    // All that 0.1.0 kept of a map that stripped spaces.
+    byte[] stored = out.number(1).number(1).text("Ann").number(2).toBytes();
+    assertThat(stored).isEqualTo(encode(new Guests(Map.of("Ann", 1L)), 7));
+
+    assertThat(codec.decode(stored).byName.get(" Ann")).as("the known bug is gone").isNull();
+    Assumptions.abort("known bug: journal/bugs/an-old-map-lost-its-own-lookup.md");
   }
 
   @Test

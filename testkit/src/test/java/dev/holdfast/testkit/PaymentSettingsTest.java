@@ -1,6 +1,7 @@
 package dev.holdfast.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -56,6 +58,17 @@ class PaymentSettingsTest {
       assertThat(cluster.delete(hold).status()).isEqualTo(200);
       cluster.advance(Duration.ofSeconds(1));
       assertThat(provider.calls()).map(Service.Call::path).containsExactly("/charges", "/refunds");
+    }
+
+    /** Expected to fail: it is skipped while the bug is there, and fails once it is not. */
+    @Test
+    void aClusterThatHasHadPaymentsRefusesToTurnThemOffAgain() {
+      cluster.upgradeTo(withPayments(PROVIDER));
+
+      assertThatCode(() -> cluster.upgradeTo(withPayments("off")))
+          .as("the known bug is gone")
+          .doesNotThrowAnyException();
+      Assumptions.abort("known bug: journal/bugs/payments-off-forgot-refunds.md");
     }
 
     private Answer hold(int seat) {
