@@ -23,3 +23,21 @@ An owner that was seeding a member never rested, and all began at once. So every
 |---|---|---|
 | 16,384 shards after `accept-loss` | 12 a second; over 15,000 shut after 98 s | a steady 310 a second; all open after 62 s |
 | 24,576 shards, one new disk | 2,111 to 12,183 short after 130 s; reads stalled for 7 to 19 s | full strength after 41 s; no object went 5 s without an answer |
+
+## A drain
+
+Repair read the whole map several times in each round, five times a second, to begin at most 64 moves. So a drain's work grew with the square of the shards too. This was found by reading.
+One survey now serves a round for each 1,024 shards, unless it runs out, or the roster or the missing nodes change. Smaller clusters are surveyed in every round, as before.
+It costs a voter that is left behind during a large drain up to that long a wait, 13 s with 65,536 shards.
+
+| 16,384 shards, four nodes on four cores, one run each | before | now |
+|---|---|---|
+| replicas moved in 46 s, of about 12,300 | 8,400 | 11,100 |
+| a lone read's median, in each ten seconds | 51 to 174 ms | 21 to 29 ms |
+| the slowest read | 1.3 s | 3.1 s, which was not traced |
+
+`LargeDrainStoryTest` has a survey that outlasts its round. It shows that a drain still ends, and nothing of the gain.
+
+## Not done
+
+Nothing was run with 65,536 shards. With 32,768 on four nodes that shared four cores, reads waited up to 4 s with no drain under way, and `drain` exited with 1 twice. The one message that we kept said that only one node would be left, though all four ran. It was not traced.

@@ -30,9 +30,14 @@ Caches also shrank too late. One shard's busy objects refuse a newcomer at about
 
 These were weighed by reasoning, and only the last was built. One hot object has as much room for filters as it had.
 
+## What it costs
+
+`simulate engine`, three runs in turn on a busy machine, in µs of the worker for each hold: `hot` took 8.4 to 10.2 before and 8.8 to 13.4 after, and `cold` 50 to 56 before and 49 to 51 after.
+The calls' thread, which did not change, was 7 to 19% slower in the same runs of `hot`. So a cost of up to a tenth there is neither shown nor ruled out. The garbage is the same.
+
 ## The test
 
-`RetainedHeapTest` makes each structure grow, and compares the charge with what a class histogram shows to be freed by evicting the objects. They were within 0.65 and 1.0 of their charge.
+`RetainedHeapTest` makes each structure grow, and compares the charge with what a class histogram shows to be freed by evicting the objects. Those that we printed came to 0.65 to 1.0 of their charge.
 It then keeps 24 such objects busy on a small node, which must come down to its budget and load a newcomer.
 At first it failed now and then by 900 kB: the histogram counts the filler with which a collector plugs gaps.
 

@@ -11,15 +11,16 @@ import dev.holdfast.replication.placement.Replacements;
 import dev.holdfast.replication.shard.Host;
 import dev.holdfast.replication.shard.Neighbours;
 import dev.holdfast.replication.shard.Replica;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Each owner replaces its own shards' voters that are gone, barred, too slow or draining. */
 public final class Repair {
@@ -32,6 +33,9 @@ public final class Repair {
   /** What the whole cluster should begin in a second. Each costs the coordinator three writes. */
   private static final int REPLACEMENTS_PER_SECOND = 300;
 
+  /** A survey reads the whole map on a loop that serves, so that of a larger map lasts longer. */
+  private static final int SHARDS_PER_ROUND = 1024;
+
   /** Its multiples fall evenly between whole numbers, however few of them are taken. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
@@ -42,6 +46,29 @@ public final class Repair {
   private Map<NodeId, Long> missingSince = new HashMap<>();
   private final Map<NodeId, Long> shunnedSince = new HashMap<>();
   private long ranAt;
+  private @Nullable Survey survey;
+
+  /** The shards that needed a new voter, the neediest first, and what chooses those. */
+  private final class Survey {
+    final long madeAt = host.now();
+    final Roster roster = host.roster();
+    final Set<NodeId> missing = missingSince.keySet();
+    final ArrayDeque<Replica> needy;
+    final Replacements replacements = new Replacements(roster, host.map());
+    final Set<NodeId> standIns = mayLackTheirVolumes();
+
+    Survey(List<Replica> needy) {
+      this.needy = new ArrayDeque<>(needy);
+    }
+
+    boolean isCurrent() {
+      long rounds = host.map().shardCount() / SHARDS_PER_ROUND;
+      return !needy.isEmpty()
+          && !host.hasPassed(rounds * settings.retryNanos(), madeAt)
+          && roster.equals(host.roster())
+          && missing.equals(missingSince.keySet());
+    }
+  }
 
   /** {@code replicas} is a live view of the node's replicas. */
   public Repair(Host host, Collection<Replica> replicas) {
@@ -66,9 +93,12 @@ public final class Repair {
         CHANGES_MAX
             * Grain.of(host.map().shardCount() / Math.max(1, host.roster().members().size()));
     if (changing.size() < changesMax && hasSomewhereToGo(neighbours)) {
-      List<Replica> needy = neediestFirst(isAnyNodeGoing() ? replicas : host.awakeReplicas());
-      if (!needy.isEmpty()) {
-        replace(needy, changesMax - changing.size());
+      if (survey == null || !survey.isCurrent()) {
+        List<Replica> needy = neediestFirst(isAnyNodeGoing() ? replicas : host.awakeReplicas());
+        survey = needy.isEmpty() ? null : new Survey(needy);
+      }
+      if (survey != null) {
+        replace(survey, changesMax - changing.size());
       }
     }
   }
@@ -95,25 +125,29 @@ public final class Repair {
   }
 
   private List<Replica> neediestFirst(Collection<Replica> some) {
-    return served(some)
-        .filter(replica -> !replica.record().isChanging() && toReplace(replica).isPresent())
+    return some.stream()
+        .filter(this::isNeedy)
         .map(replica -> Map.entry(replica, replica.status().inSync().size()))
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private void replace(List<Replica> needy, long changesMax) {
-    var replacements = new Replacements(host.roster(), host.map());
-    Set<NodeId> standIns = mayLackTheirVolumes();
-    long begun = 0;
-    for (Iterator<Replica> each = needy.iterator(); each.hasNext() && begun < changesMax; ) {
-      Replica replica = each.next();
+  private boolean isNeedy(Replica replica) {
+    return replica.isServing() && !replica.record().isChanging() && toReplace(replica).isPresent();
+  }
+
+  private void replace(Survey found, long changesMax) {
+    for (long begun = 0; begun < changesMax && !found.needy.isEmpty(); ) {
+      Replica replica = found.needy.remove();
+      if (!isNeedy(replica)) {
+        continue;
+      }
       ShardMetadata record = replica.record();
       ReplicaId leaving = toReplace(replica).orElseThrow();
       Optional<ReplicaId> newcomer =
-          replacements.choose(
-              record, leaving.node(), node -> mayJoin(node) && !standIns.contains(node));
+          found.replacements.choose(
+              record, leaving.node(), node -> mayJoin(node) && !found.standIns.contains(node));
       if (newcomer.isPresent() && replica.move(record.votersWith(newcomer.get(), leaving))) {
         begun++;
       }
