@@ -4,6 +4,8 @@ import static dev.holdfast.simulator.core.Promise.EVERY_MOMENT_RESTORES;
 
 import dev.holdfast.json.Json;
 import dev.holdfast.replication.log.Entry;
+import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.upload.Backlog;
 import dev.holdfast.runtime.node.inspect.StoredValue;
@@ -58,11 +60,18 @@ public final class RestoreAudit {
           "at " + restored.millis() + ", " + broken.getMessage(), broken);
     }
     long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
-    var later = serials.higherEntry(restored.millis() - slowestMillis + 1);
+    var later = serials.higherEntry(restored.dateMillis() - slowestMillis + 1);
+    // An owner that has yet to hear of an era dates its writes before it. No date is taken for such
+    // a moment.
+    boolean isBetweenEras =
+        restored.positions().keySet().stream()
+            .map(shard -> restored.stateOf(shard).get(Layout.BACKUP_CLOCK.bytes()))
+            .anyMatch(
+                it -> it != null && Eras.of(new Decoder(it).number()) < Eras.of(restored.millis()));
     for (Mail.Contents contents : mailboxes.values()) {
       for (Letter letter : contents.sent()) {
         EVERY_MOMENT_RESTORES.check(
-            later == null || letter.serial() <= later.getValue(),
+            later == null || isBetweenEras || letter.serial() <= later.getValue(),
             () -> letter + " was written after " + restored.millis());
       }
     }
@@ -76,7 +85,7 @@ public final class RestoreAudit {
     long slowestMillis = Math.min(0, clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMin());
     return restored.positions().keySet().stream()
         .flatMapToLong(shard -> oracle.succeededAt(shard, restored.epochOf(shard)).stream())
-        .allMatch(nanos -> wallMillisAt(nanos) + slowestMillis > restored.millis() + 1);
+        .allMatch(nanos -> wallMillisAt(nanos) + slowestMillis > restored.dateMillis() + 1);
   }
 
   /** A reader that was at {@code last} must be given the true log's next entries, and skip none. */
@@ -144,7 +153,7 @@ public final class RestoreAudit {
   private boolean isSucceededLate(Restored restored, int shard) {
     long fastestMillis = clocks.errorsMillis(_ -> true, 0, Long.MAX_VALUE).getMax();
     long beganNanos = oracle.succeededAt(shard, restored.epochOf(shard)).orElseThrow();
-    return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.millis();
+    return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.dateMillis();
   }
 
   private long wallMillisAt(long nanos) {

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.backup.read;
 
 import dev.holdfast.runtime.backup.file.DamagedFileException;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Reached;
@@ -35,7 +36,7 @@ public final class Moments {
    */
   public Moment newest(long nowMillis) throws IOException {
     long reached = Reached.of(archive.bucket(), archive.compression());
-    Search found = search(ENDLESS, nowMillis);
+    Search found = search(ENDLESS, new Calendar(archive).latest(nowMillis));
     if (found.millis < reached) {
       found
           .catalog
@@ -53,6 +54,11 @@ public final class Moments {
       throw refusal(found, ENDLESS);
     }
     return new Moment(archive, found.catalog, found.millis, shards);
+  }
+
+  /** Returns the moment that a date stands for. See {@link Calendar#timeOf}. */
+  public Moment dated(long dateMillis, long nowMillis) throws IOException {
+    return at(new Calendar(archive).timeOf(dateMillis, nowMillis));
   }
 
   /** Returns exactly this moment. */
@@ -82,7 +88,7 @@ public final class Moments {
 
   /** Writes a time as the commands take it. */
   public static String textOf(long millis) {
-    return Instant.ofEpochMilli(millis).toString();
+    return Instant.ofEpochMilli(Eras.dateOf(millis)).toString();
   }
 
   private record Search(Catalog catalog, long millis) {}

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.backup.read;
 
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Horizon;
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -64,7 +65,13 @@ public final class Tail {
     }
     hasMore |= claimed > limit;
     boolean hasEntries = claimed > cursor.millis() && replayUpTo(Math.min(claimed, limit), sink);
-    stepMillis = hasEntries || !hasMore ? STEP_MILLIS : 2 * stepMillis;
+    // Steps grow while they find nothing, and pass over an outage or the end of an era at once.
+    stepMillis =
+        hasEntries || !hasMore
+            ? STEP_MILLIS
+            : Math.max(
+                Math.min(2 * stepMillis, LogName.ROLL_MILLIS_MAX),
+                catalog.unreadMillis() - cursor.millis() + STEP_MILLIS);
     stillLooks = claimed > before ? 0 : stillLooks + 1;
     if (stillLooks % STILL_LOOKS_MAX == STILL_LOOKS_MAX - 1) {
       requireSameBackup();
