@@ -8,6 +8,6 @@
 
 **Fix.** A name whose put has failed is never overwritten. Nor is one within 1.5 s, since some stores take one write a second for a name.
 
-**Test.** `BacklogStoriesTest.anIdleClustersNewestMomentNeverGoesBack`. The seeds themselves draw other faults now.
+**Test.** `BackupBacklogStoriesTest.anIdleClustersNewestMomentNeverGoesBack`. The seeds themselves draw other faults now.
 
 **Cost.** A node that has no writes of its own adds two files a second while others have, where it overwrote one.

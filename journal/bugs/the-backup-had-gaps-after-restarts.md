@@ -9,6 +9,6 @@ A review of the design read two more ways: a voter that lends a snapshot let go 
 
 **Fix.** Each entry stores itself as a row. `LogServer` also takes the lesser of the two positions, which matters only until an upgrade is finished, and has no test of its own.
 
-**Tests.** `BacklogStoriesTest`. Seeds of `simulate --backups` fail for any gap that has no stated cause, and catch the plant `unkept-backlog` at the first. The outside judge no longer excuses a gap near a kill of all nodes.
+**Tests.** `BackupBacklogStoriesTest`. Seeds of `simulate --backups` fail for any gap that has no stated cause, and catch the plant `unkept-backlog` at the first. The outside judge no longer excuses a gap near a kill of all nodes.
 
 **Cost.** Format 12, and see the design's file.

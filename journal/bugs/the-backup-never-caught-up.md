@@ -8,6 +8,6 @@
 
 **Fix.** The [backlog](../the-backups-backlog.md) is read from the store until the file is full. In the same case the lag is 1.5 s again 15 s after the outage. A failed put of the log also no longer throws away the base under way, unless the place stays away for 15 s.
 
-**Test.** `BacklogStoriesTest.aBackupThatIsBehindFillsItsFiles`.
+**Test.** `BackupBacklogStoriesTest.aBackupThatIsBehindFillsItsFiles`.
 
 **Seed 104461921** was its relative. Replicas there retained 197 bytes, so nearly every write made a gap, and each gap ended the base under way. The backlog now has a bound of its own.

@@ -1,247 +1,218 @@
 package dev.holdfast.simulator;
 
-import static dev.holdfast.runtime.state.Layout.UNSENT;
+import static dev.holdfast.simulator.core.Promise.BACKLOG_DRAINS;
+import static dev.holdfast.simulator.core.Time.micros;
 import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.holdfast.runtime.backup.file.Base;
-import dev.holdfast.runtime.backup.file.LogName;
-import dev.holdfast.runtime.backup.read.Moments;
-import dev.holdfast.runtime.backup.upload.BackupSettings;
-import dev.holdfast.runtime.backup.upload.ContinuousBackup;
-import dev.holdfast.simulator.backup.FakeSite.Trouble;
-import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.users.Answer;
+import dev.holdfast.simulator.users.BoxOffice;
+import dev.holdfast.simulator.users.Errand;
+import dev.holdfast.simulator.users.Provider;
 import dev.holdfast.simulator.world.Machine;
-import dev.holdfast.simulator.world.NodeProcess;
-import java.io.IOException;
+import dev.holdfast.simulator.world.WorkCosts;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * What is not uploaded yet outlasts all that a shard does, and its owners vouch only for what is
- * so.
+ * Work costs time here, and a sale takes about half of its owner's. Buyers come at a steady rate
+ * whatever happens, and keep coming back until they are served. So a fault leaves a backlog, and
+ * anything that makes work dearer for being late keeps that from draining.
  */
-class BacklogStoriesTest extends BackupStory {
-  private static final BackupSettings USUAL = BackupSettings.keeping(DAY_MILLIS);
+class BacklogStoriesTest extends Stories {
+  private static final WorkCosts COSTS = new WorkCosts(micros(40), micros(200), micros(200));
+  private static final long GAP = millis(2);
+  private static final long TIME_OUT = seconds(2);
+  private static final long BACK_OFF = millis(100);
+  private static final long CALM_WAIT = millis(30);
+  private static final long CALM_SPELL = seconds(2);
 
-  @Test
-  void aPowerCutOfAllNodesLeavesNoMomentOut() throws IOException {
-    start(Layout.ordinary(4), USUAL);
-    long from = cluster.wallMillis();
-    write(seconds(2));
-    setAll(Trouble.AWAY);
-    write(seconds(3));
-    cluster.machines().forEach(Machine::cutPower);
-    scheduler.runFor(seconds(1));
-    cluster.machines().forEach(Machine::start);
-    write(seconds(4));
-    setAll(Trouble.NONE);
-    scheduler.runFor(seconds(8));
+  private final List<Buyer> waiting = new ArrayList<>();
+  private final List<Machine> doors = new ArrayList<>();
+  private BoxOffice sale;
+  private int seats;
+  private int attempts;
+  private long lastSlowAt;
+  private double load;
 
-    assertNoGapSince(from);
-    assertHasAll();
-    assertThat(filesIn(Base.FOLDER)).isEmpty();
+  @BeforeEach
+  void givenASale() {
+    omniscient = false;
+    givenReplicasAndSpares(3, 1);
+    doors.addAll(machines());
+    machines().forEach(machine -> machine.setCosts(COSTS));
+    world.provider.setSteadyDelay(millis(200));
+    sale = world.addShow("sale", 30_000, 0, 3_600_000);
+    answer(sale.create(() -> {}).persist());
+    sellFor(seconds(1));
+    long workNanos = a.node().orElseThrow().workNanos();
+    assertCalmWithin(0);
+    load = (double) (a.node().orElseThrow().workNanos() - workNanos) / CALM_SPELL;
+    assertThat(load).as("the share of its time that the owner works").isBetween(0.2, 0.65);
   }
 
   @Test
-  void norDoNewDisksForEveryNodeInTurn() throws IOException {
-    start(Layout.ordinary(2), USUAL);
-    long from = cluster.wallMillis();
-    write(seconds(1));
-    setAll(Trouble.AWAY);
-    for (Machine machine : cluster.machines()) {
-      write(seconds(1));
-      machine.kill();
-      machine.wipeDisk();
-      machine.start();
-      scheduler.runFor(seconds(2));
-      assertThat(scheduler.runUntil(cluster::isAtFullStrength, seconds(60))).isTrue();
-    }
-    setAll(Trouble.NONE);
-    scheduler.runFor(seconds(8));
+  void theOwnersDeathCostsAQuarterOfASecondsWork() {
+    doors.remove(a);
+    a.kill();
 
-    assertNoGapSince(from);
-    assertHasAll();
+    assertCalmWithin(millis(250) + timeToMakeUp(millis(250)));
+    assertNobodyWasRefused();
   }
 
   @Test
-  void uploadedEntriesLeaveEveryStoreAndAreInNoBase() throws IOException {
-    start(Layout.ordinary(2), new BackupSettings(DAY_MILLIS, millis(500), 8 << 10, 4 << 10, 2_000));
-    write(seconds(5));
-    assertThat(unsentRows()).isPositive();
-    scheduler.runFor(seconds(15));
+  void aPausedOwnerCostsItsSilenceAndItsWakingNothing() {
+    doors.remove(a);
+    sellFor(millis(50));
+    a.pause();
+    assertCalmWithin(millis(700) + timeToMakeUp(millis(700)));
 
-    assertThat(unsentRows()).isZero();
-    assertThat(filesIn(Base.FOLDER)).isNotEmpty();
-    for (int shard = 0; shard < 2; shard++) {
-      assertThat(newest().stateOf(shard).firstKeyFrom(UNSENT.bytes())).isNull();
-    }
+    a.resume();
+
+    assertCalmWithin(0);
+    assertNobodyWasRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 60, 90})
+  void aBusyOwnerOutlastsAStallAndIsReplacedInHalfASecond(int millisIntoAHeartbeat) {
+    sellFor(millis(millisIntoAHeartbeat));
+    a.pause();
+    sellFor(millis(370));
+    a.resume();
+    sellFor(millis(630));
+    assertThat(owner()).isSameAs(a);
+
+    a.pause();
+    sellFor(millis(530));
+
+    assertThat(owner()).isNotSameAs(a);
   }
 
   @Test
-  void theBacklogStaysWithinItsBoundThroughRestarts() {
-    start(Layout.ordinary(2), USUAL.withBacklog(50_000));
-    setAll(Trouble.AWAY);
-    for (int round = 0; round < 12; round++) {
-      write(millis(400));
-      cluster.machines().forEach(Machine::kill);
-      cluster.machines().forEach(Machine::start);
-      scheduler.runFor(seconds(3));
+  void aFollowerThatIsPausedAndThenLosesItsDiskCostsNothing() {
+    doors.remove(b);
+    sellFor(millis(50));
+    b.pause();
+    assertCalmWithin(0);
+    b.resume();
+    assertCalmWithin(0);
 
-      assertThat(unsentBytes(cluster.nodes().getFirst())).isLessThan(2 * 50_000);
-    }
+    b.wipeDisk();
+    b.start();
+
+    assertCalmWithin(0);
+    assertThat(status(a).inSync()).contains(b.id());
+    assertNobodyWasRefused();
   }
 
   @Test
-  void aBackupThatIsBehindFillsItsFiles() throws IOException {
-    int fileBytes = 64 << 10;
-    Layout usual = Layout.ordinary(1);
-    start(
-        Tuning.with(
-            usual,
-            "settings",
-            Tuning.with(
-                Tuning.withBounds(usual.settings(), 32 << 10, 1 << 30), "batchBytes", 1 << 10)),
-        new BackupSettings(DAY_MILLIS, millis(500), fileBytes, 1 << 30, 60_000));
-    setAll(Trouble.AWAY);
-    write(seconds(14));
-    long backlog = unsentBytes(cluster.nodes().getFirst());
-    int before = filesIn(LogName.FOLDER + "/" + ownerOf("m0").id()).size();
-    setAll(Trouble.NONE);
-    scheduler.runFor(seconds(10));
+  void theCrowdOfAnOutageIsServedAtTheShowsFullCapacity() {
+    b.pause();
+    c.pause();
+    sellFor(seconds(5));
 
-    assertHasAll();
-    assertThat(backlog).isGreaterThan(8L * fileBytes);
-    assertThat(filesIn(LogName.FOLDER + "/" + ownerOf("m0").id()).size() - before)
-        .isLessThan((int) (2 * backlog / fileBytes) + 10);
+    b.resume();
+    c.resume();
+
+    assertCalmWithin(timeToMakeUp(seconds(5)));
   }
 
   @Test
-  void anUpgradeLeavesNoMomentOutAndThenNeitherDoesAKillOfAllNodes() throws IOException {
-    format = 11;
-    start(Layout.ordinary(8), USUAL);
-    long from = cluster.wallMillis();
-    write(seconds(2));
-    assertThat(unsentRows()).isZero();
-    clients.arrive();
-    scheduler.runFor(millis(700));
-    cluster.useFormat(12);
-    scheduler.runFor(seconds(7));
-    cluster.machines().forEach(Machine::kill);
-    cluster.machines().forEach(Machine::start);
-    scheduler.runFor(seconds(3));
-    clients.leave();
-    scheduler.runFor(seconds(8));
+  void aNewOwnerSoonShedsTheCrowdOfALongOutage() {
+    doors.remove(a);
+    a.kill();
+    b.pause();
+    sellFor(seconds(4));
 
-    assertNoGapSince(from);
-    assertHasAll();
+    b.resume();
+    machines().forEach(machine -> machine.setCosts(new WorkCosts(micros(40), micros(700), 0)));
+    sellFor(seconds(3));
+    long refused = world.story.countOf(Moment.REFUSED_OVERLOADED);
+    int crowd = waiting.size();
+    int served = seats - crowd;
+    long workNanos = owner().node().orElseThrow().workNanos();
+    sellFor(seconds(1));
+
+    assertThat(crowd).as("of the 3,500 who have come").isGreaterThan(2500);
+    assertThat(world.story.countOf(Moment.REFUSED_OVERLOADED) - refused)
+        .as("refusals in a second, which is how long each buyer waits for one")
+        .isGreaterThan(crowd * 4L / 5);
+    assertThat(owner().node().orElseThrow().workNanos() - workNanos).isGreaterThan(millis(950));
+    // If all were as much dearer as a turn is, it would serve this.
+    double calmCapacity = seconds(1) / (GAP * load) * COSTS.turnNanos() / micros(700);
+    assertThat(seats - waiting.size() - served).isGreaterThan((int) (0.85 * calmCapacity));
   }
 
-  /** The owner that wakes uploads before any of its successors can. */
   @Test
-  void anOwnerThatWasPausedVouchesForNoneOfThatTime() throws IOException {
-    start(Layout.ordinary(3), USUAL);
-    write(seconds(1));
-    scheduler.runFor(millis(1200));
-    Machine deposed = ownerOf("m0");
-    Runnable wake = deposed.pause();
-    cluster.network().intercept(frame -> frame.to().equals(deposed.id()));
-    cluster.coordinator().cutOff(deposed.id());
-    setAll(Trouble.AWAY);
-    scheduler.runFor(seconds(3));
-    assertThat(ownerOf("m0")).isNotSameAs(deposed);
-    long during = cluster.wallMillis();
-    site.set(deposed.id(), Trouble.NONE);
-    wake.run();
-    scheduler.runFor(seconds(1));
+  void aLoadBeyondTheCapacityFailsTheCheck() {
+    a.setCosts(new WorkCosts(COSTS.eventNanos(), 10 * COSTS.turnNanos(), COSTS.readNanos()));
 
-    var shard = new Moments(site.bucket().open().orElseThrow(), List.of(shardOf("m0")));
-    assertThat(shard.newest(cluster.wallMillis()).millis())
-        .as("the newest moment")
-        .isLessThan(during - 2_000);
+    assertThatThrownBy(() -> assertCalmWithin(seconds(1))).hasMessageContaining("BACKLOG_DRAINS");
   }
 
-  /** No node hears another's time, and the successor cannot reach the bucket. */
-  @Test
-  void aSuccessorWhoseClockIsBehindSendsNoEffectIntoAnEarlierMoment() throws IOException {
-    start(Layout.ordinary(2), USUAL);
-    Machine fast = cluster.candidateOf(0).orElseThrow();
-    Machine receiver = cluster.candidateOf(1).orElseThrow();
-    Machine successor =
-        cluster.machines().stream()
-            .filter(it -> it != fast && it != receiver)
-            .findFirst()
-            .orElseThrow();
-    // One clock alone moves no time, so all are fast, and one node never learns of the correction.
-    cluster.machines().forEach(it -> clocks.set(it, 4_900));
-    scheduler.runFor(seconds(6));
-    cluster
-        .network()
-        .intercept(frame ->
-            frame.bytes()[0] == ContinuousBackup.PROTOCOL
-                && List.of(frame.from().node(), frame.to()).contains(fast.id()));
-    List.of(receiver, successor).forEach(it -> clocks.set(it, 0));
-    scheduler.runFor(seconds(12));
-    cluster.network().intercept(frame -> frame.bytes()[0] == ContinuousBackup.PROTOCOL);
-    scheduler.runUntil(
-        () ->
-            (cluster.wallMillis() + 4_900) % 5_000 > 1_000
-                && (cluster.wallMillis() + 4_900) % 5_000 < 1_500,
-        seconds(6));
-    site.set(successor.id(), Trouble.AWAY);
-    site.set(fast.id(), Trouble.AWAY);
-    fast.node().orElseThrow().post(node -> node.replicator().handOver(0, successor.id()));
-    scheduler.runFor(millis(200));
-    assertThat(cluster.candidateOf(0)).contains(successor);
-    fast.kill();
-    long began = cluster.wallMillis();
-    write(seconds(2));
-    scheduler.runFor(seconds(1));
-
-    assertThat(newest().millis()).isLessThan(began + 1_000);
+  /** How long the owner's spare time needs for a stall's work, if being late makes none dearer. */
+  private long timeToMakeUp(long stallNanos) {
+    return (long) (stallNanos * load / (1 - load));
   }
 
-  /** The put that failed arrives seconds later, and must not take the place of a later file. */
-  @Test
-  void anIdleClustersNewestMomentNeverGoesBack() throws IOException {
-    start(Layout.ordinary(3), new BackupSettings(DAY_MILLIS, millis(30), 1 << 20, 1 << 20, 60_000));
-    setAll(Trouble.FLAKY);
-    long reached = 0;
-    for (int look = 0; look < 600; look++) {
-      scheduler.runFor(millis(50));
-      long newest = moments().newest(cluster.wallMillis()).millis();
+  private void assertCalmWithin(long nanos) {
+    long from = world.scheduler.now();
+    sellFor(nanos + CALM_SPELL);
+    BACKLOG_DRAINS.check(
+        lastSlowAt <= from + nanos,
+        () -> "buyers were still kept waiting after " + (lastSlowAt - from) / millis(1) + " ms");
+  }
 
-      assertThat(newest).isGreaterThanOrEqualTo(reached);
-      reached = newest;
+  private void assertNobodyWasRefused() {
+    assertThat(refusals()).isZero();
+  }
+
+  private void sellFor(long nanos) {
+    for (long passed = 0; passed < nanos; passed += GAP) {
+      waiting.add(new Buyer());
+      pass(GAP);
+      waiting.removeIf(buyer -> buyer.hold.outcome().isPresent());
+      waiting.forEach(Buyer::askAgainIfDue);
+      if (!waiting.isEmpty() && world.scheduler.now() - waiting.getFirst().cameAt > CALM_WAIT) {
+        lastSlowAt = world.scheduler.now();
+      }
     }
   }
 
-  private long unsentRows() {
-    long[] rows = {0};
-    cluster.nodes().forEach(node -> forEachUnsent(node, _ -> rows[0]++));
-    return rows[0];
-  }
+  private final class Buyer {
+    private final Errand hold = sale.hold(Provider.APPROVED + seats, List.of(seats++), null, true);
+    private final long cameAt = world.scheduler.now();
+    private Machine door;
+    private long askedAt;
+    private @Nullable Answer lastRefusal;
 
-  private long unsentBytes(NodeProcess node) {
-    long[] bytes = {0};
-    forEachUnsent(node, entry -> bytes[0] += entry.length);
-    return bytes[0];
-  }
+    Buyer() {
+      ask();
+    }
 
-  private void forEachUnsent(NodeProcess node, Consumer<byte[]> visitor) {
-    for (int shard = 0; shard < cluster.layout().shards(); shard++) {
-      node.store()
-          .reader()
-          .scan(
-              shard,
-              UNSENT.bytes(),
-              UNSENT.end().bytes(),
-              (_, entry) -> {
-                visitor.accept(entry);
-                return true;
-              });
+    @SuppressWarnings("ReferenceEquality") // Two refusals are equal, and each must be heeded.
+    void askAgainIfDue() {
+      boolean isRefused = hold.latest().orElse(null) != lastRefusal;
+      if (!door.isRunning()
+          || world.scheduler.now() - askedAt >= (isRefused ? BACK_OFF : TIME_OUT)) {
+        ask();
+      }
+    }
+
+    private void ask() {
+      askedAt = world.scheduler.now();
+      lastRefusal = hold.latest().orElse(null);
+      door = doors.get(attempts++ % doors.size());
+      hold.sendTo(door);
     }
   }
 }

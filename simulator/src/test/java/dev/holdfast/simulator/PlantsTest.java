@@ -155,7 +155,7 @@ class PlantsTest {
   @SuppressWarnings("JUnitMethodInvoked")
   static String slowSuccessor(boolean omniscient) throws IOException {
     try {
-      new BacklogStoriesTest().aSuccessorWhoseClockIsBehindSendsNoEffectIntoAnEarlierMoment();
+      new BackupBacklogStoriesTest().aSuccessorWhoseClockIsBehindSendsNoEffectIntoAnEarlierMoment();
       return "not caught";
     } catch (Promise.Broken broken) {
       return broken.getMessage();
@@ -165,7 +165,7 @@ class PlantsTest {
   @SuppressWarnings("JUnitMethodInvoked")
   static String pausedOwner(boolean omniscient) throws IOException {
     try {
-      new BacklogStoriesTest().anOwnerThatWasPausedVouchesForNoneOfThatTime();
+      new BackupBacklogStoriesTest().anOwnerThatWasPausedVouchesForNoneOfThatTime();
       return "not caught";
     } catch (AssertionError broken) {
       return broken.getMessage();

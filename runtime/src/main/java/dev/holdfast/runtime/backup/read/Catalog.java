@@ -122,32 +122,40 @@ public final class Catalog {
     runsInUse = runs.size();
     isFollowing = true;
     headers.clear();
+    var pages = new LinkedHashMap<String, List<LogName>>();
     archive.readAll(
         runs,
         HEADERS_AHEAD,
         run -> LogName.page(archive.bucket(), run, earliest, lastRead.get(run)),
-        (run, page) -> {
-          LogName last = lastRead.get(run);
-          if (page.isEmpty() && (last == null ? !unwritten.add(run) : last.millis() < earliest)) {
-            ended.add(run);
-          } else if (overwritable.contains(run) && last != null) {
-            names.add(last);
-          }
-          for (LogName name : page) {
-            // A folder's listing may miss a file that appears during it, and show the next.
-            boolean isDoubtful =
-                last != null && name.number() != last.number() + 1 && doubted.add(name);
-            if (isDoubtful || name.millis() > throughMillis) {
-              later.add(name);
-              break;
-            }
-            names.add(name);
-            last = name;
-          }
-          if (page.size() >= Bucket.PAGE) {
-            later.add(page.getLast());
-          }
-        });
+        pages::put);
+    // A later run's claims would make the files that an earlier one has on its next page a gap.
+    long listedMillis =
+        pages.values().stream()
+            .filter(page -> page.size() >= Bucket.PAGE)
+            .mapToLong(page -> page.getLast().millis())
+            .reduce(throughMillis, Math::min);
+    pages.forEach((run, page) -> {
+      LogName last = lastRead.get(run);
+      if (page.isEmpty() && (last == null ? !unwritten.add(run) : last.millis() < earliest)) {
+        ended.add(run);
+      } else if (overwritable.contains(run) && last != null) {
+        names.add(last);
+      }
+      for (LogName name : page) {
+        // A folder's listing may miss a file that appears during it, and show the next.
+        boolean isDoubtful =
+            last != null && name.number() != last.number() + 1 && doubted.add(name);
+        if (isDoubtful || name.millis() > listedMillis) {
+          later.add(name);
+          break;
+        }
+        names.add(name);
+        last = name;
+      }
+      if (page.size() >= Bucket.PAGE) {
+        later.add(page.getLast());
+      }
+    });
     readAll(names, _ -> true);
     flaws.clear();
     unreadMillis = later.stream().mapToLong(LogName::millis).min().orElse(0);

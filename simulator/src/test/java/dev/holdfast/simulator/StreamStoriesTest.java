@@ -1,0 +1,37 @@
+package dev.holdfast.simulator;
+
+import static dev.holdfast.simulator.core.Time.millis;
+import static dev.holdfast.simulator.core.Time.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.runtime.backup.read.Tail;
+import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.simulator.world.Layout;
+import dev.holdfast.simulator.world.Machine;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class StreamStoriesTest extends BackupStory {
+  /** Its steps grow while it finds nothing, until one spans more than a page of a run's files. */
+  @Test
+  void aReaderFindsNoGapInAWholeBackupAfterAQuietSpell() throws IOException {
+    start(Layout.ordinary(4), new BackupSettings(DAY_MILLIS, millis(10), 1 << 20, 1 << 20, 60_000));
+    write(seconds(2));
+    scheduler.runFor(seconds(8));
+    Tail tail = newest().tail();
+    scheduler.runFor(seconds(155));
+    write(seconds(40));
+    for (Machine machine : cluster.machines()) {
+      machine.kill();
+      machine.start();
+      write(seconds(3));
+    }
+    scheduler.runFor(seconds(8));
+
+    do {
+      tail.advance((_, _, _) -> {});
+    } while (tail.hasMore());
+
+    assertThat(tail.cursor()).isEqualTo(newest().tail().cursor());
+  }
+}
