@@ -58,3 +58,15 @@ Two more records, over plain HTTP/2 and HTTP/1.1, had the cores to themselves, s
 An independent run of 24 nodes on four cores had one late hold. Its show answered nothing for 660 ms, and the owner logged a stall just then.
 
 The rule that made those seven late [is gone](bugs/one-stalled-thread-made-holds-late.md).
+
+## Overloaded sales with young timers
+
+[A prototype of the ring](rows-that-die-young.md) had failed an overloaded audit with seven wrong answers, and older sales had shown late holds. So we overloaded ad0177ae, which has the ring.
+`bench sale --rate 9000 --watchers 500 --duration 30s --nodes 3` shared four cores with its load, and granted about a quarter of that rate. The second run also had `--at 12s:kill-owner`.
+
+| run | facts audited | unanswered | wrong |
+|---|---|---|---|
+| calm | 1,135,907 | 82,452 | 0 |
+| with the kill | 861,622 | 165,888 | 0 |
+
+That does not explain the old reports. A turn that read its clock before a slow load could have caused late holds, and had been mended by then. No upgrade under load was tried.
