@@ -2,6 +2,7 @@ package dev.holdfast.runtime.queue;
 
 import dev.holdfast.api.Call;
 import dev.holdfast.runtime.object.turn.Event;
+import dev.holdfast.runtime.object.turn.ExternalEvent;
 import dev.holdfast.runtime.object.turn.InternalEventSource;
 import dev.holdfast.runtime.object.turn.MailboxSender;
 import dev.holdfast.runtime.object.turn.Turn;
@@ -33,6 +34,7 @@ public final class ObjectQueues implements InternalEventSource {
 
   private int eventsInARow;
 
+  private @Nullable Event event;
   private boolean isCleaningUp;
   private long timeOutMillis = Lane.NEVER;
 
@@ -265,13 +267,23 @@ public final class ObjectQueues implements InternalEventSource {
   }
 
   @Override
-  public boolean holdsBackWrites() {
+  public boolean holdsBackWrites(long waitedMillis) {
     for (Open it : open) {
-      if (it.consumer.holdsBackWrites(turn.wallMillis())) {
+      if (it.consumer.holdsBackWrites(turn.wallMillis(), waitedMillis)) {
         return true;
       }
     }
     return false;
+  }
+
+  @Override
+  public void begin(Event next) {
+    event = next;
+  }
+
+  /** Looks up the route of the present turn, or returns "" if it is no arrival's. */
+  public String handler() {
+    return event instanceof ExternalEvent ? event.label().handler() : "";
   }
 
   @Override
@@ -284,6 +296,7 @@ public final class ObjectQueues implements InternalEventSource {
 
   @Override
   public void committed() {
+    event = null;
     isCleaningUp = false;
     timeOutMillis = Lane.NEVER;
     if (queueSet.committed() && !isClosed()) {
@@ -364,8 +377,8 @@ public final class ObjectQueues implements InternalEventSource {
 
   /** For any thread: gives back all the room that the activation holds. */
   void close() {
-
     links.forEach(link -> link.share.close());
+    Stream.of(open).forEach(it -> it.consumer.close());
   }
 
   /**

@@ -47,9 +47,12 @@ public interface QueueConsumer {
    * As {@link InternalEventSource#holdsBackWrites}. While so, {@link #dueMillis} must have it
    * woken.
    */
-  default boolean holdsBackWrites(long nowMillis) {
+  default boolean holdsBackWrites(long nowMillis, long waitedMillis) {
     return false;
   }
+
+  /** For any thread: its activation has ended. */
+  default void close() {}
 
   /** Makes its last changes in a turn. */
   default void beforeCommit() {}

@@ -278,6 +278,12 @@ public final class Rig implements Clock {
     return request("GET", id, script);
   }
 
+  /** Makes a PUT that adds to the count. It has a route of its own. */
+  public ObjectRequest put(String id, byte[] count) {
+    return new ObjectRequest(
+        new ObjectAddress("thing", id), "PUT", "/things/" + id, count, null, false);
+  }
+
   /** Has the owner run a turn, and lets things settle. */
   public Answer turn(String id, Consumer<Thing> script) {
     return owner()

@@ -43,10 +43,13 @@ public interface InternalEventSource {
     return Long.MAX_VALUE;
   }
 
-  /** A7: returns whether an arrival that may write must wait for the next post or wake-up. */
-  default boolean holdsBackWrites() {
+  /** A7: returns whether an arrival that may write must wait on, for the next post or wake-up. */
+  default boolean holdsBackWrites(long waitedMillis) {
     return false;
   }
+
+  /** The turn of this event begins. */
+  default void begin(Event event) {}
 
   /** E1: makes the last writes of a turn. The turn may yet be undone. */
   default void beforeCommit() {}

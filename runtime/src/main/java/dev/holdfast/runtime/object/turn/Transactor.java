@@ -64,6 +64,7 @@ final class Transactor {
    * Runs the turn that has begun, in which {@code action} is done with the mailbox entry's event.
    */
   Result run(MailboxEntry entry, BiConsumer<Event, Turn> action) {
+    turn.eventSource().begin(entry.event);
     Result result =
         overtakings < OVERTAKINGS_MAX
             ? attempt(entry, action)

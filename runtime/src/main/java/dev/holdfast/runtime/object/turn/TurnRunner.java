@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * until none is left or the batch is long enough, and then hands the batch to the loop.
  */
 final class TurnRunner implements TurnTask {
-  /** A write that has waited so long for room among its calls is refused, well within its time. */
-  private static final long HELD_MILLIS_MAX = 2_000;
-
   /** What follows a step of the worker's. */
   private enum Next {
     /** The batch may take another turn. */
@@ -280,9 +277,7 @@ final class TurnRunner implements TurnTask {
     InternalEventSource eventSource = turn.eventSource();
     // The clock may have been set back since it came.
     return Math.min(cameAtMillis, turn.wallMillis()) >= eventSource.holdsBackFromMillis()
-        || (arrival.mayWrite()
-            && turn.wallMillis() - cameAtMillis < HELD_MILLIS_MAX
-            && eventSource.holdsBackWrites());
+        || (arrival.mayWrite() && eventSource.holdsBackWrites(turn.wallMillis() - cameAtMillis));
   }
 
   /** The turns ahead of an arrival may have used up the room that there was when it came. */

@@ -152,7 +152,7 @@ final class Attempts {
     this.handoff = handoff;
     transport = ports.calls();
     clock = ports.clock();
-    slots = new Slots(destination.concurrency());
+    slots = new Slots(destination.concurrency(), destination.ratePerSecond());
     permits = new Permits(destination.ratePerSecond(), clock.nanos());
     wireRate = new WireRate(destination.ratePerSecond(), clock);
     quietUntilNanos = clock.nanos();
@@ -165,9 +165,9 @@ final class Attempts {
     return inFlight;
   }
 
-  /** For any thread. */
-  boolean hasFewConnections() {
-    return slots.hasFewConnections();
+  /** For any thread, where its methods say so. */
+  Slots slots() {
+    return slots;
   }
 
   /** For any thread: returns whether any call is under way, or waiting to be. */
@@ -299,6 +299,7 @@ final class Attempts {
     Trouble trouble = Trouble.of(attempt.call.entry());
     if (ranAtMillis >= attempt.call.stored().deadlineMillis()) {
       slots.giveBack(attempt.slot);
+      attempt.call.settle();
       byte[] result = trouble.answer().length > 0 ? trouble.answer() : CallResults.EXPIRED;
       tell(attempt.recipient, Answer.to(attempt.call, result, attempt.room, handoff).unasked());
       return;
@@ -306,10 +307,12 @@ final class Attempts {
     int expectedBytes = trouble.expectedBytes();
     if (!attempt.room.tryHold(expectedBytes)) {
       slots.giveBack(attempt.slot);
+      attempt.call.settle();
       retryLater(attempt.call, NO_ROOM, expectedBytes);
       return;
     }
     underWay.add(attempt);
+    attempt.call.onSent();
     attempt.call.caller().addUnderWay(1);
     attempt.slot.kind().onAttempt();
     permits.take();
@@ -337,6 +340,7 @@ final class Attempts {
     underWay.remove(attempt);
     attempt.recipient.addUnderWay(-1);
     slots.giveBack(attempt.slot);
+    boolean isOver = true;
     switch (outcome) {
       case CallTransport.Answered(int status, _, Headers headers) when !isAnswer(status) ->
           onRefusal(attempt, status, headers);
@@ -360,6 +364,7 @@ final class Attempts {
           when it.kind() == CallTransport.Failure.RECALLED || attempt.isEarly -> {
         attempt.room.release();
         attempt.slot.from().putBack(attempt.call);
+        isOver = false;
       }
       case CallTransport.Failed it when it.kind() == CallTransport.Failure.WITHDRAWN -> {
         // It is no failure of the service's. A call that is still open expires in place of a retry.
@@ -378,6 +383,9 @@ final class Attempts {
         }
         onFailure(attempt, reason, kind != CallTransport.Failure.UNSENT, 0);
       }
+    }
+    if (isOver) {
+      attempt.call.settle();
     }
     if (attempt.recipient != attempt.call.caller()) {
       attempt.recipient.addAdopted(-1);
@@ -407,7 +415,7 @@ final class Attempts {
     if (attempt.slot.kind().isDown()) {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
-    attempt.slot.kind().onAnswer(attempt.startedAtNanos, ranAtNanos);
+    attempt.slot.kind().onAnswer(attempt.slot.from(), attempt.startedAtNanos, ranAtNanos);
   }
 
   /** Returns false if the answer has no room. A stand-in needs none. */

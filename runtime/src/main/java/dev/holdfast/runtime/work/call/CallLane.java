@@ -57,6 +57,9 @@ final class CallLane implements QueueConsumer {
   private final ParkedTwins twins;
   private boolean retriesGoNext;
 
+  /** The last inherited call that has been read. */
+  private ItemNumber readThrough = ItemNumber.NONE;
+
   /** Whether its last call was one that no request and no time-out waits for. */
   private boolean isForCleaningUp;
 
@@ -81,13 +84,14 @@ final class CallLane implements QueueConsumer {
       Lane lane,
       SendBudget sendBudget,
       @Nullable Dispatcher dispatcher,
+      CallDebt debt,
       ObjectHost host) {
     this.queues = queues;
     this.lane = lane;
     this.sendBudget = sendBudget;
     this.dispatcher = dispatcher;
     turn = queues.turn();
-    caller = new Caller(queues, this, lane.name(), sendBudget, host);
+    caller = new Caller(queues, this, lane.name(), sendBudget, debt, host);
     outbox = new Outbox<>(queues, lane, sendBudget, dispatcher != null ? dispatcher : _ -> {});
     schedule = outbox.schedule();
     twins = new ParkedTwins(lane);
@@ -150,7 +154,7 @@ final class CallLane implements QueueConsumer {
       return lane.dueMillisWithout(sendBudget);
     } else if (former.awaitsOldNews()) {
       return Lane.NEVER;
-    } else if (holdsBackWrites(nowMillis)) {
+    } else if (holdsBackWrites(nowMillis, 0)) {
       return nowMillis + 1;
     }
     long millis = outbox.dueMillis(nowMillis);
@@ -159,8 +163,13 @@ final class CallLane implements QueueConsumer {
   }
 
   @Override
-  public boolean holdsBackWrites(long nowMillis) {
-    return dispatcher != null && room.holdsBackWrites(nowMillis);
+  public boolean holdsBackWrites(long nowMillis, long waitedMillis) {
+    return dispatcher != null && room.holdsBackWrites(nowMillis, waitedMillis);
+  }
+
+  @Override
+  public void close() {
+    caller.debt().close(caller.account());
   }
 
   @Override
@@ -169,6 +178,7 @@ final class CallLane implements QueueConsumer {
     if (outbox.hasAdded()) {
       caller.setTimeOutMillis(queues.timeOutMillis());
       isForCleaningUp = queues.isCleaningUp();
+      room.onCallsMade(queues);
       // An outage's time-outs go on firing after it. As new calls, theirs would double the load.
       boolean joinsBacklog =
           isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
@@ -408,10 +418,11 @@ final class CallLane implements QueueConsumer {
     return true;
   }
 
-  /** A7: returns whether the object must refuse writes until some of these calls have left. */
-  boolean isBehind() {
+  /** A7: returns whether the present turn must be refused, since it would make one more call. */
+  boolean refusesTurn() {
     return dispatcher != null
-        && room.refusesWrites(turn.wallMillis(), dispatcher.hasFewConnections());
+        && room.isOut(turn.wallMillis(), dispatcher.slots().hasFewConnections())
+        && caller.debt().routes().contains(queues.handler());
   }
 
   boolean isRetired() {
@@ -422,6 +433,19 @@ final class CallLane implements QueueConsumer {
   private void handOverNew(PendingCall call) {
     call.expect(turn.state().entryLikelyReadAgain(), turn.state().newestTimerHash());
     outbox.handOver(call);
+    if (!caller.isGone()) {
+      queues.queueSet().onUndo(call::settle);
+      call.owe(queues.timeOutMillis());
+    }
+  }
+
+  private void handOverReady(ItemNumber number, byte[] value) {
+    PendingCall call = rows.readyCall(number, value);
+    if (doubts.isInherited(number) && number.isAfter(readThrough)) {
+      readThrough = number;
+      call.markJustInherited();
+    }
+    rows.handOver(call);
   }
 
   private void onJoinedBacklog(PendingCall call) {
@@ -430,7 +454,7 @@ final class CallLane implements QueueConsumer {
   }
 
   private void countIfSavable(PendingCall call) {
-    if (Pacing.isTimed(caller) && !call.isBacklog()) {
+    if (caller.isTimed() && !call.isBacklog()) {
       live.countSavable(turn.wallMillis(), caller.timeOutMillis());
     }
   }
@@ -498,8 +522,7 @@ final class CallLane implements QueueConsumer {
 
   private void sendReady() {
     BooleanSupplier hasRoom = () -> outbox.hasRoomForBacklog(false);
-    BiConsumer<ItemNumber, byte[]> sender =
-        (number, value) -> rows.handOver(rows.readyCall(number, value));
+    BiConsumer<ItemNumber, byte[]> sender = this::handOverReady;
     if (live.isOvertaken()) {
       live.send((first, last) -> outbox.sendReadyBetween(first, last, hasRoom, sender));
     } else {

@@ -58,7 +58,7 @@ final class CallQueue {
   boolean isEmpty() {
     while (!callers.isEmpty()) {
       ArrayDeque<PendingCall> first = callers.firstEntry().getValue();
-      while (!first.isEmpty() && !first.getFirst().isWanted()) {
+      while (!first.isEmpty() && drops(first.getFirst())) {
         first.removeFirst();
       }
       if (!first.isEmpty()) {
@@ -103,6 +103,12 @@ final class CallQueue {
     });
   }
 
+  List<PendingCall> takeAll() {
+    List<PendingCall> all = callers.values().stream().flatMap(ArrayDeque::stream).toList();
+    callers.clear();
+    return all;
+  }
+
   /** Takes a call of the caller whose turn it is. {@link #hasNext} must just have said yes. */
   PendingCall take() {
     var first = callers.pollFirstEntry();
@@ -113,9 +119,17 @@ final class CallQueue {
     return call;
   }
 
+  private static boolean drops(PendingCall call) {
+    boolean drops = !call.isWanted();
+    if (drops) {
+      call.settle();
+    }
+    return drops;
+  }
+
   /** Forgets the calls that are no longer wanted, since no send budget counts their memory. */
   void purge() {
-    callers.values().forEach(calls -> calls.removeIf(call -> !call.isWanted()));
+    callers.values().forEach(calls -> calls.removeIf(CallQueue::drops));
     callers.values().removeIf(ArrayDeque::isEmpty);
   }
 }

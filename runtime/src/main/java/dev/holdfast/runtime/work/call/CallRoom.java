@@ -1,18 +1,18 @@
 package dev.holdfast.runtime.work.call;
 
 import dev.holdfast.runtime.queue.Lane;
+import dev.holdfast.runtime.queue.ObjectQueues;
 import dev.holdfast.runtime.queue.Outbox;
 
 /**
- * A7: whether a lane could send one more call in time. While it could not, its object's writes
- * wait, and they are refused once no room has come for a while. For the object's worker.
+ * A7: whether a lane could send one more call in time. While it could not, its object's writes wait
+ * for a moment, and those that would make one are then refused. For the object's worker.
  */
 final class CallRoom {
-  /** Reads wait behind the writes, so those do not wait for long. */
-  private static final long WAIT_MILLIS_MAX = 500;
+  /** Less than the queue at which credits end. Reads would otherwise wait in line with a crowd. */
+  private static final long WAIT_MILLIS_MAX = 150;
 
-  /** A service that has been silent for longer may be down, which must not shut the object. */
-  private static final long SILENCE_MILLIS_MAX = 1_000;
+  private static final long SILENCE_MILLIS = CallDebt.SILENCE_NANOS / 1_000_000;
 
   /** An owner that left fewer calls than this kept too few connections to matter. */
   private static final int CALLS_ON_TRUST = 64;
@@ -23,6 +23,10 @@ final class CallRoom {
   private final Outbox<PendingCall> outbox;
   private final long beganAtMillis;
   private boolean isStarting;
+
+  /** Also at first, so that its node knows the route before room is short. */
+  private boolean needsRoute = true;
+
   private long made;
   private long answered;
   private long answeredAtMillis;
@@ -36,23 +40,38 @@ final class CallRoom {
     caller.setCountsDepartures(isStarting);
   }
 
-  boolean holdsBackWrites(long nowMillis) {
-    boolean isFull = isSpent(nowMillis) || outrunsDepartures(nowMillis);
+  boolean holdsBackWrites(long nowMillis, long waitedMillis) {
+    boolean outruns = outrunsDepartures(nowMillis);
+    boolean isFull = outruns || isSpent(nowMillis);
     fullSinceMillis = isFull ? Math.min(fullSinceMillis, nowMillis) : Lane.NEVER;
-    return isFull && nowMillis - fullSinceMillis < WAIT_MILLIS_MAX;
+    return isFull
+        && nowMillis - fullSinceMillis < SILENCE_MILLIS / 2
+        && (outruns || waitedMillis < WAIT_MILLIS_MAX);
   }
 
   /**
    * For a write that is held back no longer. Connections that neither open nor are denied are a
    * service that is down.
    */
-  boolean refusesWrites(long nowMillis, boolean hasFewConnections) {
-    return isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis));
+  boolean isOut(long nowMillis, boolean hasFewConnections) {
+    boolean isOut = isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis));
+    needsRoute |= isOut;
+    return isOut;
   }
 
   void onMade() {
     made++;
-    caller.onMade();
+  }
+
+  /** A route is looked up only now and then. One that gives something back is always served. */
+  void onCallsMade(ObjectQueues turn) {
+    if (needsRoute || caller.debt().isFull(caller.nanos())) {
+      needsRoute = false;
+      String route = turn.handler();
+      if (turn.timeOutMillis() != Lane.NEVER || !route.startsWith("DELETE ")) {
+        caller.debt().routes().add(route);
+      }
+    }
   }
 
   void onAnswer(long nowMillis) {
@@ -61,13 +80,13 @@ final class CallRoom {
   }
 
   boolean isAnswered(long nowMillis) {
-    return Math.abs(nowMillis - answeredAtMillis) < SILENCE_MILLIS_MAX;
+    return Math.abs(nowMillis - answeredAtMillis) < SILENCE_MILLIS;
   }
 
   /** A timed call that found no memory would join the backlog, where newer ones pass it. */
   private boolean isSpent(long nowMillis) {
-    return caller.isBehind()
-        || (Pacing.isTimed(caller) && isAnswered(nowMillis) && outbox.awaitsRoomForNew());
+    return !caller.hasRoom()
+        || (caller.isTimed() && isAnswered(nowMillis) && outbox.awaitsRoomForNew());
   }
 
   /**
@@ -75,7 +94,7 @@ final class CallRoom {
    * may be frozen with most of the service's connections, and a crowd has waited for the takeover.
    */
   private boolean outrunsDepartures(long nowMillis) {
-    if (isStarting && Math.abs(nowMillis - beganAtMillis) >= 2 * SILENCE_MILLIS_MAX) {
+    if (isStarting && Math.abs(nowMillis - beganAtMillis) >= 2 * SILENCE_MILLIS) {
       isStarting = false;
       caller.setCountsDepartures(false);
     }

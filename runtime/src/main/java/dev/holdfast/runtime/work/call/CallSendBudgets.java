@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A5: a node's send budget for each kind of call. Any thread may use it. */
 final class CallSendBudgets {
@@ -37,6 +38,11 @@ final class CallSendBudgets {
     var kind = new Kind(type, lane);
     SendBudget sendBudget = ofKinds.get(kind);
     return sendBudget != null ? sendBudget : open(kind);
+  }
+
+  /** Returns null unless the kind has been used, and has one of its own. */
+  @Nullable SendBudget find(String type, String lane) {
+    return ofKinds.get(new Kind(type, lane));
   }
 
   /** Returns one for each destination that calls are stored for, and that this jar lacks. */

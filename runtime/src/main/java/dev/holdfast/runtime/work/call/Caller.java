@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One activation's lane of calls, as its {@link Dispatcher} sees it. For the calls' thread. */
 final class Caller {
-  static final int UNPACED = Integer.MAX_VALUE;
-
   private final ObjectQueues queues;
   private final CallLane consumer;
   private final ObjectAddress address;
@@ -32,8 +30,8 @@ final class Caller {
 
   private final AtomicInteger backlogUnderWay = new AtomicInteger();
 
-  /** How many more calls its object may make. It is behind once this is negative. */
-  private final AtomicInteger room = new AtomicInteger(UNPACED);
+  private final CallDebt debt;
+  private final CallDebt.Account account = new CallDebt.Account();
 
   /** Null unless they are counted, which makes the transport's threads share a cache line. */
   private volatile @Nullable AtomicInteger departures;
@@ -41,7 +39,13 @@ final class Caller {
   private volatile long timeOutMillis = Lane.NEVER;
 
   Caller(
-      ObjectQueues queues, CallLane consumer, String lane, SendBudget sendBudget, ObjectHost host) {
+      ObjectQueues queues,
+      CallLane consumer,
+      String lane,
+      SendBudget sendBudget,
+      CallDebt debt,
+      ObjectHost host) {
+    this.debt = debt;
     this.host = host;
     this.consumer = consumer;
     this.queues = queues;
@@ -148,20 +152,25 @@ final class Caller {
     return unposted.size() == 1;
   }
 
-  /** For any thread: returns whether a further call would wait too long for its attempt. */
-  boolean isBehind() {
-    return room.get() < 0;
+  /** A7, for any thread: returns whether a further call would be answered in time. */
+  boolean hasRoom() {
+    return debt.admits(account, timeOutMillis, nanos());
   }
 
-  void setRoom(int calls) {
-    room.set(calls);
+  CallDebt debt() {
+    return debt;
   }
 
-  /** For the object's worker. A crowd could otherwise be granted whole between two reviews. */
-  void onMade() {
-    if (room.get() != UNPACED) {
-      room.updateAndGet(calls -> calls == UNPACED ? calls : calls - 1);
-    }
+  CallDebt.Account account() {
+    return account;
+  }
+
+  long millisSince(long wallMillis) {
+    return host.ports().clock().wallMillis() - wallMillis;
+  }
+
+  long nanos() {
+    return host.ports().clock().nanos();
   }
 
   /** For the object's worker. */
@@ -183,14 +192,18 @@ final class Caller {
     return count == null ? 0 : count.get();
   }
 
-  /** Returns the time that a timer has given to its latest call. */
+  /** Returns the time that a timer has given to its latest call that had one. */
   long timeOutMillis() {
     return timeOutMillis;
   }
 
+  boolean isTimed() {
+    return timeOutMillis != Lane.NEVER;
+  }
+
   /** For the object's worker. */
   void setTimeOutMillis(long millis) {
-    if (millis != timeOutMillis) {
+    if (millis != timeOutMillis && millis != Lane.NEVER) {
       timeOutMillis = millis;
     }
   }

@@ -76,9 +76,9 @@ final class Dispatcher implements Sink<PendingCall> {
     return !released.isEmpty() || posted.get() > 0 || attempts.isBusy();
   }
 
-  /** For any thread: returns whether connections are known to be fewer than the concurrency. */
-  boolean hasFewConnections() {
-    return attempts.hasFewConnections();
+  /** For any thread, where its methods say so. */
+  Slots slots() {
+    return attempts.slots();
   }
 
   /** Returns the number of attempts under way. */

@@ -5,6 +5,7 @@ import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.app.AppDefinition;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.RuntimePorts;
+import dev.holdfast.runtime.queue.SendBudget;
 import dev.holdfast.runtime.routing.Forwarder;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class Dispatchers {
     Invariant.check(!awaitAnswers(), "an attempt or its answer is under way");
     sendBudgets.checkAtRest();
     answers.checkAtRest();
+    all.forEach(it -> it.slots().checkAtRest());
   }
 
   Stream<Destination> destinations() {
@@ -80,6 +82,12 @@ public final class Dispatchers {
   /** For any thread: returns null if the jar has no such destination. */
   @Nullable Dispatcher dispatcherOf(String destination) {
     return byName.get(destination);
+  }
+
+  /** For any thread. A kind that this jar cannot send has one that stays empty. */
+  CallDebt debtOf(SendBudget kind, long nowNanos) {
+    Dispatcher dispatcher = byName.get(kind.destination());
+    return dispatcher != null ? dispatcher.slots().debtOf(kind, nowNanos) : CallDebt.none();
   }
 
   CallSendBudgets sendBudgets() {

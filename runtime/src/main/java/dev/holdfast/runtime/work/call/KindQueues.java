@@ -18,9 +18,6 @@ final class KindQueues {
   /** After this many failures with no answer between, the kind is taken to be down. */
   private static final int FAILURES_UNTIL_DOWN = 64;
 
-  /** One that was answered within this time is not, however many of its calls are refused. */
-  private static final long SILENCE_UNTIL_DOWN_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** Each call backs off, but a backlog of them would still be a flood. */
   private static final int RATE_WHILE_DOWN = 50;
 
@@ -28,14 +25,6 @@ final class KindQueues {
 
   /** What waits as the service recovers would be a standing queue ahead of every newer call. */
   private static final long REVIEW_NANOS_WHILE_DOWN = TimeUnit.MILLISECONDS.toNanos(100);
-
-  /**
-   * Callers that are behind take on no more, so their calls keep their places. Only a batch that
-   * would shut its object for longer than this becomes a backlog.
-   */
-  private static final long REVIEW_NANOS_WHILE_PACED = TimeUnit.SECONDS.toNanos(10);
-
-  private static final int ANSWERS_AVERAGED = 64;
 
   /**
    * After an outage, the backlogs of a crowd of objects share so many attempts at first. Each has a
@@ -59,13 +48,13 @@ final class KindQueues {
   private final List<CallQueue> turns = List.of(newCalls, repeats, newCalls, stale);
 
   private final Permits permitsWhileDown;
-  private final Pacing pacing = new Pacing(newCalls);
+  private final CallDebt debt;
   private int turn;
-  private long answerNanos;
   private long failuresInARow;
   private long answeredAtNanos;
   private long reviewedAtNanos;
   private boolean unanswered;
+  private boolean isTimed;
 
   /** If not, the service may be back, and the calls made since then are no part of its outage. */
   private boolean hasFailedSinceReview;
@@ -73,10 +62,20 @@ final class KindQueues {
   private boolean wasDown;
   private long recoveredAtNanos;
 
-  KindQueues(long nowNanos) {
+  KindQueues(CallDebt debt, long nowNanos) {
+    this.debt = debt;
     permitsWhileDown = new Permits(RATE_WHILE_DOWN, nowNanos);
     reviewedAtNanos = nowNanos;
-    answeredAtNanos = nowNanos - SILENCE_UNTIL_DOWN_NANOS;
+    answeredAtNanos = nowNanos - CallDebt.SILENCE_NANOS - debt.answerNanos();
+  }
+
+  void add(PendingCall call) {
+    if (!isTimed && debt.isRecent(0)) {
+      // A new owner reads its backlog before any turn has shown that this kind has time-outs.
+      isTimed = true;
+      stale.takeAll().forEach(this::add);
+    }
+    (call.isAside() ? repeats : call.countsAsNew() ? newCalls : stale).add(call);
   }
 
   /** Returns the next queue that has a call and may start it, and ends its turn. */
@@ -89,9 +88,6 @@ final class KindQueues {
       CallQueue queue = inPlaceOf(turns.get(turn));
       turn = (turn + 1) % turns.size();
       if (!(queue.isBacklog() && isCrowded(nowNanos)) && queue.hasNext() && hasSlot.test(queue)) {
-        if (queue == newCalls) {
-          pacing.onTurn();
-        }
         return queue;
       }
     }
@@ -104,9 +100,12 @@ final class KindQueues {
     }
   }
 
-  void onAnswer(long startedAtNanos, long nowNanos) {
-    long nanos = nowNanos - startedAtNanos;
-    answerNanos = answerNanos == 0 ? nanos : answerNanos + (nanos - answerNanos) / ANSWERS_AVERAGED;
+  void onAnswer(CallQueue from, long startedAtNanos, long nowNanos) {
+    debt.onAnswer(
+        from == newCalls,
+        nowNanos - startedAtNanos,
+        newCalls.isEmpty() ? 0 : newCalls.callers().size(),
+        nowNanos);
     if (isDown()) {
       wasDown = true;
       recoveredAtNanos = nowNanos;
@@ -119,7 +118,7 @@ final class KindQueues {
   void onFailure(long startedAtNanos, long nowNanos) {
     failuresInARow++;
     hasFailedSinceReview |= startedAtNanos - reviewedAtNanos >= 0;
-    unanswered = nowNanos - answeredAtNanos >= SILENCE_UNTIL_DOWN_NANOS;
+    unanswered = nowNanos - answeredAtNanos >= CallDebt.SILENCE_NANOS;
   }
 
   /** Returns whether it is failing, and had no answer in the second before that either. */
@@ -129,45 +128,35 @@ final class KindQueues {
 
   /** Returns a moving average of the time that an answer takes. */
   long answerNanos() {
-    return answerNanos;
+    return debt.answerNanos();
   }
 
   boolean isDown() {
     return unanswered && failuresInARow >= FAILURES_UNTIL_DOWN;
   }
 
-  boolean hasCallersBehind() {
-    return pacing.hasCallersBehind();
+  boolean hasCallersBehind(long nowNanos) {
+    return debt.isFull(nowNanos);
   }
 
   int inFlight() {
     return newCalls.inFlight() + repeats.inFlight() + urgent.inFlight() + stale.inFlight();
   }
 
-  /** Returns whether no call waits, and no caller waits to hear that it has caught up. */
   boolean isEmpty() {
-    return newCalls.isEmpty()
-        && repeats.isEmpty()
-        && urgent.isEmpty()
-        && stale.isEmpty()
-        && pacing.isIdle();
+    return newCalls.isEmpty() && repeats.isEmpty() && urgent.isEmpty() && stale.isEmpty();
   }
 
   /**
-   * Tells callers whether they are behind. Now and then, it gives up the new calls that were
-   * waiting the last time too.
+   * Now and then, gives up the new calls that were waiting the last time too. While A7 bounds their
+   * wait they keep their places, and only a batch that is far beyond it becomes a backlog.
    */
-  void review(
-      BiConsumer<Caller, List<PendingCall>> giveBack,
-      int capacity,
-      boolean hasFewConnections,
-      long nowNanos) {
-    boolean isPaced = isAnswering(nowNanos) && (hasFewConnections || pacing.hasTimedCallers());
-    pacing.review(isPaced ? answerNanos : 0, capacity, hasFewConnections);
+  void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
+    long waitNanos = isAnswering(nowNanos) ? debt.waitNanos() : 0;
     long intervalNanos =
         isDown() && hasFailedSinceReview
             ? REVIEW_NANOS_WHILE_DOWN
-            : isPaced ? REVIEW_NANOS_WHILE_PACED : REVIEW_NANOS;
+            : waitNanos == 0 ? REVIEW_NANOS : Math.max(10 * REVIEW_NANOS, 2 * waitNanos);
     if (nowNanos - reviewedAtNanos >= intervalNanos) {
       reviewedAtNanos = nowNanos;
       hasFailedSinceReview = false;
@@ -180,9 +169,8 @@ final class KindQueues {
     List.of(repeats, urgent, stale).forEach(CallQueue::purge);
   }
 
-  /** To refuse requests would not bring back a service that is down. */
   boolean isAnswering(long nowNanos) {
-    return !unanswered && nowNanos - answeredAtNanos < SILENCE_UNTIL_DOWN_NANOS + answerNanos;
+    return !unanswered && nowNanos - answeredAtNanos < CallDebt.SILENCE_NANOS + answerNanos();
   }
 
   private boolean isCrowded(long nowNanos) {

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.work.call;
 
 import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.queue.ItemNumber;
+import dev.holdfast.runtime.queue.Lane;
 import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.state.Key;
@@ -25,6 +26,9 @@ final class PendingCall extends Outbox.Item {
 
   private boolean wasReviewed;
   private boolean isInWindow;
+  private boolean isJustInherited;
+  private boolean isOwed;
+  private boolean isSent;
 
   /** The call has ended, or been parked, by some other way than this attempt. */
   private volatile boolean isWithdrawn;
@@ -102,6 +106,44 @@ final class PendingCall extends Outbox.Item {
     if (counts != isInWindow) {
       isInWindow = counts;
       caller.window().addUnderWay(counts ? 1 : -1);
+    }
+  }
+
+  /** For whichever thread has it: adds it to its node's debt. */
+  void owe(long timeOutMillis) {
+    isOwed = true;
+    caller.debt().add(caller.account(), timeOutMillis, caller.nanos());
+  }
+
+  /** For the calls' thread, or a turn that is undone: takes it off that debt, if it is on it. */
+  void settle() {
+    if (isOwed) {
+      isOwed = false;
+      caller.debt().remove(caller.account(), isSent);
+    }
+  }
+
+  void markJustInherited() {
+    isJustInherited = true;
+  }
+
+  /**
+   * For the calls' thread: returns whether it counts as new. So does one that has just been
+   * inherited, if a time-out may wait for it. In the backlog it would give way to every newer call.
+   */
+  boolean countsAsNew() {
+    if (isJustInherited
+        && !isOwed
+        && caller.debt().isRecent(caller.millisSince(stored.madeAtMillis()))) {
+      owe(Lane.NEVER);
+    }
+    return isOwed;
+  }
+
+  void onSent() {
+    if (isOwed && !isSent) {
+      isSent = true;
+      caller.debt().addSent(caller.account(), 1);
     }
   }
 

@@ -49,12 +49,12 @@ public final class ShardCalls implements QueueConsumer.Factory {
   private final Map<String, Long> stuckCalls = new ConcurrentHashMap<>();
 
   /** A declaration's lane, which is opened only for its first call. */
-  private static final class LaneOnDemand {
+  private final class LaneOnDemand {
     private final Turn turn;
-    private final LaneName name;
+    private final String name;
     private @Nullable CallLane lane;
 
-    LaneOnDemand(Turn turn, LaneName name) {
+    LaneOnDemand(Turn turn, String name) {
       this.turn = turn;
       this.name = name;
     }
@@ -62,13 +62,22 @@ public final class ShardCalls implements QueueConsumer.Factory {
     CallLane get() {
       turn.state().requireWritable();
       if (lane == null) {
-        lane = turn.state().callEngine(() -> CallLane.of(turn, name.text()));
+        lane = turn.state().callEngine(() -> CallLane.of(turn, name));
       }
       return lane;
     }
 
-    boolean isBehind() {
-      return lane != null && lane.isBehind();
+    /** A7: an object's first call waits behind the other objects', so it needs room too. */
+    boolean refusesTurn() {
+      if (lane != null) {
+        return lane.refusesTurn();
+      }
+      SendBudget kind = node.sendBudgets().find(turn.address().type(), name);
+      long nowNanos = host.ports().clock().nanos();
+      CallDebt debt = kind == null ? null : node.debtOf(kind, nowNanos);
+      return debt != null
+          && !debt.admits(CallDebt.NEWCOMER, Lane.NEVER, nowNanos)
+          && debt.routes().contains(ObjectQueues.of(turn).handler());
     }
   }
 
@@ -127,9 +136,9 @@ public final class ShardCalls implements QueueConsumer.Factory {
       throw new IllegalArgumentException("the application has no destination " + destination);
     }
     Tally tally = queues.tallyOf(destination);
-    var lane = new LaneOnDemand(turn, kind.name());
+    var lane = new LaneOnDemand(turn, kind.name().text());
     instance.sendsTo(
-        () -> lane.isBehind() || isFullFor(turn.address(), tally, dispatcher.destination()));
+        () -> lane.refusesTurn() || isFullFor(turn.address(), tally, dispatcher.destination()));
     instance.register(AnswerHandler.class, kind.name().kind(), kind);
     return lane;
   }
@@ -142,7 +151,12 @@ public final class ShardCalls implements QueueConsumer.Factory {
   @Override
   public QueueConsumer open(ObjectQueues object, Lane lane, SendBudget sendBudget) {
     return new CallLane(
-        object, lane, sendBudget, node.dispatcherOf(sendBudget.destination()), host);
+        object,
+        lane,
+        sendBudget,
+        node.dispatcherOf(sendBudget.destination()),
+        node.debtOf(sendBudget, host.ports().clock().nanos()),
+        host);
   }
 
   /** Keeps the ownership confirmed, and looks for objects whose calls cannot end by themselves. */

@@ -3,8 +3,9 @@ package dev.holdfast.runtime.work.call;
 import dev.holdfast.runtime.queue.SendBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +38,9 @@ final class Slots {
   /** While any object's writes wait for room, a kind's untried backlog has only this part. */
   private static final int TRICKLE_PART = 256;
 
-  /**
-   * Room comes and goes with each answer, and a backlog would fill its slots in any such moment.
-   */
-  private static final long BEHIND_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   private final int concurrency;
+  private final int ratePerSecond;
+  private final Map<SendBudget, CallDebt> debts = new ConcurrentHashMap<>();
 
   /** In the order of their next turns. */
   private final SequencedMap<SendBudget, KindQueues> kinds = new LinkedHashMap<>();
@@ -53,7 +51,6 @@ final class Slots {
   private volatile int capacity;
   private int inFlight;
   private boolean hasCallersBehind;
-  private long wasBehindAtNanos;
 
   /** Whether the last {@link #take} passed a call over for want of a slot. */
   private boolean wasFull;
@@ -61,8 +58,9 @@ final class Slots {
   /** A call that has been given a slot. */
   record Slot(PendingCall call, KindQueues kind, CallQueue from) {}
 
-  Slots(int concurrency) {
+  Slots(int concurrency, int ratePerSecond) {
     this.concurrency = concurrency;
+    this.ratePerSecond = ratePerSecond;
     capacity = concurrency;
   }
 
@@ -77,14 +75,28 @@ final class Slots {
     return capacity < concurrency;
   }
 
+  /** For any thread: returns how many a kind may have without borrowing. */
+  int ofOneKind() {
+    int all = capacity;
+    return all - all / RESERVED_PART;
+  }
+
+  /** For any thread. */
+  CallDebt debtOf(SendBudget kind, long nowNanos) {
+    return debts.computeIfAbsent(kind, _ -> new CallDebt(ratePerSecond, this, nowNanos));
+  }
+
+  void checkAtRest() {
+    debts.values().forEach(CallDebt::checkAtRest);
+  }
+
   /** After a round of takes: returns whether more connections would have let more calls start. */
   boolean lacksConnections() {
     return wasFull && hasFewConnections();
   }
 
   void add(PendingCall call, long nowNanos) {
-    KindQueues kind = kindOf(call, nowNanos);
-    (call.isAside() ? kind.repeats : call.isBacklog() ? kind.stale : kind.newCalls).add(call);
+    kindOf(call, nowNanos).add(call);
   }
 
   void addAhead(PendingCall call, long nowNanos) {
@@ -130,14 +142,8 @@ final class Slots {
   }
 
   void review(BiConsumer<Caller, List<PendingCall>> giveBack, long nowNanos) {
-    int slots = capacity - capacity / RESERVED_PART;
-    kinds.values().forEach(kind -> kind.review(giveBack, slots, hasFewConnections(), nowNanos));
-    if (kinds.values().stream().anyMatch(KindQueues::hasCallersBehind)) {
-      hasCallersBehind = true;
-      wasBehindAtNanos = nowNanos;
-    } else if (nowNanos - wasBehindAtNanos >= BEHIND_NANOS) {
-      hasCallersBehind = false;
-    }
+    kinds.values().forEach(kind -> kind.review(giveBack, nowNanos));
+    hasCallersBehind = kinds.values().stream().anyMatch(kind -> kind.hasCallersBehind(nowNanos));
   }
 
   void purge() {
@@ -152,7 +158,8 @@ final class Slots {
   }
 
   private KindQueues kindOf(PendingCall call, long nowNanos) {
-    return kinds.computeIfAbsent(call.caller().sendBudget(), _ -> new KindQueues(nowNanos));
+    return kinds.computeIfAbsent(
+        call.caller().sendBudget(), _ -> new KindQueues(call.caller().debt(), nowNanos));
   }
 
   private boolean findsSlot(KindQueues kind, CallQueue queue, long nowNanos) {
@@ -207,6 +214,6 @@ final class Slots {
     int left = capacity - inFlight + kind.inFlight();
     return kind.isUnanswered() && (kinds.size() > 1 || hasFewConnections())
         ? Math.ceilDiv(left, 2)
-        : capacity - capacity / RESERVED_PART;
+        : ofOneKind();
   }
 }

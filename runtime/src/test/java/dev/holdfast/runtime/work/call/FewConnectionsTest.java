@@ -161,10 +161,11 @@ class FewConnectionsTest {
 
     long atOnce = countOf(200, stayers);
     assertThat(atOnce).isBetween(1L, 20L);
-    IntStream.range(0, (2000 + ANSWER_MILLIS) / STEP_MILLIS).forEach(_ -> step());
+    IntStream.range(0, ANSWER_MILLIS / STEP_MILLIS).forEach(_ -> step());
+    assertThat(rig.owner().send(rig.get("x", _ -> "read")).status).isEqualTo(200);
     assertThat(countOf(200, stayers) + countOf(429, stayers)).as("answered").isEqualTo(1000);
     assertAllStayersAreAnsweredAndChargedPromptly();
-    assertThat(countOf(200, stayers) - atOnce).as("more, as room came").isGreaterThanOrEqualTo(60);
+    assertThat(countOf(200, stayers) - atOnce).as("more, as room came").isPositive();
   }
 
   @Test

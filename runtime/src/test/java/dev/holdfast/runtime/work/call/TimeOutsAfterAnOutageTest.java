@@ -128,6 +128,10 @@ class TimeOutsAfterAnOutageTest {
                   String.class,
                   (hold, _) -> onAnswer.accept(hold));
         };
+    // Only a service that has been seen to be silent is given so many calls at once.
+    rig.turn("y", _ -> handles.put(0, charges.start("/", 0)));
+    rig.passMillis(1300);
+    rig.turn("y", y -> y.self.cancel(handles.get(0)));
     List<Integer> holds = IntStream.range(count, 2 * count).boxed().toList();
     for (int i = 0; i < count; i += 100) {
       List<Integer> some = holds.subList(i, i + 100);

@@ -1,0 +1,268 @@
+package dev.holdfast.runtime.work.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.holdfast.api.Calls;
+import dev.holdfast.api.Destination;
+import dev.holdfast.api.Timers;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Failure;
+import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.rig.Rig;
+import dev.holdfast.runtime.rig.Thing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A7 as an invariant. Each seed draws a service with a limit, a hold's time, a number of shows, and
+ * spells in which the service is well, refuses, hangs, trickles, or fails a part of its calls.
+ */
+class CallDebtTest {
+  private static final int STEP_MILLIS = 10;
+  private static final int ATTEMPT_MILLIS = 10_000;
+
+  /** Nobody can tell at once that a service has changed. */
+  private static final int NOTICE_MILLIS = 4_000;
+
+  private final PriorityQueue<Reply> replies =
+      new PriorityQueue<>(Comparator.comparingDouble(Reply::atMillis));
+  private final List<Hold> holds = new ArrayList<>();
+  private final Map<String, Shop> shops = new HashMap<>();
+  private SplittableRandom random = new SplittableRandom(0);
+  private Rig rig;
+  private int capacity;
+  private int answerMillis;
+  private int holdMillis;
+  private int shows;
+  private int unpaid;
+  private Limit limit;
+  private Health health = Health.WELL;
+  private double linkIsFreeAtMillis;
+
+  private enum Limit {
+    CONCURRENCY,
+    CONNECTIONS,
+    RATE,
+    LINK
+  }
+
+  private enum Health {
+    WELL,
+    REFUSING,
+    HANGING,
+    /** Its link carries a quarter of its capacity. */
+    TRICKLING,
+    /** It refuses a tenth of all attempts, and leaves another tenth unanswered. */
+    MIXED
+  }
+
+  private record Reply(double atMillis, Runnable end) {}
+
+  private record Shop(Timers expiry, Calls<String> charges) {}
+
+  private static final class Hold {
+    long askedAtMillis;
+    long paidAfterMillis = Long.MAX_VALUE;
+    Rig.Answer answer;
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("holdfast.seeds", 24));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aNodeTakesOnWhatItsServiceAnswersInTimeAndNoLess(long seed) {
+    open(seed);
+    for (int spell = 0; spell < 3; spell++) {
+      health = Health.values()[random.nextInt(Health.values().length)];
+      boolean isCrowded =
+          health == Health.TRICKLING || (health == Health.WELL && random.nextBoolean());
+      int carried = health == Health.TRICKLING ? capacity / 4 : capacity;
+      int offered = isCrowded ? carried * random.nextInt(2, 5) : capacity / 4;
+      String story =
+          "%s, %d a second at %s of %d, answers of %d ms, holds of %d ms, %d shows"
+              .formatted(health, offered, limit, capacity, answerMillis, holdMillis, shows);
+
+      List<Hold> asked = sell(offered, 30);
+      Health during = health;
+      boolean wasOutage = health == Health.REFUSING || health == Health.HANGING;
+      health = isCrowded ? health : Health.WELL;
+      rest();
+
+      long fromMillis = asked.getFirst().askedAtMillis + NOTICE_MILLIS;
+      List<Hold> judged = asked.stream().filter(it -> it.askedAtMillis > fromMillis).toList();
+      if (isCrowded) {
+        assertPaidInTime(judged, story);
+        assertThat(grantedOf(asked).size()).as(story).isGreaterThan(carried * 30 * 2 / 3);
+      } else if (during == Health.WELL || wasOutage || limit == Limit.RATE || limit == Limit.LINK) {
+        // A silent service is told from a slow one only after a second.
+        List<Hold> all = during == Health.WELL ? asked : judged;
+        assertThat(grantedOf(all).size()).as(story).isEqualTo(all.size());
+      } else {
+        // Attempts that hang take most of the slots, which is a limit like any other.
+        assertThat(grantedOf(asked).size()).as(story).isGreaterThan(asked.size() / 10);
+      }
+      if (random.nextBoolean()) {
+        rig.takeOver(rig.owner() == rig.a ? rig.b : rig.a);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CONCURRENCY", "CONNECTIONS", "RATE"})
+  void aNewOwnerChargesWhatItInheritsBeforeItIsOverdue(Limit kind) {
+    givenASale(kind, 1000, 200, 10_000, 1);
+    List<Hold> inherited = grantedOf(sell(3000, 5));
+
+    rig.takeOver(rig.b);
+    List<Hold> later = sell(3000, 12);
+    rest();
+
+    assertThat(inherited.stream().mapToLong(it -> it.paidAfterMillis).max().orElseThrow())
+        .isLessThan(holdMillis);
+    assertPaidInTime(later, "the new owner's holds");
+  }
+
+  private void assertPaidInTime(List<Hold> asked, String story) {
+    // Twice the time for which a call may queue, as if the pace had halved.
+    long limitMillis = 2 * Math.min(holdMillis / 3, 5_000) + answerMillis;
+    List<Hold> granted = grantedOf(asked);
+    assertThat(granted.stream().filter(it -> it.paidAfterMillis > limitMillis).count())
+        .as("paid late, of %d: %s", granted.size(), story)
+        .isLessThanOrEqualTo(granted.size() / 50);
+  }
+
+  private static List<Hold> grantedOf(List<Hold> asked) {
+    return asked.stream().filter(it -> it.answer.status == 200).toList();
+  }
+
+  private void open(long seed) {
+    random = new SplittableRandom(seed);
+    givenASale(
+        Limit.values()[(int) (seed % Limit.values().length)],
+        random.nextInt(60, 160),
+        List.of(50, 200, 500).get(random.nextInt(3)),
+        List.of(6_000, 10_000, 30_000, 120_000).get(random.nextInt(4)),
+        List.of(1, 3, 50, 3000).get(random.nextInt(4)));
+  }
+
+  private void givenASale(Limit limit, int capacity, int answerMillis, int holdMillis, int shows) {
+    this.limit = limit;
+    this.capacity = capacity;
+    this.answerMillis = answerMillis;
+    this.holdMillis = holdMillis;
+    this.shows = shows;
+    int slots = Math.ceilDiv(capacity * answerMillis * 8, 1000 * 7);
+    Destination service = Rig.SERVICE.withConcurrency(limit == Limit.CONCURRENCY ? slots : 8192);
+    rig =
+        new Rig(
+            Limits.DEFAULTS, limit == Limit.RATE ? service.withRatePerSecond(capacity) : service);
+    rig.isStateChecked = false;
+    rig.capacity = limit == Limit.CONNECTIONS ? slots : Integer.MAX_VALUE;
+    rig.declarations =
+        self ->
+            shops.put(
+                self.id(),
+                new Shop(
+                    self.timers("expiry", _ -> {}),
+                    self.calls(
+                        "charges",
+                        "service",
+                        String.class,
+                        String.class,
+                        (hold, _) -> pay(self.id(), hold))));
+    rig.service = this::serve;
+  }
+
+  private List<Hold> sell(int perSecond, int seconds) {
+    int first = holds.size();
+    var others = new ArrayList<Rig.Answer>();
+    for (int millis = 0; millis < seconds * 1000; millis += STEP_MILLIS) {
+      while (holds.size() - first <= (long) perSecond * millis / 1000) {
+        var hold = new Hold();
+        String name = "" + holds.size();
+        holds.add(hold);
+        hold.askedAtMillis = rig.wallMillis();
+        hold.answer = rig.turn(anyShow(), show -> hold(show, name));
+      }
+      if (millis % 500 == 0) {
+        others.add(rig.owner().send(rig.get(anyShow(), _ -> "a read")));
+        others.add(rig.owner().send(rig.put(anyShow(), "1".getBytes(UTF_8))));
+      }
+      step();
+    }
+    for (int i = 0; i < 20; i++) {
+      step();
+    }
+    assertThat(others).as("reads, and writes that make no call").allMatch(it -> it.status == 200);
+    return List.copyOf(holds.subList(first, holds.size()));
+  }
+
+  private String anyShow() {
+    return "show" + random.nextInt(shows);
+  }
+
+  private void hold(Thing show, String name) {
+    unpaid++;
+    Shop shop = shops.get(show.self.id());
+    shop.expiry.set(name, Duration.ofMillis(holdMillis), List.of(shop.charges.start("/", name)));
+  }
+
+  private void pay(String show, String name) {
+    shops.get(show).expiry.cancel(name);
+    unpaid--;
+    Hold hold = holds.get(Integer.parseInt(name));
+    hold.paidAfterMillis = rig.wallMillis() - hold.askedAtMillis;
+  }
+
+  /** Goes on until every call has been answered. */
+  private void rest() {
+    for (int millis = 0; unpaid > 0 || !replies.isEmpty(); millis += STEP_MILLIS) {
+      health = millis > 20_000 ? Health.WELL : health;
+      assertThat(millis).as("the time until all calls have ended").isLessThan(600_000);
+      step();
+    }
+    rig.passMillis(1000);
+  }
+
+  private void step() {
+    while (!replies.isEmpty() && replies.element().atMillis <= rig.wallMillis()) {
+      replies.remove().end.run();
+    }
+    rig.settle();
+    rig.passMillis(STEP_MILLIS);
+  }
+
+  private void serve(Rig.Call call) {
+    double nowMillis = (double) rig.wallMillis();
+    int luck = health == Health.MIXED ? random.nextInt(10) : -1;
+    double leavesAtMillis = nowMillis;
+    if (health == Health.TRICKLING || (limit == Limit.LINK && health != Health.REFUSING)) {
+      leavesAtMillis = Math.max(nowMillis, linkIsFreeAtMillis);
+    }
+    if (health == Health.REFUSING || luck == 0) {
+      replies.add(new Reply(nowMillis, () -> call.answer(503, "down")));
+    } else if (health == Health.HANGING
+        || luck == 1
+        || leavesAtMillis + answerMillis > nowMillis + ATTEMPT_MILLIS) {
+      var silence = new Failed(Failure.SILENT, "timed out");
+      replies.add(new Reply(nowMillis + ATTEMPT_MILLIS, () -> call.done().accept(silence)));
+    } else {
+      linkIsFreeAtMillis =
+          leavesAtMillis + (health == Health.TRICKLING ? 4000.0 : 1000.0) / capacity;
+      replies.add(new Reply(leavesAtMillis + answerMillis, () -> call.answer(200, "ok")));
+    }
+  }
+}
