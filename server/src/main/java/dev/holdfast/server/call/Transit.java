@@ -10,7 +10,8 @@ import java.time.Duration;
  * A1: how long an answer may have been on its way through an HTTP/2 connection. A socket that held
  * much when it was read may have been full, so that TCP kept further answers at the service, and
  * only round trips show that they have come. Until then, each moment for which the thread left it
- * full adds as much to the wait. For the connection's thread only.
+ * full adds as much to the wait, up to the age of the latest request that has been answered. For
+ * the connection's thread only.
  */
 final class Transit extends ChannelInboundHandlerAdapter {
   /** For any connection. Nothing shows that a packet was lost, and Linux repeats it in 200 ms. */
@@ -53,6 +54,11 @@ final class Transit extends ChannelInboundHandlerAdapter {
 
   void onSent() {
     stalls.watch();
+  }
+
+  /** An answer comes behind what was written before its request, so none of that is held up. */
+  void onAnswer(long nanosSinceSent) {
+    heldUpNanos = Math.min(heldUpNanos, nanosSinceSent);
   }
 
   @Override

@@ -65,6 +65,19 @@ class TransitTest {
   }
 
   @Test
+  void butTheyDoNotAddUpWhileNewRequestsAreAnswered() {
+    for (int stall = 1; stall <= 200; stall++) {
+      readAfter(170, 128_000);
+      transit.onAnswer(MILLISECONDS.toNanos(200));
+      listenFor(200);
+    }
+    assertThat(transit.nanos()).isEqualTo(MILLISECONDS.toNanos(750 + 200));
+
+    listenFor(1000);
+    assertThat(transit.nanos()).isEqualTo(Transit.NANOS_MAX);
+  }
+
+  @Test
   void aStallInTheMiddleOfALookCountsForTheNext() {
     readAfter(4050, 100);
     readAfter(0, 128_000);
