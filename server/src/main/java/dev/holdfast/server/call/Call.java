@@ -173,11 +173,7 @@ final class Call {
       }
     }
     if (attempt.head() != null || hasRefusal()) {
-      try {
-        headers = CallHeaders.received(lines);
-      } catch (IllegalArgumentException _) {
-        fail("the response has a malformed header");
-      }
+      headers = CallHeaders.received(lines);
     }
   }
 

@@ -34,14 +34,20 @@ final class CallHeaders {
     return attempt.body().length > 0 || METHODS_WITH_BODY.contains(attempt.method());
   }
 
-  /** Throws {@link IllegalArgumentException} for a header that HTTP does not allow. */
+  /**
+   * Leaves out any that HTTP does not allow, as it does HTTP/2's own. The rest is still an answer.
+   */
   static Headers received(
       Iterable<? extends Map.Entry<? extends CharSequence, ? extends CharSequence>> lines) {
     var fields = new ArrayList<Headers.Field>();
     for (var line : lines) {
       String name = line.getKey().toString();
-      if (!name.startsWith(":")) {
-        fields.add(new Headers.Field(name, line.getValue().toString()));
+      try {
+        if (!name.startsWith(":")) {
+          fields.add(new Headers.Field(name, line.getValue().toString().stripTrailing()));
+        }
+      } catch (IllegalArgumentException _) {
+        // Every repeat would bring it again, and the call would never end.
       }
     }
     return new Headers(fields);

@@ -12,12 +12,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseDecoder;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.time.Duration;
@@ -215,7 +212,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
 
   private void receive(Call current, HttpObject part) {
     if (part instanceof HttpResponse head) {
-      reusable &= HttpUtil.isKeepAlive(head);
+      reusable &= UntidyDecoder.allowsReuse(head);
       current.receiveStatus(head.status().code());
       current.receiveHeaders(head.headers());
     }
@@ -245,14 +242,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
     channel.close();
   }
 
-  private final class Decoder extends HttpResponseDecoder {
-    Decoder() {
-      super(
-          new HttpDecoderConfig()
-              .setMaxHeaderSize(Call.HEADER_BYTES_MAX)
-              .setAllowDuplicateContentLengths(true));
-    }
-
+  private final class Decoder extends UntidyDecoder {
     @Override
     protected boolean isContentAlwaysEmpty(HttpMessage response) {
       return (call != null && call.attempt().method().equals("HEAD"))
@@ -264,7 +254,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
       heard = true;
-      if (call == null || call.wasAnswered()) {
+      if (call == null || call.hasEnded()) {
         in.skipBytes(in.readableBytes());
         close();
       } else {

@@ -88,7 +88,8 @@ class ResponseDecodingTest {
         SIZED + "H",
         SIZED + "HTTP/1.1 200 OK\r\n",
         "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok",
-        "HTTP/1.0 200 OK\r\nContent-Length: 2\r\n\r\nok"
+        "HTTP/1.0 200 OK\r\nContent-Length: 2\r\n\r\nok",
+        "HTTP/1.1 200 OK\nContent-Length: 9\nTransfer-Encoding: chunked\n\n2\nok\n0\n\n"
       })
   void aConnectionThatIsInAnyDoubtIsNotUsedAgain(String response) {
     openHttp1();
@@ -96,6 +97,62 @@ class ResponseDecodingTest {
 
     assertThat(connection.hasRoom()).isFalse();
     assertThat(hangUp()).containsExactly("200 ok");
+  }
+
+  /** A bar stands for CR LF. Curl reads each of these. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HTTP/1.1 200 OK\nContent-Length: 2\n\nok",
+        "HTTP/1.1 200 OK|X: y\r|Content-Length: 2||ok",
+        "HTTP/1.1 200 OK|Content-Length: 2|Content-Length: 002||ok",
+        "HTTP/1.1 200 OK|Content-Length: +2||ok",
+        "HTTP/1.1 200 OK|X-(a)/b: c|: d|Set-Cookie: a=\1|Content-Length: 2||ok",
+        "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2\nok\n0\n\n",
+        "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2  |ok|0 ||",
+        "HTTP/1.1 200 OK|Transfer-Encoding: chunked||2; a = b c|ok|0;||",
+        "HTTP/1.1 200 OK|Transfer-Encoding: chunked|Transfer-Encoding: chunked||2|ok|0||",
+        "HTTP/1.1 200 OK|Transfer-Encoding: chunked, identity||2|ok|0||",
+        "HTTP/1.1 200 OK|Content-Length: 2|Transfer-Encoding: chunked||2|ok|0||",
+        "HTTP/1.1 200 OK|Transfer-Encoding: chunked|Content-Length: 2||2|ok|0||",
+        "HTTP/1.0 200 OK|Transfer-Encoding: chunked||2|ok|0||"
+      })
+  void anUntidyResponseWithOneMeaningIsWholeAtItsLastByte(String response) {
+    byte[] bytes = response.replace("|", "\r\n").getBytes(ISO_8859_1);
+    for (int length = 0; length <= bytes.length; length++) {
+      outcomes.clear();
+      channel = new EmbeddedChannel();
+      connection = new Http1Connection(channel, ENDPOINT, _ -> {});
+      var head = new Head("POST", Headers.NONE);
+      connection.send(
+          call(new Attempt(PAYMENTS, "/", "key", new byte[2], null, _ -> true, head, () -> true)));
+      receiveInTwo(Arrays.copyOf(bytes, length), new Random(length));
+      assertThat(hangUp()).containsExactly(length == bytes.length ? "200 ok" : "failed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1|ok|0||", "2 2|ok|0||", "-2|ok|0||", "|2|ok|0||", "100000002|ok|0||"})
+  void chunksThatLeaveADoubtAreNoAnswer(String chunks) {
+    openHttp1();
+    String response = "HTTP/1.1 200 OK|Transfer-Encoding: chunked||" + chunks;
+    receive(response.replace("|", "\r\n").getBytes(ISO_8859_1));
+
+    assertThat(connection.hasRoom()).isFalse();
+    assertThat(hangUp()).containsExactly("failed");
+  }
+
+  @Test
+  void aConnectionGoesOnAfterChunks() {
+    openHttp1();
+    for (String response : List.of(CHUNKED, SIZED, CHUNKED)) {
+      receive(response.getBytes(ISO_8859_1));
+      assertThat(connection.hasRoom()).isTrue();
+      connection.send(call());
+      connection.flush();
+    }
+
+    assertThat(hangUp()).containsExactly("200 ok", "200 ok", "200 ok", "failed");
   }
 
   @Test
