@@ -1,21 +1,14 @@
-# A choked provider gets holds that it cannot charge
+# A choked provider got holds that it could not charge
 
-**Open, in part.**
+**Found by** the sale among 309 hosts, where [436,510 holds expired before their charge had reached the provider](../where-the-time-goes.md#the-expired-holds).
+An independent test then narrowed the link to 20 kB a second in a sale of 1,000 holds a second, and 19,890 expired uncharged.
 
-**How it showed.** Among 309 hosts, [436,510 holds expired before their charge had reached the provider](../where-the-time-goes.md#the-expired-holds).
+**Cause.** A7 went by the calls that waited for a slot. With slots to spare, calls kept leaving, and looked as if they had been sent in time.
 
-**To repeat it,** run `bench sale --nodes 3 --rate 5000 --watchers 0 --other-rate 0 --duration 50s --provider 127.0.0.1:9000 --provider-protocol h2c` in a network namespace.
-From second 10 to 35, drop what is over 20 kB a second to and from that port, as with nftables' `limit rate over`.
+**What failed.** 424c12fb called a service choked if its calls hung, and let none queue. It showed no gain on real nodes. After 64 time-outs the service was both choked and down, so a node granted about 50 holds a second. It was reverted.
 
-**Cause.** A7 goes by the calls that wait for a slot. But an attempt that hangs holds its slot for ten seconds, and then frees it. So calls keep leaving, and look as if they had been sent in time.
-And once all had timed out, the service counted as down, which holds up no write.
+**Fix.** [Admission goes by answers](../admission-by-answers.md). In the same test, 2,238 holds were granted once the choke was five seconds old, and 102 of those expired uncharged.
 
-**Mended.** A service whose calls hang, with no answer at all, now counts as down only after 30 s. Until then a call with a time-out must leave at once, or its object's writes are refused.
+**Cost.** Those buyers get 429. Nothing can save the holds that were granted before the queue showed.
 
-**Left.** Holds are still granted as fast as slots come free, up to about 2,900 a second with Larkfield's, and faster while old holds expire. A trickle of answers also makes the service count as answering.
-The run above had 77,158 such holds with the mend. It had 102,687 without, but other work stalled that run's first nine seconds, so **no gain is shown on real nodes.**
-
-The cure that we would try bounds an object's open calls by the answers that it has lately had, and not by its slots. It must tell a service that swallows calls from one that refuses them, and must not slow a sale's opening.
-Nothing can save the holds that were granted before the silence could be noticed.
-
-**Tests.** `ChokedServiceTest`.
+**Test.** `CallDebtTest`, whose seeds trickle at any rate and hold time.

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.work.call;
 
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -133,6 +135,22 @@ class CallDebtTest {
     assertThat(inherited.stream().mapToLong(it -> it.paidAfterMillis).max().orElseThrow())
         .isLessThan(holdMillis);
     assertPaidInTime(later, "the new owner's holds");
+  }
+
+  @Test
+  void aServiceThatRefusesItsSurplusLimitsTheSaleToo() {
+    givenASale(Limit.LINK, 100, 200, 10_000, 1);
+    rig.service =
+        call -> {
+          if (linkIsFreeAtMillis > rig.wallMillis() + 2 * STEP_MILLIS) {
+            call.answer(429, "too many");
+          } else {
+            serve(call);
+          }
+        };
+
+    assertThat(grantedOf(sell(400, 10))).as("the known bug still shows").hasSizeGreaterThan(3000);
+    Assumptions.abort("known bug: journal/bugs/a-service-that-sheds-its-surplus.md");
   }
 
   private void assertPaidInTime(List<Hold> asked, String story) {

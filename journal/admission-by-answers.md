@@ -1,0 +1,56 @@
+# Admission by answers
+
+**Decision.** A node counts each kind's new calls that have no outcome yet. It takes on one more only if all that would be ahead of it is answered within a third of its time-out, at the pace that the answers show (`CallDebt`).
+
+## The problem
+
+`Pacing` took its pace from the slots, and looked at one object's waiting calls. So it saw no [narrow link](bugs/a-choked-provider-gets-holds-that-it-cannot-charge.md), no [rate](bugs/a-rate-limit-defeated-pacing.md), no [crowd of small objects](bugs/small-shows-got-holds-that-could-not-be-charged.md), and no time-out of over a minute.
+A guess at whether a service was choked then refused most holds in an outage, and was reverted.
+
+## The rule
+
+| part | what it is | why |
+|---|---|---|
+| ahead | the node's debt, but of no other object more calls than its own has | Objects take turns, so one show's 25,000 kept calls shut out no other |
+| | or its own unsent calls, divided by its share of the turns | Later objects pass them |
+| pace | the answers in spans of 400 ms, while calls wait for slots or take over twice their best time | At other times answers show the demand, and a sale's opening would look like a trickle |
+| | otherwise the slots over the time of an answer, or the rate | A crowd can come before the first answer |
+| | none, after a second of silence beyond the usual | See the outage, below |
+| time | the allowed wait and the time of an answer. Of any slowing, only half the wait is believed | A queue in the network looks like a slower service |
+
+A call leaves the debt with its first outcome, so refused calls shut out nobody. An inherited call joins it if it is younger than two time-outs.
+Only routes that have been seen to make such calls are refused. A write waits 150 ms for room, where it waited 2 s: a longer wait ends the object's credits, and reads then stand in line with the crowd.
+
+## Options
+
+| option | why not |
+|---|---|
+| Open calls within the answers of the last third of a time-out, with a floor of twice the slots | The floor is 57,000 over HTTP/2, and the choked link carries 100 a second. With a low floor, a provider that leaves a quarter of its calls unanswered at any load would be throttled to nothing. By arithmetic only |
+| Count only the calls that no later one has overtaken | Exact for one queue, but blind on a link that drops packets. Not built |
+| Run the turn, and undo it if it makes a call | No route need be learned, but an undone turn discards its instance. Not built |
+
+## Wrong guesses
+
+Each was caught by `CallDebtTest` or by the tests of outages.
+
+- **That the node's whole debt is what a call waits for.** With 50 shows, one that had ten calls waited 16 s, since the others kept passing it.
+- **That averages over 64 answers follow a change.** At 25 a second they took ten seconds. They now go by time as well.
+- **That the first answers after an outage show the pace.** They were of the 50 attempts a second that a service gets while it is down, and 3,000 holds were refused.
+- **That a new owner knows its time-outs.** It reads its backlog before its first hold, so it sorts those calls again once it has seen one.
+
+## On real nodes
+
+One run each, of three nodes that shared four cores with another such run.
+
+| limit | uncharged before | now |
+|---|---|---|
+| a link of 20 kB a second, HTTP/2 | 19,890 of 20,000 | 102 of 2,238 |
+| a rate of 100, with 400 asked for | 10,617 of 11,988 | 0 of 3,353 |
+| 60 connections, 6,000 shows | 9,933 of 14,274 | at most 1 of 10,962 |
+
+## What is left
+
+- [A service that sheds its surplus](bugs/a-service-that-sheds-its-surplus.md) and answers the rest promptly shows no queue.
+- A choke takes a second or two to show, and the holds of that time may expire.
+- A new owner still takes on calls only as they leave, for its first two seconds (`CallRoom`).
+- The code did not shrink. `Pacing` had 98 lines, and `CallDebt` has over twice that.
