@@ -12,6 +12,9 @@ final class CallRoom {
   /** Less than the queue at which credits end. Reads would otherwise wait in line with a crowd. */
   private static final long WAIT_MILLIS_MAX = 150;
 
+  /** Calls that have longer than this can wait on disk, as those with no time-out do. */
+  private static final long NEAR_MILLIS_MAX = 120_000;
+
   private static final long SILENCE_MILLIS = CallDebt.SILENCE_NANOS / 1_000_000;
 
   /** An owner that left fewer calls than this kept too few connections to matter. */
@@ -86,7 +89,9 @@ final class CallRoom {
   /** A timed call that found no memory would join the backlog, where newer ones pass it. */
   private boolean isSpent(long nowMillis) {
     return !caller.hasRoom()
-        || (caller.isTimed() && isAnswered(nowMillis) && outbox.awaitsRoomForNew());
+        || (caller.timeOutMillis() <= NEAR_MILLIS_MAX
+            && isAnswered(nowMillis)
+            && outbox.awaitsRoomForNew());
   }
 
   /**
