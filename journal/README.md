@@ -203,6 +203,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Where the time goes](where-the-time-goes.md): the main job at full size, phase by phase and beside the hardware's limits, and how its sale collapsed.
 - [The fleet, with room](the-fleet-with-room.md): clearing a hot show's next owner, and judging a host by its waits, on 33 machines.
 - [Deploying a jar](deploying-a-jar.md): a switch of class loaders in place of restarts, and which jar a starting node runs.
+- [One record of jars](one-record-of-jars.md): restarts as orders, who runs a jar first, and the way back.
 - [A deploy in the middle of the sale](a-deploy-in-the-sale.md): no rehearsal on a busy node, and no whole views for its watchers.
 - [Reloading after a stop](reloading-after-a-stop.md): a new class loader in place of guesses about which code may be stopped.
 - [Checking callers again](checking-callers-again.md): revoked tokens, and nodes with no authenticator.
@@ -219,6 +220,10 @@ Read these first. The sections after this one list every file by topic, includin
 
 - [Tests across the new engine](tests-across-the-new-engine.md): which were replaced, which limits were missed, and three reviews of that.
 - [Attacking the fixes](attacking-the-fixes.md): two more ways for a good hold to expire, and tests that had been loosened.
+- [Wrong clocks, cut links and full disks together](attacking-with-clocks-links-and-disks.md): no loss in a running cluster, and four ways to keep a wrong clock's time.
+- [Storms and hours](storms-and-hours-at-2d95dd09.md): three million requests under overlapping faults, and two ways for a hold to look late.
+- [The clients in a browser](the-clients-in-a-browser.md): behind TLS and proxies no change ran twice, but eight things went wrong.
+- [Two checks that could not be staged](two-checks-that-could-not-be-staged.md), and their heirs.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [Old reports, staged again](old-reports-staged-again.md): expired and late holds whose causes had only been guessed.

@@ -196,6 +196,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return socket.clientAddress();
   }
 
+  boolean leadsToMember() {
+    return socket.leadsToMember();
+  }
+
   int serial() {
     return serial;
   }
@@ -275,6 +279,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     renewReader();
     end();
     socket.abort();
+  }
+
+  /** Ends a pipeline at its first request, whose answer tells the client to send the rest again. */
+  void shorten() {
+    if (line.hasSeveral()) {
+      readNoMore();
+      renewReader();
+      hold(-line.dropAllButFirst());
+    }
   }
 
   /** Only time spent waiting for the client counts against it. */

@@ -19,18 +19,18 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** All that the files which have been read say of one shard, and the moments that this covers. */
-public final class ShardChain {
+public sealed class ShardChain permits BriefChain {
   /** Stands for no moment. */
   public static final long NONE = -1;
 
-  private final List<Stay> stays = new ArrayList<>();
-  private final NavigableSet<Footing> bases =
+  final List<Stay> stays = new ArrayList<>();
+  final NavigableSet<Footing> bases =
       new TreeSet<>(
           Comparator.<Footing>comparingLong(it -> it.base.millis())
               .thenComparingLong(it -> it.base.epoch())
               .thenComparingLong(it -> it.base.position()));
-  private final List<Piece> pieces = new ArrayList<>();
-  private final NavigableMap<Long, Long> sinceByEpoch = new TreeMap<>();
+  final List<Piece> pieces = new ArrayList<>();
+  final NavigableMap<Long, Long> sinceByEpoch = new TreeMap<>();
   private boolean isSorted = true;
 
   /** A base, and the timeline in which its position counts. */
@@ -49,7 +49,7 @@ public final class ShardChain {
     final Claim claim;
     final long position;
     private LongSupplier throughMillis;
-    private boolean isEnded;
+    boolean isEnded;
 
     Stay(Claim claim, long position, LongSupplier frontierMillis) {
       this.claim = claim;
@@ -127,6 +127,21 @@ public final class ShardChain {
     stays.removeIf(it -> it.isEnded && validThrough(it) < millis);
   }
 
+  /**
+   * Returns the last stays of the owners whose next successor has left no notice, though a later
+   * one has.
+   */
+  List<Stay> unendedStays() {
+    var lastByEpoch = new TreeMap<Long, Stay>();
+    stays.forEach(
+        it -> lastByEpoch.merge(it.claim.epoch(), it, (a, b) -> a.position > b.position ? a : b));
+    return lastByEpoch.values().stream()
+        .filter(it ->
+            it.claim.epoch() < lastByEpoch.lastKey()
+                && !sinceByEpoch.containsKey(it.claim.epoch() + 1))
+        .toList();
+  }
+
   /** Returns the newest moment up to {@code millis} that can be made, or {@link #NONE}. */
   long newestUpTo(long millis) {
     long newest = NONE;
@@ -176,7 +191,7 @@ public final class ShardChain {
     return chain;
   }
 
-  private Stream<Stay> staysFrom(Footing footing) {
+  Stream<Stay> staysFrom(Footing footing) {
     List<Piece> chain = piecesAfter(footing.timeline, footing.base.position(), Long.MAX_VALUE);
     long reach = chain.isEmpty() ? footing.base.position() : chain.getLast().span().last();
     return stays.stream()
@@ -184,7 +199,7 @@ public final class ShardChain {
         .filter(it -> it.claim.epoch() >= footing.base.epoch() && it.position <= reach);
   }
 
-  private long validThrough(Stay stay) {
+  long validThrough(Stay stay) {
     long through = stay.throughMillis.getAsLong();
     for (long since : sinceByEpoch.tailMap(stay.claim.epoch(), false).values()) {
       through = Math.min(through, since - 1);
