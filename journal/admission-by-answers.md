@@ -53,4 +53,4 @@ One run each, of three nodes that shared four cores with another such run.
 - [A service that sheds its surplus](bugs/a-service-that-sheds-its-surplus.md) and answers the rest promptly shows no queue.
 - A choke takes a second or two to show, and the holds of that time may expire.
 - A new owner still takes on calls only as they leave, for its first two seconds (`CallRoom`).
-- The code did not shrink. `Pacing` had 98 lines, and `CallDebt` has over twice that.
+- The code did not shrink. `Pacing` had 98 lines, and `CallDebt` and `Pace` have nearly three times that.

@@ -10,4 +10,6 @@ That breaks P22 and P124. A wait for a connection could be called an attempt, bu
 
 **Cause,** by reading. `Attempts.noticeStall` doubts all that is under way, and that includes the calls which only wait in the pool for a connection or a stream.
 
-**Test.** [a-pause-doubts-charges-that-never-left.py](../../faults/outside/mended/a-pause-doubts-charges-that-never-left.py).
+**Fix.** A stall doubts only the attempts whose requests have begun to be written, which the transport says just before it writes. It costs nothing.
+
+**Tests.** `StallsTest.aCallThatOnlyWaitedForAConnectionIsInNoDoubt`, and [a-pause-doubts-charges-that-never-left.py](../../faults/outside/mended/a-pause-doubts-charges-that-never-left.py).

@@ -64,7 +64,8 @@ final class AnswerHandoff {
   }
 
   private void onOutcome(Load load, Outcome outcome) {
-    if (outcome instanceof Outcome.Miss && clock.nanos() - load.takenAtNanos < LIFE_NANOS) {
+    boolean isUntaken = outcome instanceof Outcome.Miss || outcome instanceof Outcome.Refused;
+    if (isUntaken && clock.nanos() - load.takenAtNanos < LIFE_NANOS) {
       pausing.add(new Load(load.answer, load.takenAtNanos, clock.nanos()));
     } else {
       bytes -= load.answer.weightBytes();

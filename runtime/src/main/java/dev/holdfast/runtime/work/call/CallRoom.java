@@ -15,7 +15,7 @@ final class CallRoom {
   /** Calls that have longer than this can wait on disk, as those with no time-out do. */
   private static final long NEAR_MILLIS_MAX = 120_000;
 
-  private static final long SILENCE_MILLIS = CallDebt.SILENCE_NANOS / 1_000_000;
+  private static final long SILENCE_MILLIS = Pace.SILENCE_NANOS / 1_000_000;
 
   /** An owner that left fewer calls than this kept too few connections to matter. */
   private static final int CALLS_ON_TRUST = 64;

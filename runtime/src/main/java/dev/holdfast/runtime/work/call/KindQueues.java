@@ -66,7 +66,7 @@ final class KindQueues {
     this.debt = debt;
     permitsWhileDown = new Permits(RATE_WHILE_DOWN, nowNanos);
     reviewedAtNanos = nowNanos;
-    answeredAtNanos = nowNanos - CallDebt.SILENCE_NANOS - debt.answerNanos();
+    answeredAtNanos = nowNanos - Pace.SILENCE_NANOS - debt.answerNanos();
   }
 
   void add(PendingCall call) {
@@ -118,7 +118,7 @@ final class KindQueues {
   void onFailure(long startedAtNanos, long nowNanos) {
     failuresInARow++;
     hasFailedSinceReview |= startedAtNanos - reviewedAtNanos >= 0;
-    unanswered = nowNanos - answeredAtNanos >= CallDebt.SILENCE_NANOS;
+    unanswered = nowNanos - answeredAtNanos >= Pace.SILENCE_NANOS;
   }
 
   /** Returns whether it is failing, and had no answer in the second before that either. */
@@ -170,7 +170,7 @@ final class KindQueues {
   }
 
   boolean isAnswering(long nowNanos) {
-    return !unanswered && nowNanos - answeredAtNanos < CallDebt.SILENCE_NANOS + answerNanos();
+    return !unanswered && nowNanos - answeredAtNanos < Pace.SILENCE_NANOS + answerNanos();
   }
 
   private boolean isCrowded(long nowNanos) {

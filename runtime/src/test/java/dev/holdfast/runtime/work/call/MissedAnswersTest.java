@@ -63,6 +63,24 @@ class MissedAnswersTest {
   }
 
   @Test
+  void anAnswerForWhichTheNextOwnerHasNoRoomIsBroughtAgain() {
+    rig.takeOver(rig.b);
+    Rig.Call repeat = rig.calls.removeFirst();
+    for (int bytes = 0, more = 1 << 30; more > 0; more /= 2) {
+      bytes += repeat.attempt().room().tryHold(bytes + more) ? more : 0;
+    }
+    charge.answer(200, "a".repeat(1000));
+    rig.passMillis(200);
+    assertThat(lines).isEmpty();
+
+    rig.service = call -> call.answer(503, "down");
+    rig.service.accept(repeat);
+    rig.passMillis(200);
+
+    assertThat(lines).containsExactly("charge=" + "a".repeat(1000));
+  }
+
+  @Test
   void andForASlowRepeat() {
     drop(charge);
     rig.passMillis(5000);
