@@ -209,7 +209,7 @@ final class Workshop {
   private void onTimer(String name) {
     Timer timer = model.timers.remove(name);
     expect(
-        timer != null && all.hasComeDue(self.id() + " " + name, timer.dueMillis(), nowMillis()),
+        timer != null && timer.dueMillis() <= nowMillis(),
         () -> "had " + name + " fire as " + timer);
   }
 

@@ -11,10 +11,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The application of {@link Workshop}s, and what they share behind the runtime's back. */
 final class Workshops implements Application {
@@ -37,7 +35,6 @@ final class Workshops implements Application {
   private final List<WorkshopModel> models = new ArrayList<>(List.of(new WorkshopModel()));
 
   private final Map<String, Integer> throwsByEvent = new HashMap<>();
-  private final Set<String> seenDue = new HashSet<>();
   private final int concurrency;
   private long serials;
 
@@ -76,14 +73,6 @@ final class Workshops implements Application {
 
   boolean mayThrowAgain(String event) {
     return throwsByEvent.merge(event, 1, Integer::sum) <= THROWS_MAX;
-  }
-
-  /** A timer that came due and threw is retried, even if its clock has been set back since. */
-  boolean hasComeDue(String timer, long dueMillis, long nowMillis) {
-    if (dueMillis <= nowMillis) {
-      seenDue.add(timer + " " + dueMillis);
-    }
-    return seenDue.contains(timer + " " + dueMillis);
   }
 
   long nextSerial() {
