@@ -74,7 +74,7 @@ final class CallDebt {
     // Objects take turns. So no other has more calls ahead than this one, but later ones pass it.
     long fair = callers * (own.calls + 1L);
     double inTurn = Math.min(sent, fair) + (own.calls - own.sent + 1) / pace.share();
-    double ahead = Math.max(Math.min(calls, fair), inTurn);
+    double ahead = Math.max((double) Math.min(calls, fair), inTurn);
     long waitNanos = waitNanosOf(timeOutMillis);
     if (calls == 0 || waitNanos == 0) {
       return true;

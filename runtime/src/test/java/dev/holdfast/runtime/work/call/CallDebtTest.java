@@ -52,7 +52,7 @@ class CallDebtTest {
   private Health health = Health.WELL;
   private double linkIsFreeAtMillis;
 
-  private enum Limit {
+  enum Limit {
     CONCURRENCY,
     CONNECTIONS,
     RATE,
@@ -155,7 +155,7 @@ class CallDebtTest {
 
   private void assertPaidInTime(List<Hold> asked, String story) {
     // Twice the time for which a call may queue, as if the pace had halved.
-    long limitMillis = 2 * Math.min(holdMillis / 3, 5_000) + answerMillis;
+    long limitMillis = 2L * Math.min(holdMillis / 3, 5_000) + answerMillis;
     List<Hold> granted = grantedOf(asked);
     assertThat(granted.stream().filter(it -> it.paidAfterMillis > limitMillis).count())
         .as("paid late, of %d: %s", granted.size(), story)
