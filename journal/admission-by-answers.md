@@ -15,7 +15,7 @@ A guess at whether a service was choked then refused most holds in an outage, an
 | | or its own unsent calls, divided by its share of the turns | Later objects pass them |
 | pace | the answers in spans of 400 ms, while calls wait for slots or take over twice their best time | At other times answers show the demand, and a sale's opening would look like a trickle |
 | | otherwise the slots over the time of an answer, or the rate | A crowd can come before the first answer |
-| | none, after a second of silence beyond the usual | See the outage, below |
+| | none, after a second of silence beyond the usual | Only the bound below holds then |
 | time | the allowed wait and the time of an answer. Of any slowing, only half the wait is believed | A queue in the network looks like a slower service |
 
 A call leaves the debt with its first outcome, so refused calls shut out nobody. An inherited call joins it if it is younger than two time-outs.
@@ -47,6 +47,27 @@ One run each, of three nodes that shared four cores with another such run.
 | a link of 20 kB a second, HTTP/2 | 19,890 of 20,000 | 102 of 2,238 |
 | a rate of 100, with 400 asked for | 10,617 of 11,988 | 0 of 3,353 |
 | 60 connections, 6,000 shows | 9,933 of 14,274 | at most 1 of 10,962 |
+
+## While a service answers nothing
+
+Its buyers can be given holds that will probably expire, or 429. We built both. c3e69cd4 has no bound. In 8c91b425 an object may have as many calls open as its service last answered in a third of their time-out, and at least 16,384 or its concurrency.
+These are single audited runs of the full sale over HTTP/1.1, on 32 EPYC cores. Steal is in core-seconds.
+
+| provider down | holds last | | paid | expired | buyers who gave up | steal |
+|---|---|---|---|---|---|---|
+| 30 s | 10 s | no bound | 1,189,868 | 575,137 | 121 | 9 |
+| | | **bound** | 1,297,874 | 61,327 | 472,141 | 1 |
+| 30 s | 2 min | no bound | 1,995,050 | 3,445 | 80,335 | 2 |
+| | | bound | 1,993,794 | 3,420 | 85,590 | 100 |
+| 2 s | 10 s | no bound | 864,557 | 1,318 | 0 | 48 |
+| | | bound | 864,488 | 1,287 | 0 | 1 |
+
+**The bound won:** 108,006 more buyers paid, and 513,810 fewer were told of a seat and lost it. Elsewhere the two were level. It is a cost all the same, since a service that is down now does hold up writes.
+Neither sale was back to a p99 of 100 ms when its run ended, 45 s after the long outage. Nothing was run over HTTP/2.
+
+With holds of two minutes and an outage of 2 s, the audit of both builds failed on some 1,630 holds that were still held. By reading, those are the abandoned holds, whose time came after the audit had stopped waiting. No run confirmed that.
+
+The floor was later tied to the declared backlog too, so that an author who wants calls to gather has a way. The tests of an outage's backlog use that, and keep their workloads.
 
 ## What is left
 

@@ -152,7 +152,7 @@ final class Attempts {
     this.handoff = handoff;
     transport = ports.calls();
     clock = ports.clock();
-    slots = new Slots(destination.concurrency(), destination.ratePerSecond());
+    slots = new Slots(destination);
     permits = new Permits(destination.ratePerSecond(), clock.nanos());
     wireRate = new WireRate(destination.ratePerSecond(), clock);
     quietUntilNanos = clock.nanos();

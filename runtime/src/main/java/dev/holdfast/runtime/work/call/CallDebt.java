@@ -2,8 +2,10 @@ package dev.holdfast.runtime.work.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.holdfast.api.Destination;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.queue.Lane;
+import java.net.URI;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,6 +21,12 @@ final class CallDebt {
   /** The time-out that is assumed for calls which have none, where connections are few. */
   private static final long UNTIMED_MILLIS = 1_500;
 
+  private static final int OPEN_CALLS_MIN = 16_384;
+
+  /** An author who declares a far larger backlog wants calls to gather, and gets this part. */
+  private static final int BACKLOG_PART = 512;
+
+  private final int openCallsMin;
   private final Pace pace;
   private final Slots slots;
 
@@ -38,14 +46,19 @@ final class CallDebt {
     private boolean isClosed;
   }
 
-  CallDebt(int ratePerSecond, Slots slots, long nowNanos) {
-    pace = new Pace(ratePerSecond, nowNanos);
+  CallDebt(Destination destination, Slots slots, long nowNanos) {
+    pace = new Pace(destination.ratePerSecond(), nowNanos);
+    openCallsMin =
+        Math.max(
+            Math.max(OPEN_CALLS_MIN, destination.concurrency()),
+            destination.backlog() / BACKLOG_PART);
     this.slots = slots;
     fullUntilNanos = nowNanos;
   }
 
   static CallDebt none() {
-    return new CallDebt(1, new Slots(1, 1), 0);
+    var nowhere = Destination.at("nowhere", URI.create("http://nowhere"));
+    return new CallDebt(nowhere, new Slots(nowhere), 0);
   }
 
   /**
@@ -87,6 +100,14 @@ final class CallDebt {
   /** Returns whether a call of this age has a time-out that is still to come, or not long past. */
   synchronized boolean isRecent(long ageMillis) {
     return latestTimeOutMillis != Lane.NEVER && ageMillis / 2 < latestTimeOutMillis;
+  }
+
+  /**
+   * Returns how many calls one object may have open, whatever became of their attempts: what its
+   * service, as it last was, would answer in a third of their time-out.
+   */
+  long openMax(long timeOutMillis) {
+    return Math.max(openCallsMin, (long) (pace.lastPerSecond() * timeOutMillis / 3_000));
   }
 
   /** Room comes and goes with each answer, so it counts as full for a moment longer. */

@@ -22,6 +22,7 @@ final class CallRoom {
 
   private static final int CALLS_PER_DEPARTURE = 2;
 
+  private final Lane lane;
   private final Caller caller;
   private final Outbox<PendingCall> outbox;
   private final long beganAtMillis;
@@ -36,6 +37,7 @@ final class CallRoom {
   private long fullSinceMillis = Lane.NEVER;
 
   CallRoom(Lane lane, Caller caller, Outbox<PendingCall> outbox, long nowMillis) {
+    this.lane = lane;
     this.caller = caller;
     this.outbox = outbox;
     beganAtMillis = nowMillis;
@@ -88,10 +90,11 @@ final class CallRoom {
 
   /** A timed call that found no memory would join the backlog, where newer ones pass it. */
   private boolean isSpent(long nowMillis) {
+    long timeOutMillis = caller.timeOutMillis();
     return !caller.hasRoom()
-        || (caller.timeOutMillis() <= NEAR_MILLIS_MAX
-            && isAnswered(nowMillis)
-            && outbox.awaitsRoomForNew());
+        || (timeOutMillis <= NEAR_MILLIS_MAX
+            && (lane.backlog() >= caller.debt().openMax(timeOutMillis)
+                || (isAnswered(nowMillis) && outbox.awaitsRoomForNew())));
   }
 
   /**

@@ -33,12 +33,18 @@ final class Pace {
   /** Answers in a nanosecond. It is infinite unless calls have queued for a span. */
   private double measured = Double.POSITIVE_INFINITY;
 
+  /** The answers in the last second that had no gap. An outage leaves it as it was. */
+  private volatile double lastPerSecond;
+
+  private long secondFromNanos;
+  private int answersInSecond;
   private long spanFromNanos;
   private double answersInSpan;
 
   Pace(int ratePerSecond, long nowNanos) {
     this.ratePerSecond = ratePerSecond;
     spanFromNanos = nowNanos;
+    secondFromNanos = nowNanos;
   }
 
   /** Returns how many calls may be ahead of one that is to queue for no longer than this. */
@@ -54,6 +60,11 @@ final class Pace {
 
   long answerNanos() {
     return answerNanos;
+  }
+
+  /** For any thread. */
+  double lastPerSecond() {
+    return lastPerSecond;
   }
 
   double share() {
@@ -72,6 +83,7 @@ final class Pace {
   /** So many objects have new calls that are {@code waiting} to be sent. */
   void onAnswer(boolean isToNewCall, long nanos, int waiting, long nowNanos) {
     boolean wasSilent = isSilent(nowNanos);
+    count(wasSilent, nowNanos);
     double sinceLast = hasAnswers ? (double) (nowNanos - heardAtNanos) / SPAN_NANOS : 1;
     double weight = Math.clamp(sinceLast, 1.0 / ANSWERS_AVERAGED, 1);
     heardAtNanos = nowNanos;
@@ -86,6 +98,17 @@ final class Pace {
     } else if (nowNanos - spanFromNanos >= 0) {
       // New calls could have had half of the turns that repeats got.
       measure(isToNewCall ? 1 : 0.5, nowNanos);
+    }
+  }
+
+  private void count(boolean wasSilent, long nowNanos) {
+    answersInSecond++;
+    if (wasSilent || nowNanos - secondFromNanos >= SILENCE_NANOS) {
+      if (!wasSilent && nowNanos - heardAtNanos < SPAN_NANOS) {
+        lastPerSecond = answersInSecond * 1e9 / (nowNanos - secondFromNanos);
+      }
+      secondFromNanos = nowNanos;
+      answersInSecond = 0;
     }
   }
 

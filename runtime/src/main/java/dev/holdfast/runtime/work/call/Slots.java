@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.work.call;
 
+import dev.holdfast.api.Destination;
 import dev.holdfast.runtime.queue.SendBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ final class Slots {
   private static final int TRICKLE_PART = 256;
 
   private final int concurrency;
-  private final int ratePerSecond;
+  private final Destination destination;
   private final Map<SendBudget, CallDebt> debts = new ConcurrentHashMap<>();
 
   /** In the order of their next turns. */
@@ -58,9 +59,9 @@ final class Slots {
   /** A call that has been given a slot. */
   record Slot(PendingCall call, KindQueues kind, CallQueue from) {}
 
-  Slots(int concurrency, int ratePerSecond) {
-    this.concurrency = concurrency;
-    this.ratePerSecond = ratePerSecond;
+  Slots(Destination destination) {
+    this.destination = destination;
+    concurrency = destination.concurrency();
     capacity = concurrency;
   }
 
@@ -83,7 +84,7 @@ final class Slots {
 
   /** For any thread. */
   CallDebt debtOf(SendBudget kind, long nowNanos) {
-    return debts.computeIfAbsent(kind, _ -> new CallDebt(ratePerSecond, this, nowNanos));
+    return debts.computeIfAbsent(kind, _ -> new CallDebt(destination, this, nowNanos));
   }
 
   void checkAtRest() {

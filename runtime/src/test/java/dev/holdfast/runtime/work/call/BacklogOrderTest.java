@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.api.Call;
 import dev.holdfast.api.Calls;
+import dev.holdfast.api.Destination;
 import dev.holdfast.api.Timers;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
@@ -22,7 +23,10 @@ class BacklogOrderTest {
   private static final int STEPS_PER_SECOND = 10;
   private static final int HOLDS_PER_STEP = 50;
 
-  private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1000));
+  /** With the usual backlog, A7 would refuse most of these outages' holds. */
+  private static final Destination SERVICE = Rig.SERVICE.withBacklog(Integer.MAX_VALUE);
+
+  private Rig rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(1000));
   private final ArrayDeque<List<Rig.Call>> underWay = new ArrayDeque<>();
   private final List<Integer> expired = new ArrayList<>();
   private Timers expiry;
@@ -90,7 +94,7 @@ class BacklogOrderTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
   void norDoesAShortOutageOfABusySaleThatNeedsMostOfItsSlots(int seconds) {
-    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(8192));
     declare();
     isBusy = true;
     int holdsPerStep = 1000;
@@ -106,7 +110,7 @@ class BacklogOrderTest {
 
   @Test
   void afterALongOutageABusySaleSavesAllButItsOldestHolds() {
-    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(8192));
     declare();
     isBusy = true;
     int holdsPerStep = 200;
@@ -120,7 +124,7 @@ class BacklogOrderTest {
 
   @Test
   void andManyIfItsSlotsAreShort() {
-    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1600));
+    rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(1600));
     declare();
     int holdsPerStep = 200;
     sellThroughAnOutage(14, holdsPerStep);
@@ -134,7 +138,7 @@ class BacklogOrderTest {
 
   @Test
   void anObjectThatIsBehindItsTimeOutsGetsNoFloodOfOldAnswers() {
-    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(8192));
     declare();
     sellThroughAnOutage(14, 600);
 

@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -135,6 +136,20 @@ class CallDebtTest {
     assertThat(inherited.stream().mapToLong(it -> it.paidAfterMillis).max().orElseThrow())
         .isLessThan(holdMillis);
     assertPaidInTime(later, "the new owner's holds");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REFUSING, 10000, 16384", "HANGING, 10000, 16384", "REFUSING, 60000, 20000"})
+  void aShowOwesASilentServiceOnlySoMuchAndGoesOnOnceItIsBack(Health outage, int millis, int most) {
+    givenASale(Limit.LINK, 100_000, 200, millis, 1);
+    sell(1000, 3);
+    health = outage;
+
+    assertThat(grantedOf(sell(2000, 12)).size()).isBetween(most - 300, most + 300);
+
+    health = Health.WELL;
+    rest();
+    assertThat(sell(1000, 2)).allMatch(it -> it.answer.status == 200);
   }
 
   @Test

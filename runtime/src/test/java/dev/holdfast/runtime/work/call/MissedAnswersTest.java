@@ -66,9 +66,11 @@ class MissedAnswersTest {
   void anAnswerForWhichTheNextOwnerHasNoRoomIsBroughtAgain() {
     rig.takeOver(rig.b);
     Rig.Call repeat = rig.calls.removeFirst();
-    for (int bytes = 0, more = 1 << 30; more > 0; more /= 2) {
+    int bytes = 0;
+    for (int more = 1 << 30; more > 0; more /= 2) {
       bytes += repeat.attempt().room().tryHold(bytes + more) ? more : 0;
     }
+    assertThat(repeat.attempt().room().tryHold(bytes)).isTrue();
     charge.answer(200, "a".repeat(1000));
     rig.passMillis(200);
     assertThat(lines).isEmpty();

@@ -116,7 +116,7 @@ class TimeOutsAfterAnOutageTest {
     rig =
         new Rig(
             Limits.DEFAULTS.withMemory(128 << 20, 4 << 20, 128 << 20, 0),
-            Rig.SERVICE.withConcurrency(1024));
+            Rig.SERVICE.withConcurrency(1024).withBacklog(Integer.MAX_VALUE));
     rig.declarations =
         self -> {
           expiry = self.timers("expiry", name -> fired.add(Integer.valueOf(name)));
