@@ -60,7 +60,7 @@ class CallDebtTest {
     LINK
   }
 
-  private enum Health {
+  enum Health {
     WELL,
     REFUSING,
     HANGING,
