@@ -34,6 +34,7 @@ public final class ObjectQueues implements InternalEventSource {
 
   private int eventsInARow;
 
+  private long nanos;
   private @Nullable Event event;
   private boolean isCleaningUp;
   private long timeOutMillis = Lane.NEVER;
@@ -274,6 +275,16 @@ public final class ObjectQueues implements InternalEventSource {
       }
     }
     return false;
+  }
+
+  @Override
+  public void setNanos(long nowNanos) {
+    nanos = nowNanos;
+  }
+
+  /** Returns when the present turn was chosen. */
+  public long nanos() {
+    return nanos;
   }
 
   @Override

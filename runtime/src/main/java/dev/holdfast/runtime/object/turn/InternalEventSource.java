@@ -48,6 +48,9 @@ public interface InternalEventSource {
     return false;
   }
 
+  /** Tells it the time before each turn is chosen, so that it need not read the clock. */
+  default void setNanos(long nowNanos) {}
+
   /** The turn of this event begins. */
   default void begin(Event event) {}
 

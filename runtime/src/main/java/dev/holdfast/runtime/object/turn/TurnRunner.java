@@ -247,6 +247,7 @@ final class TurnRunner implements TurnTask {
   /** Chooses between the mailbox's next entry and the event source's next event. */
   private @Nullable MailboxEntry pick() {
     InternalEventSource eventSource = turn.eventSource();
+    eventSource.setNanos(nowNanos);
     MailboxEntry entry = mailbox.take(nowNanos);
     if (entry != null && entry.queues) {
       long cameAtMillis =

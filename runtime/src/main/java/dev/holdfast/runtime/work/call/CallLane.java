@@ -435,7 +435,7 @@ final class CallLane implements QueueConsumer {
     outbox.handOver(call);
     if (!caller.isGone()) {
       queues.queueSet().onUndo(call::settle);
-      call.owe(queues.timeOutMillis());
+      call.owe(queues.timeOutMillis(), queues.nanos());
     }
   }
 

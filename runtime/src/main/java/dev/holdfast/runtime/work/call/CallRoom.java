@@ -70,7 +70,7 @@ final class CallRoom {
 
   /** A route is looked up only now and then. One that gives something back is always served. */
   void onCallsMade(ObjectQueues turn) {
-    if (needsRoute || caller.debt().isFull(caller.nanos())) {
+    if (needsRoute || caller.debt().isFull(turn.nanos())) {
       needsRoute = false;
       String route = turn.handler();
       if (turn.timeOutMillis() != Lane.NEVER || !route.startsWith("DELETE ")) {

@@ -152,9 +152,9 @@ final class Caller {
     return unposted.size() == 1;
   }
 
-  /** A7, for any thread: returns whether a further call would be answered in time. */
+  /** A7, for the object's worker: returns whether a further call would be answered in time. */
   boolean hasRoom() {
-    return debt.admits(account, timeOutMillis, nanos());
+    return debt.admits(account, timeOutMillis, queues.nanos());
   }
 
   CallDebt debt() {

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.work.call;
 import dev.holdfast.api.Destination;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.runtime.app.AppDefinition;
+import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.RuntimePorts;
 import dev.holdfast.runtime.queue.SendBudget;
@@ -85,9 +86,9 @@ public final class Dispatchers {
   }
 
   /** For any thread. A kind that this jar cannot send has one that stays empty. */
-  CallDebt debtOf(SendBudget kind, long nowNanos) {
+  CallDebt debtOf(SendBudget kind, Clock clock) {
     Dispatcher dispatcher = byName.get(kind.destination());
-    return dispatcher != null ? dispatcher.slots().debtOf(kind, nowNanos) : CallDebt.none();
+    return dispatcher != null ? dispatcher.slots().debtOf(kind, clock) : CallDebt.none();
   }
 
   CallSendBudgets sendBudgets() {

@@ -110,9 +110,9 @@ final class PendingCall extends Outbox.Item {
   }
 
   /** For whichever thread has it: adds it to its node's debt. */
-  void owe(long timeOutMillis) {
+  void owe(long timeOutMillis, long nowNanos) {
     isOwed = true;
-    caller.debt().add(caller.account(), timeOutMillis, caller.nanos());
+    caller.debt().add(caller.account(), timeOutMillis, nowNanos);
   }
 
   /** For the calls' thread, or a turn that is undone: takes it off that debt, if it is on it. */
@@ -135,7 +135,7 @@ final class PendingCall extends Outbox.Item {
     if (isJustInherited
         && !isOwed
         && caller.debt().isRecent(caller.millisSince(stored.madeAtMillis()))) {
-      owe(Lane.NEVER);
+      owe(Lane.NEVER, caller.nanos());
     }
     return isOwed;
   }

@@ -73,10 +73,9 @@ public final class ShardCalls implements QueueConsumer.Factory {
         return lane.refusesTurn();
       }
       SendBudget kind = node.sendBudgets().find(turn.address().type(), name);
-      long nowNanos = host.ports().clock().nanos();
-      CallDebt debt = kind == null ? null : node.debtOf(kind, nowNanos);
+      CallDebt debt = kind == null ? null : node.debtOf(kind, host.ports().clock());
       return debt != null
-          && !debt.admits(CallDebt.NEWCOMER, Lane.NEVER, nowNanos)
+          && !debt.admits(CallDebt.NEWCOMER, Lane.NEVER, ObjectQueues.of(turn).nanos())
           && debt.routes().contains(ObjectQueues.of(turn).handler());
     }
   }
@@ -155,7 +154,7 @@ public final class ShardCalls implements QueueConsumer.Factory {
         lane,
         sendBudget,
         node.dispatcherOf(sendBudget.destination()),
-        node.debtOf(sendBudget, host.ports().clock().nanos()),
+        node.debtOf(sendBudget, host.ports().clock()),
         host);
   }
 

@@ -1,6 +1,7 @@
 package dev.holdfast.runtime.work.call;
 
 import dev.holdfast.api.Destination;
+import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.queue.SendBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,8 +84,8 @@ final class Slots {
   }
 
   /** For any thread. */
-  CallDebt debtOf(SendBudget kind, long nowNanos) {
-    return debts.computeIfAbsent(kind, _ -> new CallDebt(destination, this, nowNanos));
+  CallDebt debtOf(SendBudget kind, Clock clock) {
+    return debts.computeIfAbsent(kind, _ -> new CallDebt(destination, this, clock.nanos()));
   }
 
   void checkAtRest() {
