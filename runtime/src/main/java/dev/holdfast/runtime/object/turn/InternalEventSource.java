@@ -43,10 +43,16 @@ public interface InternalEventSource {
     return Long.MAX_VALUE;
   }
 
-  /** A7: returns whether an arrival that may write must wait for the next post or wake-up. */
-  default boolean holdsBackWrites() {
+  /** A7: returns whether an arrival that may write must wait on, for the next post or wake-up. */
+  default boolean holdsBackWrites(long waitedMillis) {
     return false;
   }
+
+  /** Tells it the time before each turn is chosen, so that it need not read the clock. */
+  default void setNanos(long nowNanos) {}
+
+  /** The turn of this event begins. */
+  default void begin(Event event) {}
 
   /** E1: makes the last writes of a turn. The turn may yet be undone. */
   default void beforeCommit() {}
