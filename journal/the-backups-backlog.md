@@ -31,4 +31,13 @@ The row is the entry as it was before, so the backup's files keep their layout.
 
 An entry grows by about 30 bytes, and the owner copies it once more. Each replica's store takes every entry's bytes a second time, and a deletion for it. The uploader reads them back from the store.
 
+These are `bench sale --nodes 3 --rate 3000 --other-rate 450 --watchers 0 --duration 25s` with a backup to a folder, in turn, on four cores of a busy machine that the load shared. They include [reading back](reading-the-backup-back.md).
+
+| | nodes' cores | p50, ms | p99, ms | the hot thread's µs for a grant |
+|---|---|---|---|---|
+| 2d95dd09 | 2.63; 2.66 | 17.0; 19.7 | 223; 188 | 86.1; 87.9 |
+| 05e711ea | 2.76; 2.63 | 19.7; 14.9 | 424; 139 | 85.3; 85.7 |
+
+So at that rate it costs between nothing and 5% of the CPU, which two runs cannot tell apart. **The full rate has not been timed.** There the store's generations fill twice as fast, so more short-lived rows will reach RocksDB.
+
 With values of 3.9 MB and heaps of 256 MB, a backlog of 470 MB outlasted a kill of all three nodes, and was uploaded in 7 s. One of 1.3 GB was given up and healed by a base, and a node's folder went from 1,028 MB back to 172. That is one run.

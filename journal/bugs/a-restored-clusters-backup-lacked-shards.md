@@ -10,6 +10,7 @@
 
 **Backups that have the flaw.** `Loading` follows a restore through the entries. It ignores their stamps, and refuses the moment if a position is missing. An upgraded node gives each restored shard that still has the empty base a real one.
 
-**Tests.** `FlawedBackupsTest`, for the files. Each seed of `simulate --backups` now backs up the clusters that it restores.
+**Tests.** `FlawedBackupsTest`, for the files. Each seed of `simulate --backups` now backs up the clusters that it restores, and 130 of 400 fail with the nodes of 2d95dd09.
+A real backup of 2d95dd09 with 1,728 of 2,001 objects was refused, and was whole once its nodes had been upgraded.
 
 **Cost.** A restored cluster's backup is whole once its bases are uploaded, at 16 MiB a second a node.

@@ -15,4 +15,4 @@ A longer unmount also spoiled the moments before it.
 - Each series of files has a folder of its own. Readers go by a file's time before its number, which mends the backups that exist.
 - Every 30 s the newest whole moment is written to the file `reached`. A restore refuses to take an older one as the newest. The loss of every file of the last 30 s still looks like an earlier end of the cluster, and nothing in the place could tell those apart.
 
-**Tests.** `ReadBackStoriesTest`, `FolderBucketTest.aBareMountPoint…`, `FlawedBackupsTest.filesCount…`, and the seeds in which the place loses files, which catch the plant `uncounted-files`.
+**Tests.** `ReadBackStoriesTest`, `FolderBucketTest.aBareMountPoint…`, `FlawedBackupsTest.filesCount…`, and the seeds in which the place loses files, which catch the plant `uncounted-files`. With the nodes of 2d95dd09, 8 of 400 seeds never get a whole backup again.

@@ -11,4 +11,8 @@ A review of the design read two more ways: a voter that lends a snapshot let go 
 
 **Tests.** `BackupBacklogStoriesTest`. Seeds of `simulate --backups` fail for any gap that has no stated cause, and catch the plant `unkept-backlog` at the first. The outside judge no longer excuses a gap near a kill of all nodes.
 
+On real nodes, 24 moments were whole across an upgrade from 2d95dd09 by restarts in turn, and a kill of all nodes while the place was away.
+
+**A mistake on the way.** The new stories first took the name of the sale's `BacklogStoriesTest`, and so replaced its seven stories for an hour. A review of another change noticed, and they are back.
+
 **Cost.** Format 12, and see the design's file.
