@@ -30,6 +30,8 @@ final class CallDebt {
 
   private static final int ANSWERS_AVERAGED = 64;
 
+  private static final int OPEN_CALLS_MIN = 16_384;
+
   private final int ratePerSecond;
   private final Slots slots;
 
@@ -59,6 +61,12 @@ final class CallDebt {
 
   private long spanFromNanos;
   private double answersInSpan;
+
+  /** The answers in the last whole second of them, and so far in the present one. */
+  private volatile double answersPerSecond;
+
+  private long secondFromNanos;
+  private int answersInSecond;
 
   /** One activation's part. */
   static final class Account {
@@ -122,6 +130,15 @@ final class CallDebt {
     return latestTimeOutMillis != Lane.NEVER && ageMillis / 2 < latestTimeOutMillis;
   }
 
+  /**
+   * Returns how many calls one object may have open, whatever became of their attempts: what its
+   * service, as it last was, would answer in a third of their time-out.
+   */
+  long openMax(long timeOutMillis) {
+    long least = Math.max(OPEN_CALLS_MIN, slots.concurrency());
+    return Math.max(least, (long) (answersPerSecond * timeOutMillis / 3_000));
+  }
+
   /** Room comes and goes with each answer, so it counts as full for a moment longer. */
   synchronized boolean isFull(long nowNanos) {
     return nowNanos - fullUntilNanos < 0;
@@ -170,6 +187,14 @@ final class CallDebt {
   /** Notes any answer of this kind. So many objects have new calls that wait to be sent. */
   synchronized void onAnswer(boolean isToNewCall, long nanos, int waiting, long nowNanos) {
     boolean wasSilent = isSilent(nowNanos);
+    answersInSecond++;
+    if (wasSilent || nowNanos - secondFromNanos >= SILENCE_NANOS) {
+      if (!wasSilent && nowNanos - heardAtNanos < SPAN_NANOS) {
+        answersPerSecond = answersInSecond * 1e9 / (nowNanos - secondFromNanos);
+      }
+      secondFromNanos = nowNanos;
+      answersInSecond = 0;
+    }
     double sinceLast = hasAnswers ? (double) (nowNanos - heardAtNanos) / SPAN_NANOS : 1;
     double weight = Math.clamp(sinceLast, 1.0 / ANSWERS_AVERAGED, 1);
     heardAtNanos = nowNanos;

@@ -19,6 +19,7 @@ final class CallRoom {
 
   private static final int CALLS_PER_DEPARTURE = 2;
 
+  private final Lane lane;
   private final Caller caller;
   private final Outbox<PendingCall> outbox;
   private final long beganAtMillis;
@@ -33,6 +34,7 @@ final class CallRoom {
   private long fullSinceMillis = Lane.NEVER;
 
   CallRoom(Lane lane, Caller caller, Outbox<PendingCall> outbox, long nowMillis) {
+    this.lane = lane;
     this.caller = caller;
     this.outbox = outbox;
     beganAtMillis = nowMillis;
@@ -86,6 +88,7 @@ final class CallRoom {
   /** A timed call that found no memory would join the backlog, where newer ones pass it. */
   private boolean isSpent(long nowMillis) {
     return !caller.hasRoom()
+        || (caller.isTimed() && lane.backlog() >= caller.debt().openMax(caller.timeOutMillis()))
         || (caller.isTimed() && isAnswered(nowMillis) && outbox.awaitsRoomForNew());
   }
 

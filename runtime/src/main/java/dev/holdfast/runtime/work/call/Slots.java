@@ -75,6 +75,10 @@ final class Slots {
     return capacity < concurrency;
   }
 
+  int concurrency() {
+    return concurrency;
+  }
+
   /** For any thread: returns how many a kind may have without borrowing. */
   int ofOneKind() {
     int all = capacity;
