@@ -1,5 +1,6 @@
 package dev.holdfast.cli.operate;
 
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.History;
 import dev.holdfast.server.backup.Manifest;
@@ -33,7 +34,13 @@ public record BackupSource(Location location, @Nullable Instant at) {
 
   /** Describes it. Of a continuous backup, that fixes the moment. */
   public Manifest manifest() throws IOException {
-    Optional<BackupFolder> snapshot = snapshot();
+    /** Whether the moment of that name is the one that was asked for, by name or by date, if any. */
+  boolean admits(Instant name) {
+    long millis = name.toEpochMilli();
+    return at == null || at.toEpochMilli() == millis || at.toEpochMilli() == Eras.dateOf(millis);
+  }
+
+  Optional<BackupFolder> snapshot = snapshot();
     if (snapshot.isPresent()) {
       return snapshot.get().manifest();
     }

@@ -1,5 +1,6 @@
 package dev.holdfast.cli.operate;
 
+import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.json.Json;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.Imports;
@@ -113,19 +114,23 @@ public final class RestoreCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Imports.Standing target = Restore.awaitAnyNode(admin, report, System::nanoTime);
     BackupSource chosen = new BackupSource(backup.location(), null).forBackup(target.backup());
-    if (chosen.at() == null || (backup.at() != null && !backup.at().equals(chosen.at()))) {
+    if (chosen.at() == null || !backup.admits(chosen.at())) {
       throw new IOException(
           "cluster %s was %s, and nothing was changed. Make a new one with holdfast init --restore %s%s"
               .formatted(
                   target.cluster(),
                   chosen.at() == null
                       ? "not made for this backup"
-                      : "made for the moment " + chosen.at(),
+                      : "made for the moment " + dateOf(chosen.at()),
                   backup.location(),
                   backup.at() == null ? "" : " --at " + backup.at()));
     }
-    report.progress("Reading the moment %s from %s.".formatted(chosen.at(), chosen.location()));
+    report.progress("Reading the moment %s from %s.".formatted(dateOf(chosen.at()), chosen.location()));
     return chosen;
+  }
+
+  private static String dateOf(Instant name) {
+    return Moments.textOf(name.toEpochMilli());
   }
 
   /** Nothing is multiplied for a cluster that {@link Restore} will refuse anyway. */

@@ -65,8 +65,8 @@ class ContinuousBackupIT {
     }
     try (var cluster = new TestCluster(folder.resolve("b"), Ring.class, "--restore", place)) {
       assertThat(cluster.command("restore", place, "--at", earlier))
-          .contains("was made for the moment");
-      assertRestoresEveryCoin(cluster, place);
+          .contains("was made for the moment " + earlier.substring(0, 2));
+      assertRestoresEveryCoin(cluster, "restore", place);
       assertThat(count(cluster, 0).sent()).isGreaterThan(sentAfter + 4 * COINS);
     }
     try (var cluster =
@@ -78,7 +78,7 @@ class ContinuousBackupIT {
             place,
             "--at",
             earlier)) {
-      assertRestoresEveryCoin(cluster, place);
+      assertRestoresEveryCoin(cluster, "restore", place, "--at", earlier);
       assertThat(count(cluster, 0).sent()).isBetween(sentBefore, sentAfter);
       assertThat(cluster.command("export", "purse", "--backup", place))
           .contains("several clusters");
@@ -124,9 +124,9 @@ class ContinuousBackupIT {
     }
   }
 
-  private static void assertRestoresEveryCoin(TestCluster cluster, String place) {
+  private static void assertRestoresEveryCoin(TestCluster cluster, String... command) {
     Ring.passing = false;
-    assertThat(cluster.command("restore", place)).isEmpty();
+    assertThat(cluster.command(command)).isEmpty();
     await(() -> counts(cluster).stream().mapToLong(Ring.Count::kept).sum() >= COINS);
     List<Ring.Count> counts = counts(cluster);
     assertThat(counts.stream().mapToLong(Ring.Count::kept).sum()).isEqualTo(COINS);
