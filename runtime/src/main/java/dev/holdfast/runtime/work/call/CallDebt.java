@@ -1,0 +1,168 @@
+package dev.holdfast.runtime.work.call;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.holdfast.api.Destination;
+import dev.holdfast.replication.Invariant;
+import dev.holdfast.runtime.queue.Lane;
+import java.net.URI;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A7: a node's new calls of one kind that have had no outcome yet, and how many it may have. One
+ * more is taken on only if its service, at its {@link Pace}, answers all that would be ahead of it
+ * within the time for which it may queue. Any thread may use it.
+ */
+final class CallDebt {
+  /** The account of any object that has made no call. */
+  static final Account NEWCOMER = new Account();
+
+  /** The time-out that is assumed for calls which have none, where connections are few. */
+  private static final long UNTIMED_MILLIS = 1_500;
+
+  private static final int OPEN_CALLS_MIN = 16_384;
+
+  /** An author who declares a far larger backlog wants calls to gather, and gets this part. */
+  private static final int BACKLOG_PART = 512;
+
+  private final int openCallsMin;
+  private final Pace pace;
+  private final Slots slots;
+
+  /** The routes that have been seen to add to it. Only those are refused. */
+  private final Set<String> routes = ConcurrentHashMap.newKeySet();
+
+  private long latestTimeOutMillis = Lane.NEVER;
+  private long fullUntilNanos;
+  private int calls;
+  private int sent;
+  private int callers;
+
+  /** One activation's part. */
+  static final class Account {
+    private int calls;
+    private int sent;
+    private boolean isClosed;
+  }
+
+  CallDebt(Destination destination, Slots slots, long nowNanos) {
+    pace = new Pace(destination.ratePerSecond(), nowNanos);
+    openCallsMin =
+        Math.max(
+            Math.max(OPEN_CALLS_MIN, destination.concurrency()),
+            destination.backlog() / BACKLOG_PART);
+    this.slots = slots;
+    fullUntilNanos = nowNanos;
+  }
+
+  static CallDebt none() {
+    var nowhere = Destination.at("nowhere", URI.create("http://nowhere"));
+    return new CallDebt(nowhere, new Slots(nowhere), 0);
+  }
+
+  /**
+   * Returns for how long a call may queue: a third of its time-out, so that it is still in time if
+   * the pace halves. Somebody waits for it, so that is 5 s for any from 15 s to two minutes.
+   */
+  private static long waitNanos(long timeOutMillis) {
+    return MILLISECONDS.toNanos(Math.max(Math.min(timeOutMillis / 3, 5_000), timeOutMillis / 24));
+  }
+
+  /** Returns for how long its latest call may queue, or 0 if it has no limit. */
+  synchronized long waitNanos() {
+    return waitNanosOf(Lane.NEVER);
+  }
+
+  /** An object that has had no time-out yet is taken to be like the last that had one. */
+  private long waitNanosOf(long timeOutMillis) {
+    long millis = timeOutMillis != Lane.NEVER ? timeOutMillis : latestTimeOutMillis;
+    if (millis != Lane.NEVER) {
+      return Math.clamp(waitNanos(millis), 1, Long.MAX_VALUE / 4);
+    }
+    return slots.hasFewConnections() ? waitNanos(UNTIMED_MILLIS) : 0;
+  }
+
+  synchronized boolean admits(Account own, long timeOutMillis, long nowNanos) {
+    // Objects take turns. So no other has more calls ahead than this one, but later ones pass it.
+    long fair = callers * (own.calls + 1L);
+    double inTurn = Math.min(sent, fair) + (own.calls - own.sent + 1) / pace.share();
+    double ahead = Math.max((double) Math.min(calls, fair), inTurn);
+    long waitNanos = waitNanosOf(timeOutMillis);
+    if (calls == 0 || waitNanos == 0) {
+      return true;
+    }
+    boolean admits = ahead < pace.callsWithin(waitNanos, slots.ofOneKind(), nowNanos);
+    fullUntilNanos = admits ? fullUntilNanos : nowNanos + Pace.SPAN_NANOS / 2;
+    return admits;
+  }
+
+  /** Returns whether a call of this age has a time-out that is still to come, or not long past. */
+  synchronized boolean isRecent(long ageMillis) {
+    return latestTimeOutMillis != Lane.NEVER && ageMillis / 2 < latestTimeOutMillis;
+  }
+
+  /**
+   * Returns how many calls one object may have open, whatever became of their attempts: what its
+   * service, as it last was, would answer in a third of their time-out.
+   */
+  long openMax(long timeOutMillis) {
+    return Math.max(openCallsMin, (long) (pace.lastPerSecond() * timeOutMillis / 3_000));
+  }
+
+  /** Room comes and goes with each answer, so it counts as full for a moment longer. */
+  synchronized boolean isFull(long nowNanos) {
+    return nowNanos - fullUntilNanos < 0;
+  }
+
+  Set<String> routes() {
+    return routes;
+  }
+
+  synchronized void add(Account account, long timeOutMillis, long nowNanos) {
+    latestTimeOutMillis = timeOutMillis != Lane.NEVER ? timeOutMillis : latestTimeOutMillis;
+    if (account.isClosed) {
+      return;
+    } else if (calls++ == 0) {
+      pace.onFirstCall(nowNanos);
+    }
+    callers += account.calls++ == 0 ? 1 : 0;
+  }
+
+  synchronized void addSent(Account account, int change) {
+    if (!account.isClosed) {
+      sent += change;
+      account.sent += change;
+    }
+  }
+
+  synchronized void remove(Account account, boolean wasSent) {
+    addSent(account, wasSent ? -1 : 0);
+    if (!account.isClosed) {
+      Invariant.check(account.calls > 0, "a call was taken off a debt twice");
+      calls--;
+      callers -= --account.calls == 0 ? 1 : 0;
+    }
+  }
+
+  synchronized void close(Account account) {
+    addSent(account, -account.sent);
+    calls -= account.calls;
+    callers -= account.calls > 0 ? 1 : 0;
+    account.calls = 0;
+    account.isClosed = true;
+  }
+
+  synchronized void onAnswer(boolean isToNewCall, long nanos, int waiting, long nowNanos) {
+    pace.onAnswer(isToNewCall, nanos, waiting, nowNanos);
+  }
+
+  synchronized long answerNanos() {
+    return pace.answerNanos();
+  }
+
+  synchronized void checkAtRest() {
+    Invariant.check(
+        calls == 0 && sent == 0 && callers == 0, "a debt of " + calls + " calls is left");
+  }
+}
