@@ -34,13 +34,7 @@ public record BackupSource(Location location, @Nullable Instant at) {
 
   /** Describes it. Of a continuous backup, that fixes the moment. */
   public Manifest manifest() throws IOException {
-    /** Whether the moment of that name is the one that was asked for, by name or by date, if any. */
-  boolean admits(Instant name) {
-    long millis = name.toEpochMilli();
-    return at == null || at.toEpochMilli() == millis || at.toEpochMilli() == Eras.dateOf(millis);
-  }
-
-  Optional<BackupFolder> snapshot = snapshot();
+    Optional<BackupFolder> snapshot = snapshot();
     if (snapshot.isPresent()) {
       return snapshot.get().manifest();
     }
@@ -58,6 +52,12 @@ public record BackupSource(Location location, @Nullable Instant at) {
       return new BackupSource(
           history.location(), at != null ? at : history.momentOf(id).orElse(null));
     }
+  }
+
+  /** Whether the moment of that name is the one that was asked for, by name or by date, if any. */
+  boolean admits(Instant name) {
+    long millis = name.toEpochMilli();
+    return at == null || at.toEpochMilli() == millis || at.toEpochMilli() == Eras.dateOf(millis);
   }
 
   Optional<BackupFolder> snapshot() {

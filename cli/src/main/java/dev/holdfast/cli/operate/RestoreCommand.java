@@ -1,7 +1,7 @@
 package dev.holdfast.cli.operate;
 
-import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.json.Json;
+import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.server.admin.Roll;
 import dev.holdfast.server.backup.Imports;
 import dev.holdfast.server.backup.Manifest;
@@ -125,7 +125,8 @@ public final class RestoreCommand implements Callable<Integer> {
                   backup.location(),
                   backup.at() == null ? "" : " --at " + backup.at()));
     }
-    report.progress("Reading the moment %s from %s.".formatted(dateOf(chosen.at()), chosen.location()));
+    report.progress(
+        "Reading the moment %s from %s.".formatted(dateOf(chosen.at()), chosen.location()));
     return chosen;
   }
 
