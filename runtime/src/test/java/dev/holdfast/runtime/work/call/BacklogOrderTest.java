@@ -108,6 +108,23 @@ class BacklogOrderTest {
     assertThat(holds).as("granted").isEqualTo((seconds + 12) * STEPS_PER_SECOND * holdsPerStep);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void withTheUsualBacklogItRefusesWhatIsBeyondItsBoundAndLosesNoneOfTheRest(int seconds) {
+    rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
+    declare();
+    isBusy = true;
+    sellThroughAnOutage(seconds, 1000);
+    assertThat(holds).as("granted in the outage").isEqualTo(Math.min(seconds * 10_000, 17_000));
+
+    pass(2, 1000);
+    int before = holds;
+    pass(10, 1000);
+
+    assertThat(expired).isEmpty();
+    assertThat(holds - before).as("granted from two seconds after it").isEqualTo(100_000);
+  }
+
   @Test
   void afterALongOutageABusySaleSavesAllButItsOldestHolds() {
     rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(8192));

@@ -153,6 +153,26 @@ class CallDebtTest {
   }
 
   @Test
+  void aServiceThatRefusesEveryCallHoldsUpNoWriteBelowThat() {
+    givenASale(Limit.CONCURRENCY, 280, 200, 10_000, 1);
+    sell(100, 3);
+    health = Health.REFUSING;
+
+    assertThat(grantedOf(sell(100, 20))).hasSize(2000);
+  }
+
+  @Test
+  void aServiceThatOnlyGetsSlowerLimitsNoSale() {
+    givenASale(Limit.LINK, 100_000, 500, 10_000, 1);
+    sell(100, 3);
+    answerMillis = 7_000;
+    sell(100, 20);
+
+    assertThat(grantedOf(sell(100, 20)).size()).as("the known bug still shows").isLessThan(2000);
+    Assumptions.abort("known bug: journal/bugs/a-slower-provider-gets-buyers-refused.md");
+  }
+
+  @Test
   void aServiceThatRefusesItsSurplusLimitsTheSaleToo() {
     givenASale(Limit.LINK, 100, 200, 10_000, 1);
     rig.service =

@@ -165,7 +165,7 @@ class FewConnectionsTest {
     assertThat(rig.owner().send(rig.get("x", _ -> "read")).status).isEqualTo(200);
     assertThat(countOf(200, stayers) + countOf(429, stayers)).as("answered").isEqualTo(1000);
     assertAllStayersAreAnsweredAndChargedPromptly();
-    assertThat(countOf(200, stayers) - atOnce).as("more, as room came").isPositive();
+    assertThat(countOf(200, stayers) - atOnce).as("more, at 35 a second").isGreaterThanOrEqualTo(5);
   }
 
   @Test
