@@ -38,6 +38,19 @@ These are `bench sale --nodes 3 --rate 3000 --other-rate 450 --watchers 0 --dura
 | 2d95dd09 | 2.63; 2.66 | 17.0; 19.7 | 223; 188 | 86.1; 87.9 |
 | 05e711ea | 2.76; 2.63 | 19.7; 14.9 | 424; 139 | 85.3; 85.7 |
 
-So at that rate it costs between nothing and 5% of the CPU, which two runs cannot tell apart. **The full rate has not been timed.** There the store's generations fill twice as fast, so more short-lived rows will reach RocksDB.
+So at that rate it costs between nothing and 5% of the CPU, which two runs cannot tell apart. At the full rate the store's generations fill twice as fast, so more short-lived rows will reach RocksDB.
+
+These are the default sale with `-- --backup DIR` on 32 cores, in the order in which they ran, under the load generator of 2d95dd09. Every answer was right, and each granted 19,995 holds a second.
+
+| | p50, ms | p99, ms | worst second | nodes' cores | steal, core-seconds | files |
+|---|---|---|---|---|---|---|
+| 2d95dd09 | 8.10 | 260 | 416 | 13.4 | 192 | 843 |
+| 45306006 | 3.70 | 328 | 481 | 13.4 | 82 | 985 |
+| 2d95dd09 | 4.06 | 156 | 330 | 13.0 | 101 | 780 |
+| 45306006 | 2.34 | 8.2 | 34 | 12.4 | 0.5 | 1,001 |
+| 2d95dd09 | 2.42 | 8.3 | 28 | 12.3 | 0.9 | 783 |
+| 45306006 | 2.59 | 22.0 | 119 | 13.4 | 1.6 | 996 |
+
+The first three say more of the host than of the code. Of the quiet ones, one is as good as before, and one has 1.1 more cores and nearly three times the p99. So a cost is neither shown nor ruled out, and the commits differ in much else too.
 
 With values of 3.9 MB and heaps of 256 MB, a backlog of 470 MB outlasted a kill of all three nodes, and was uploaded in 7 s. One of 1.3 GB was given up and healed by a base, and a node's folder went from 1,028 MB back to 172. That is one run.
