@@ -53,6 +53,8 @@ These are the default sale with `-- --backup DIR` on 32 cores, in the order in w
 
 The first three say more of the host than of the code. Of the quiet ones, one is as good as before, and one has 1.1 more cores and nearly three times the p99. So a cost is neither shown nor ruled out, and the commits differ in much else too.
 
+A sale of 2,000 holds a second on three nodes went through a kill of all of them. A change stream followed it to the end without beginning again, so no moment was left out. That is one run, and not at the full rate.
+
 With values of 3.9 MB and heaps of 256 MB, a backlog of 470 MB outlasted a kill of all three nodes, and was uploaded in 7 s. One of 1.3 GB was given up and healed by a base, and a node's folder went from 1,028 MB back to 172. That is one run.
 
 The scripts of these trials are in commit 5de4a484, under `faults/outside/backup-trials`, and not in the tree. They include a stand-in store that lists its files, a base that is lost, an upgrade, and a sale through a kill of all nodes.

@@ -16,7 +16,7 @@
 **What is left.** A new owner whose clock is behind, and which hears from no voter in time, can still date writes into moments that were whole without them. Those moments stay consistent, and had no write that was saved before them.
 In a backup of format 11, a deposed owner's claim is still believed if the later entries are in a gap, or were uploaded over ten minutes later.
 
-**Tests.** `BackupBacklogStoriesTest.anOwnerThatWasPaused…`, with the plant `unconfirmed-frontier`, and `FlawedBackupsTest`. `RestoreAudit` used to excuse every write of an owner that the backup did not know. Even so, 400 random seeds do not find this bug in the nodes of 2d95dd09: their clients seem always to give a deposed owner an entry that it cannot commit, which holds its frontier back.
+**Tests.** `BackupBacklogStoriesTest.anOwnerThatWasPaused…`, with the plant `unconfirmed-frontier`, and `FlawedBackupsTest`. `RestoreAudit` used to excuse every write of an owner that the backup did not know. Even so, 400 random seeds do not find this bug in the nodes of 2d95dd09: their clients seem always to give a deposed owner an entry that it cannot commit, which holds its frontier back. A check of idle shards too found nothing in 73 more, and was not kept.
 
 **Cost.** Two small frames for each pair of nodes that share shards, at each cut, and up to 40 ms of lag. An idle shard without a majority now holds its node's frontier back, as a busy one did.
 
