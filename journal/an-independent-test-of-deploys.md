@@ -1,6 +1,7 @@
 # An independent test of deploys, and a review of replaced tests
 
 A tester who wrote none of the changes read the code of deploys, and tried it on three real nodes, on four busy cores. The build was ad0177ae.
+The first, third and fourth find each failed once more at 9520fda2.
 
 ## Finds
 
@@ -19,12 +20,13 @@ A tester who wrote none of the changes read the code of deploys, and tried it on
   No write was lost or doubled, no read was stale, none got 500, and the nodes always ended on one jar.
 - A cluster of 2d95dd09 with a deployed jar was upgraded in turn, with a deploy and a rollback while it was mixed.
   After restarts on another jar, `finish-upgrade` and a kill of all, an emptied node ran the right jar.
+- Through three deploys that were ended, of a jar that folds its feed otherwise, no watcher was closed, and old and new ones ended with the right view.
 - With TLS, the token alone got 403 on each route that loads a jar, and the command said what it lacked. A member's folder deployed.
 
 ## Runs without a verdict
 
 - The outage with one node did not start, since the launcher wanted three replicas.
-- Two runs of replaced tests at 2d95dd09 were ended early, to free the machine.
+- Two runs of replaced tests at 2d95dd09 were ended early, to free the machine. That of the sleeping timers was not repeated.
 
 ## Leads
 
@@ -51,7 +53,7 @@ Each was compared with its form at 2d95dd09, by reading. The names of all test m
 | `AnonymousClientsTest`, now an IT | As strict | Same cases and assertions. A node now needs a coordinator before it loads a jar |
 | `NodeServerIT.aNodeThatCannotStartSaysWhy` | As strict | Same messages. The taken port is now met before the jar is loaded |
 | The stand-in store of the two cases of a slow backup | As strict | The cases are unchanged. The old store listed nothing, which no real one does, and nodes now read back |
-| A lost base, for a base lost to an unmount | A stricter verdict, of another fault | It wants every write, not any moment. But it deletes the first base that it sees, and unmounts nothing. Nodes no longer write to a bare mount point, which the original needs |
+| A lost base, for a base lost to an unmount | As strict | It wants every write, not any moment, and failed when run at 2d95dd09. It unmounts nothing, so the original was run too, with two unmounts and no demand for a stray base: nothing reached the bare folder, and it passed |
 | Plants `ignored-notice`, `unpassed-notice` | As strict | The plants are unchanged, and the story must name the effect without a cause. Random seeds no longer catch them |
 | `BackupStoriesTest.aBucketThatIsAway…` | As strict | The same bound, given to the setting that now holds it, and the same assertions |
 | `faults/outside/moments.py` | Stricter, with one loose excuse | A kill of all excuses nothing, and has two more moments read. Clocks and rebuilds excuse only runs that were forbidden. "Ended within its state" is excused after any life that began a state, even one that finished it |
