@@ -131,6 +131,10 @@ public final class RestoreAudit {
         () ->
             "shard %d at %d is not what its log says at %d"
                 .formatted(shard, restored.millis(), position));
+    EVERY_MOMENT_RESTORES.check(
+        oracle.succeededAt(shard, restored.epochOf(shard)).isEmpty()
+            || isSucceededLate(restored, shard),
+        () -> "a deposed owner vouches for shard %d at %d".formatted(shard, restored.millis()));
     long millis = 0;
     for (int at = 0; at < log.size() && millis <= restored.millis(); at++) {
       byte[] changes = Backlog.unwrap(log.get(at).changes());
