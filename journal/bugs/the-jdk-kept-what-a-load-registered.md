@@ -15,7 +15,7 @@ A native library could not be loaded twice, so its deploy went back, and the old
 | security providers | One stand-in for each name asks the provider of the calling thread's load (`SharedProvider`). |
 | native libraries | A later load opens a copy of the file. |
 | MBeans, the defaults of `java.net`, the handler of uncaught exceptions | The latest load's is shown, and an earlier one's again if that is discarded (`Place`). |
-| shutdown hooks, handlers of `java.util.logging` | They are removed, and a hook is run. |
+| shutdown hooks, handlers of `java.util.logging` | They are removed. |
 | a port, a file's lock, a factory of URL handlers | The jar is refused if `define` meets it, with the word that it needs restarts. |
 
 [The way back](../one-record-of-jars.md#the-way-back) is the load that was serving. A deploy is refused while two earlier loads stay in memory and five eighths of the heap are live.
@@ -27,5 +27,5 @@ Refusing every jar with a native library: reloads for a secret or a stop would s
 
 **Cost.** A jar's drivers are initialized at each load, used or not. `Security.getProvider` walks one frame of the stack.
 
-**Still open.** Calls by reflection, by method reference or from a class loader of the application's own are not rewritten, and a test in `ProcessWideTest` is expected to fail for that. System properties, and the defaults of TLS, locale and time zone, stay as the last load set them.
+**Still open.** Calls by reflection, by method reference or from a class loader of the application's own are not rewritten, and a test in `ProcessWideTest` is expected to fail for that. System properties, and the defaults of TLS, stay as the last load set them.
 A native library that another one needs is opened once, by the system's linker, so its state is shared.

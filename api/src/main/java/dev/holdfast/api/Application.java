@@ -15,7 +15,8 @@ package dev.holdfast.api;
  *
  * <p>JDBC drivers, security providers, MBeans, native libraries, handlers of {@code
  * java.util.logging} and the defaults of {@code java.net} belong to the load that registers them,
- * and go with it. Its shutdown hooks run then.
+ * and go with it. So do its default locale and time zone, and its shutdown hooks, which are not run
+ * then.
  */
 @FunctionalInterface
 public interface Application {

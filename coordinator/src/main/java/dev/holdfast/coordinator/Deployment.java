@@ -186,12 +186,12 @@ public record Deployment(
     if (!restarts.isEmpty() || nodes.stream().anyMatch(JarReport::prefersOwn)) {
       throw cannotGoBack("nodes have been restarted on another jar since the last deploy");
     }
-    if (settled != null && stop != null && !stop.why.startsWith(ROLLBACK_FAILED)) {
+    if (settled != null && stop != null && (stop.isRollback || settled.id > stop.id)) {
       if (stop.isRollback) {
         return this;
       }
       throw cannotGoBack(
-          "the deploy of %s has stopped by itself, and the nodes have the jar before it"
+          "the deploy of %s has gone back by itself, and the nodes have the jar before it"
               .formatted(stop.jar.label()));
     }
     if (settled != null && settled.isRollback) {
@@ -335,7 +335,15 @@ public record Deployment(
         nodes.stream().map(JarReport::prefersOwn).distinct().count() <= 1
             && nodes.stream()
                 .allMatch(it -> it.runs().isSameAs(before) || it.runs().isSameAs(ended.jar));
-    if (before == null || !hadOneJar || (settled != null && settled.jar.isSameAs(ended.jar))) {
+    // Nodes shelve that jar as a deploy begins, and may all have died before they did.
+    boolean mayBeLost =
+        ended.stage == Stage.CHECK
+            && (settled == null || !settled.jar.isSameAs(before))
+            && nodes.stream().noneMatch(it -> it.runs().isSameAs(before));
+    if (before == null
+        || !hadOneJar
+        || mayBeLost
+        || (settled != null && settled.jar.isSameAs(ended.jar))) {
       return stopped(ended, why, isRollback);
     }
     var again =

@@ -152,7 +152,7 @@ class DeploymentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
+  @ValueSource(ints = {1, 2})
   void aRollbackAfterADeployThatStoppedByItselfSaysSo(int steps) {
     now = Deployment.NONE.deploy(OLD, OTHER, TOLD, reports(0, 0, ""));
     finish();
@@ -161,7 +161,7 @@ class DeploymentTest {
     now = now.advance(reports(trial().id(), steps, "it fails"));
 
     assertThatThrownBy(() -> now.rollBack(TOLD, reports(0, 0, "")))
-        .hasMessageContaining("new.jar 11111111 has stopped by itself");
+        .hasMessageContaining("new.jar 11111111 has gone back by itself");
   }
 
   @Test
@@ -202,6 +202,23 @@ class DeploymentTest {
 
     assertThat(JarReport.PER_BATCH_MAX * (Znodes.encode(largest::write).length + 100))
         .isLessThan(1 << 20);
+  }
+
+  @Test
+  void aJarThatIsRefusedLeavesTheRollbackAsItWas() {
+    finish();
+    now = now.deploy(OTHER, NEW, TOLD, reports(0, 0, ""));
+    now = now.advance(reports(trial().id(), 0, "it is refused"));
+
+    assertThat(requireNonNull(now.rollBack(TOLD, reports(0, 0, "")).trial()).jar()).isEqualTo(OLD);
+  }
+
+  @Test
+  void anOutageInTheFirstCheckSettlesOnNoJarThatNobodyMayHave() {
+    now = now.advance(List.of());
+
+    assertThat(now.trial()).isNull();
+    assertThat(now.settled()).isNull();
   }
 
   private List<Stage> finish() {

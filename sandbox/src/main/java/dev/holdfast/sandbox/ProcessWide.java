@@ -6,9 +6,10 @@ import java.net.ProxySelector;
 import java.net.ResponseCache;
 import java.security.Provider;
 import java.security.Security;
-import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TimeZone;
 import java.util.logging.Handler;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -40,8 +41,9 @@ public final class ProcessWide {
       new Place<>(
           Thread.getDefaultUncaughtExceptionHandler(), Thread::setDefaultUncaughtExceptionHandler);
 
-  /** The threads of a discarded load are stopped afterwards. */
-  private static final Duration HOOK_TIME_MAX = Duration.ofSeconds(10);
+  private static final Place<TimeZone> ZONE =
+      new Place<>(TimeZone.getDefault(), TimeZone::setDefault);
+  private static final Place<Locale> LOCALE = new Place<>(Locale.getDefault(), Locale::setDefault);
 
   private ProcessWide() {}
 
@@ -82,10 +84,10 @@ public final class ProcessWide {
     return SharedBeans.isRegistered(loadOf(STACK.getCallerClass()), server, name);
   }
 
-  /** The hook runs when its load ends, if the process has not by then. */
+  /** The hook goes with its load, and is not run then: it may clear away what all loads share. */
   public static void addShutdownHook(Runtime runtime, Thread hook) {
     runtime.addShutdownHook(hook);
-    loadOf(STACK.getCallerClass()).holdings().add(hook, () -> runEarly(hook));
+    loadOf(STACK.getCallerClass()).holdings().add(hook, () -> drop(hook));
   }
 
   public static boolean removeShutdownHook(Runtime runtime, Thread hook) {
@@ -124,6 +126,26 @@ public final class ProcessWide {
     RESPONSES.put(loadOf(STACK.getCallerClass()), value);
   }
 
+  public static void setDefault(@Nullable TimeZone value) {
+    ZONE.put(loadOf(STACK.getCallerClass()), value);
+  }
+
+  public static void setDefault(Locale value) {
+    LOCALE.put(loadOf(STACK.getCallerClass()), value);
+  }
+
+  public static void setDefault(Locale.Category category, Locale value) {
+    // The end of the load then puts every category back.
+    Locale other = Locale.getDefault(otherThan(category));
+    LOCALE.put(loadOf(STACK.getCallerClass()), Locale.getDefault());
+    Locale.setDefault(otherThan(category), other);
+    Locale.setDefault(category, value);
+  }
+
+  private static Locale.Category otherThan(Locale.Category category) {
+    return category == Locale.Category.FORMAT ? Locale.Category.DISPLAY : Locale.Category.FORMAT;
+  }
+
   public static void setDefaultUncaughtExceptionHandler(
       Thread.@Nullable UncaughtExceptionHandler value) {
     UNCAUGHT.put(loadOf(STACK.getCallerClass()), value);
@@ -139,17 +161,11 @@ public final class ProcessWide {
     loadOf(STACK.getCallerClass()).started().add(poolOrTask);
   }
 
-  private static void runEarly(Thread hook) {
+  private static void drop(Thread hook) {
     try {
-      if (Runtime.getRuntime().removeShutdownHook(hook)) {
-        hook.setDaemon(true);
-        hook.start();
-        var _ = hook.join(HOOK_TIME_MAX);
-      }
+      var _ = Runtime.getRuntime().removeShutdownHook(hook);
     } catch (IllegalStateException _) {
       // The process is ending, and runs it.
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 

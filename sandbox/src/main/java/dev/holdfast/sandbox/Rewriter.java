@@ -85,6 +85,8 @@ final class Rewriter {
           "java/lang/Thread.setDefaultUncaughtExceptionHandler",
           "java/util/logging/Logger.addHandler",
           "java/util/logging/Logger.removeHandler",
+          "java/util/Locale.setDefault",
+          "java/util/TimeZone.setDefault",
           "java/net/Authenticator.setDefault",
           "java/net/ProxySelector.setDefault",
           "java/net/CookieHandler.setDefault",

@@ -120,6 +120,7 @@ class DeployIT extends DeployFixture {
         .doesNotContain("restart");
     assertThat(cluster.output("deploy", wider.toString())).contains(risk);
     assertThat(cluster.call("POST", "/tills/a").body()).isEqualTo("1");
+    assertThat(cluster.output(1, "deploy", renamed.toString())).contains("may be a rename");
 
     assertThat(cluster.output("deploy", "--rollback")).contains("have app");
     assertThat(cluster.call("POST", "/tills/a/soon").statusCode()).isEqualTo(204);
@@ -127,7 +128,6 @@ class DeployIT extends DeployFixture {
 
     assertThat(cluster.output("deploy", wider.toString())).contains("have wider.jar");
     await(() -> cluster.call("GET", "/tills/a").body().equals("2"));
-    assertThat(cluster.output(1, "deploy", renamed.toString())).contains("may be a rename");
   }
 
   @Test

@@ -187,6 +187,9 @@ final class Deployer implements AutoCloseable {
     int due = trial.stagesDueOf(self);
     boolean needsIt = !serving.jar().isSameAs(trial.jar());
     boolean isFirst = trial.isRollback() || trial.first().contains(self);
+    if (serving.jar().isSameAs(trial.replaces())) {
+      jars.shelf().put(serving.files()); // First, since its --app may have been overwritten.
+    }
     if (attempt.stagesDone == Stage.CHECK.ordinal() && due > attempt.stagesDone) {
       if (needsIt && isFirst) {
         Candidate next = prepare(trial.jar(), !trial.isRollback());
@@ -195,7 +198,7 @@ final class Deployer implements AutoCloseable {
       } else if (needsIt) {
         jars.fetch(trial.jar());
       }
-      if (!needsIt || serving.jar().isSameAs(trial.replaces())) {
+      if (!needsIt) {
         jars.shelf().put(serving.files());
       }
       attempt.stagesDone++;

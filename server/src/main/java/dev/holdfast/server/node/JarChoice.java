@@ -31,10 +31,17 @@ record JarChoice(String node, Jar own) {
             .map(Note::deployment)
             .filter(it -> it.revision() > cluster.deployment().revision())
             .orElse(cluster.deployment());
+    // It was copied there for that deploy, and goes back with it.
+    Trial trial = record.trial();
+    boolean isOnTrial =
+        trial != null
+            && !trial.isRollback()
+            && trial.stage() == Stage.ALL
+            && trial.jar().isSameAs(own);
     boolean isOrder =
         stored
                 .filter(it -> it.deployment().settledId() == record.settledId())
-                .filter(it -> it.prefersOwn() || !it.ownDigest().equals(own.digest()))
+                .filter(it -> it.ownDigest().equals(own.digest()) ? it.prefersOwn() : !isOnTrial)
                 .isPresent()
             || record.restarts().containsValue(own.digest())
             // Earlier formats keep restarts only in the nodes.

@@ -146,7 +146,9 @@ class DeploySeedsTest {
 
     private List<Jar> dueAtStartOf(Node node) {
       Jar app = node.app;
-      boolean hasChanged = seen.containsKey(node) && !app.equals(seen.get(node));
+      Trial trial = cluster.record.trial();
+      boolean isOnTrial = trial != null && !trial.isRollback() && trial.jar().equals(app);
+      boolean hasChanged = !isOnTrial && seen.containsKey(node) && !app.equals(seen.get(node));
       boolean staysRestarted = restarted.contains(node) && app.equals(seen.get(node));
       boolean isOthers = restarted.stream().anyMatch(it -> app.equals(given.get(it)));
       if (clusters == null || hasChanged || staysRestarted || (isOthers && cluster.keepsRestarts)) {

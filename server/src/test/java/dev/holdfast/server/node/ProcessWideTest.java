@@ -98,7 +98,7 @@ class ProcessWideTest {
         refused = null;
         awaitCollection(gone);
         assertThat(namesSeenBy(node)).isEqualTo("a a a");
-        assertThat(System.getProperty("hook")).isEqualTo("b");
+        assertThat(System.getProperty("hook")).isNull();
 
         for (int i = 0; i < 3; i++) {
           gone = new WeakReference<>(node.appDefinition().classLoader());
