@@ -1,6 +1,6 @@
 # A deploy runs a shutdown hook beside the jar that serves
 
-Open. An independent test of deploys found it by reading `ProcessWide`, and showed it on real nodes. 2d95dd09 does not have it.
+Fixed. An independent test of deploys found it by reading `ProcessWide`, and showed it on real nodes. 2d95dd09 does not have it.
 
 **Promise.** A jar that is refused changes nothing (P205), and a deploy fails no request (P242).
 
@@ -13,4 +13,6 @@ and its libraries add hooks that its author never sees.
 
 **A way to mend it.** Keep a hook for the end of the process, or drop it with its load. `close` is the way to end a load.
 
-**Test.** `faults/outside/open/slow/a-deploy-runs-a-jars-shutdown-hook.py`.
+**Fix.** A hook is dropped with its load, and not run. So only the serving load's run as the process ends. `ProcessWideTest` shows it.
+
+**Test.** `faults/outside/mended/a-deploy-runs-a-jars-shutdown-hook.py`.

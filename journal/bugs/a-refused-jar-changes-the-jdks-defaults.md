@@ -1,6 +1,6 @@
 # A refused jar changes the JDK's defaults for the one that serves
 
-Open. An independent test of deploys found it by reading what `Rewriter` redirects, and showed it on real nodes. 2d95dd09 has it too.
+Fixed. An independent test of deploys found it by reading what `Rewriter` redirects, and showed it on real nodes. 2d95dd09 has it too.
 
 **Promise.** A jar that is refused changes nothing (P205).
 
@@ -12,4 +12,6 @@ Open. An independent test of deploys found it by reading what `Rewriter` redirec
 
 **A way to mend it.** A `Place` for each, which puts the earlier value back when the load ends.
 
-**Test.** `faults/outside/open/slow/a-refused-jar-changes-the-jdks-defaults.py`.
+**Fix.** The default locale and time zone each have a `Place`. The serving jar still sees a candidate's until that is discarded. Properties and the defaults of TLS are not put back.
+
+**Test.** `faults/outside/mended/a-refused-jar-changes-the-jdks-defaults.py`.

@@ -1,6 +1,6 @@
 # A refused jar takes the rollback away
 
-Open. A review of changed tests found it, and it was shown on real nodes. 2d95dd09 does not have it.
+Fixed. A review of changed tests found it, and it was shown on real nodes. 2d95dd09 does not have it.
 
 **Promise.** A jar that is refused changes nothing, and such a deploy "counts for nothing" (P205, P207).
 
@@ -12,4 +12,6 @@ though each still keeps a. The operator needs the file of a. The table of rollba
 
 **A way to mend it.** Refuse only after a stop that went back, which has `settled.id` above `stop.id`, and put the test back in its order.
 
-**Test.** `faults/outside/open/slow/a-refused-jar-takes-the-rollback-away.py`.
+**Fix.** As proposed. `DeployIT` has its order back, and `DeploymentTest.aJarThatIsRefusedLeavesTheRollbackAsItWas` is new. So `deploy || deploy --rollback` goes back one jar after a refusal, as it did.
+
+**Test.** `faults/outside/mended/a-refused-jar-takes-the-rollback-away.py`.

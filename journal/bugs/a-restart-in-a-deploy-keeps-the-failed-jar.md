@@ -1,6 +1,6 @@
 # A node that restarts during a deploy keeps the jar that failed
 
-Open. An independent test of deploys found it by reading `JarChoice`, and showed it on real nodes. 2d95dd09 does not have it.
+Fixed. An independent test of deploys found it by reading `JarChoice`, and showed it on real nodes. 2d95dd09 does not have it.
 
 **Promise.** Every node goes back, and restarts do not run the jar that failed, even if it was copied over `--app` (P205, P206, P207).
 
@@ -14,4 +14,6 @@ A node that restarts in an earlier step waits for `ALL`, so by reading it ends t
 
 **A way to mend it.** An `--app` that is the jar on trial is no order. Or `undone` does not count the orders for the jar that it undoes.
 
-**Test.** `faults/outside/open/slow/a-restart-in-a-deploy-keeps-the-failed-jar.py`, also with `--rollback --term`.
+**Fix.** An `--app` that has changed to the jar on trial is no order. The node starts on the cluster's jar, and takes part in the deploy. `DeploySeedsTest` had the same mistake in its own account, and now demands this.
+
+**Test.** `faults/outside/mended/a-restart-in-a-deploy-keeps-the-failed-jar.py`, also with `--rollback --term`.

@@ -1,6 +1,6 @@
 # An outage during the first deploy leaves a cluster that cannot start
 
-Open. An independent test of deploys found it by reading `Deployment.undone`, and showed it on real nodes. The script passes at 2d95dd09.
+Fixed. An independent test of deploys found it by reading `Deployment.undone`, and showed it on real nodes. The script passes at 2d95dd09.
 
 **Promise.** Service returns by itself, and every node ends a deploy on one jar (P11, P203).
 
@@ -14,4 +14,6 @@ and the others now do nothing until the step after it.
 **A way to mend it.** The node that is told shelves `replaces` before the record names it, and the others as soon as they hear of the trial.
 Or a trial that ends in its check does not settle on a jar that nobody is known to keep.
 
-**Test.** `faults/outside/open/slow/an-outage-in-the-first-deploy-ends-the-cluster.py`.
+**Fix.** Every node shelves the present jar as soon as it hears of a trial. A trial that ends in its check settles on that jar only if it was the cluster's already, or a running node has it. Otherwise nodes start on their `--app`. `DeploymentTest.anOutageInTheFirstCheckSettlesOnNoJarThatNobodyMayHave` shows it.
+
+**Test.** `faults/outside/mended/an-outage-in-the-first-deploy-ends-the-cluster.py`.
