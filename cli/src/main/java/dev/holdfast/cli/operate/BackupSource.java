@@ -1,5 +1,6 @@
 package dev.holdfast.cli.operate;
 
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.server.backup.BackupFolder;
 import dev.holdfast.server.backup.History;
 import dev.holdfast.server.backup.Manifest;
@@ -51,6 +52,12 @@ public record BackupSource(Location location, @Nullable Instant at) {
       return new BackupSource(
           history.location(), at != null ? at : history.momentOf(id).orElse(null));
     }
+  }
+
+  /** Whether the moment of that name is the one that was asked for, by name or by date, if any. */
+  boolean admits(Instant name) {
+    long millis = name.toEpochMilli();
+    return at == null || at.toEpochMilli() == millis || at.toEpochMilli() == Eras.dateOf(millis);
   }
 
   Optional<BackupFolder> snapshot() {
