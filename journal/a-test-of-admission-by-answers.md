@@ -15,7 +15,7 @@ It found that [a slower provider gets buyers refused](bugs/a-slower-provider-get
 | queues, 100 a second, HTTP/2; holds of 30 s | 2,000 | 384 had expired in one run, and none in its repeat |
 | leaves a fifth unanswered; holds of 3 s | 300 | None was refused, and a fifth expired, as with 2d95dd09 |
 
-A run of `promise-check.py --h2c` had no verdict, for want of `hpack`.
+`promise-check.py --seed 71307 --seconds 80` passed. A run with `--h2c` had no verdict, for want of `hpack`.
 
 ## Leads
 
