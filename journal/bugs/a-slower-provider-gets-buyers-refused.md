@@ -10,3 +10,4 @@
 To compare with the calls that are open at the answer would be wrong: in a real choke, answers get slower while those fall.
 
 **Test.** `CallDebtTest.aServiceThatOnlyGetsSlowerLimitsNoSale` is expected to fail.
+[a-slower-provider-gets-buyers-refused.py](../../faults/outside/open/slow/a-slower-provider-gets-buyers-refused.py) shows it on real nodes. None is refused if the provider takes 7 s from the start. With holds of 3 s and a provider that slowed to 2 s, about 45% were.
