@@ -161,6 +161,8 @@ Read these first. The sections after this one list every file by topic, includin
 
 ## Speed, and too much load
 
+- [Admission by answers](admission-by-answers.md): one rule for the calls that a node takes on, and a bound in an outage.
+- [Answers behind a lost packet](answers-behind-a-lost-packet.md): how a timely approval can still come too late.
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md): a calm sale and a double one by stage and by thread, and what stands in the way.
 - [Carrying the sale](carrying-the-sale.md): the whole sale after each step of the new engine, and where the bottleneck went.
 - [The threads of a request](threads-of-a-request.md): HTTP on the loop, turns on the loop, and a thread for a hot object.
@@ -227,6 +229,9 @@ Read these first. The sections after this one list every file by topic, includin
 - [Storms and hours](storms-and-hours-at-2d95dd09.md): three million requests under overlapping faults, and two ways for a hold to look late.
 - [The clients in a browser](the-clients-in-a-browser.md): behind TLS and proxies no change ran twice, but eight things went wrong.
 - [Two checks that could not be staged](two-checks-that-could-not-be-staged.md), and their heirs.
+- [The mended backup from outside](the-mended-backup-from-outside.md): a restart during an unmount, and a stream that saw a gap where there was none.
+- [An independent test of deploys](an-independent-test-of-deploys.md): five ways to be left in the wrong state, and the verdicts on replaced tests.
+- [A test of admission by answers](a-test-of-admission-by-answers.md): two providers that it misjudges.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [Old reports, staged again](old-reports-staged-again.md): expired and late holds whose causes had only been guessed.

@@ -77,3 +77,7 @@ The floor was later tied to the declared backlog too, so that an author who want
 - A choke takes a second or two to show, and the holds of that time may expire.
 - A new owner still takes on calls only as they leave, for its first two seconds (`CallRoom`).
 - The code did not shrink. `Pacing` had 98 lines, and `CallDebt` and `Pace` have nearly three times that.
+
+## Checks that the bound has changed
+
+The outside cases of overdue holds after a takeover, and of live holds behind dead ones, need more than 16,384 open charges. They passed with `--set payments.backlog=999999999`, and with no other change. Nobody else has checked those two heirs.

@@ -19,6 +19,6 @@ An idle cluster, or a place that was away, should lengthen the step too. Those w
 ## The fix
 
 `Catalog.extend` reads no run's files beyond the end of any run's full page. So what it knows is always all that there is up to some time. Reading every page of a long step would have had no bound on memory.
-`StreamStoriesTest` failed with the same message without it.
+`StreamStoriesTest` failed with the same message without it. The script passes.
 
 **Cost.** A reader that is far behind lists some names twice.
