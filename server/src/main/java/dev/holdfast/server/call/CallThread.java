@@ -33,6 +33,9 @@ final class CallThread {
   }
 
   private long lingerNanos() {
+    if (looks.hurries()) {
+      return 0;
+    }
     long nanos = LINGER_NANOS_MAX;
     for (Pool pool : pools) {
       nanos = pool.callsSent() == 0 ? nanos : Math.min(nanos, pool.answerNanos() / LINGER_PART);

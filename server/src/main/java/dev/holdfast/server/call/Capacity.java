@@ -48,6 +48,11 @@ final class Capacity {
     return limit > 0 && nowNanos - deniedAtNanos < MEMORY_NANOS;
   }
 
+  /** Returns whether the service has lately had no room for one more, from this or any node. */
+  synchronized boolean isServiceFull(long nowNanos) {
+    return wasServiceFull && isLimited(nowNanos);
+  }
+
   /**
    * Returns whether it is time to find out if the limit has risen. Idle connections are counted
    * now, since at the denial even those that calls were waiting for had only just opened.

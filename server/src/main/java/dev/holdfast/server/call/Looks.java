@@ -11,6 +11,8 @@ final class Looks {
 
   private final EventLoop thread;
   private int sockets;
+  private boolean isPassAwaited;
+  private boolean hasHurried;
 
   Looks(EventLoop thread) {
     this.thread = thread;
@@ -18,6 +20,19 @@ final class Looks {
 
   void addSockets(int change) {
     sockets += change;
+  }
+
+  /** Runs a task after one pass, before which the thread does not linger if it just has. */
+  void afterQuickPass(Runnable task) {
+    isPassAwaited = true;
+    afterPasses(1, task);
+  }
+
+  /** Before each pass: returns whether it must begin at once. Never two in a row do. */
+  boolean hurries() {
+    hasHurried = isPassAwaited && !hasHurried;
+    isPassAwaited = false;
+    return hasHurried;
   }
 
   void afterNext(Runnable task) {

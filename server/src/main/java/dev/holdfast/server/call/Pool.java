@@ -63,6 +63,7 @@ final class Pool {
   private final Dialer dialer;
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final Failover failover = new Failover();
+  private final Spares spares = new Spares(System.nanoTime());
   private final Vetting vetting;
   private final NameWatch nameWatch;
   private final SoloCalls solo;
@@ -117,11 +118,10 @@ final class Pool {
   }
 
   /**
-   * For any thread. What a task schedules runs after the sockets have been read. So a call is not
-   * written to an idle connection whose close had already come, which would put it in doubt.
+   * For any thread. The sockets are read first, so a call is not written to an idle connection whose close had already come, which would put it in doubt.
    */
   void submit(List<Call> calls) {
-    thread.execute(() -> thread.schedule(() -> take(calls), 0, NANOSECONDS));
+    thread.execute(() -> looks.afterQuickPass(() -> take(calls)));
   }
 
   /** For any thread: has it try for more connections than so many calls need. */
@@ -249,6 +249,7 @@ final class Pool {
     giveBack();
     send();
     callsSent = sent.size();
+    spares.onLoad(sent.size() + unsent.size(), System.nanoTime());
     places = (long) open.size() * expectedCapacity;
     dial();
     reportWanted();
@@ -461,7 +462,8 @@ final class Pool {
   private void setIdleTimer() {
     if (!idleTimerSet && !withRoom.isEmpty()) {
       idleTimerSet = true;
-      long nanos = (open.size() > DESERTED_MIN ? DESERTED_IDLE_NANOS : SURPLUS_IDLE_NANOS) / 4;
+      boolean isWanted = open.size() > DESERTED_MIN || capacity.isServiceFull(System.nanoTime());
+      long nanos = (isWanted ? DESERTED_IDLE_NANOS : SURPLUS_IDLE_NANOS) / 4;
       thread.schedule(this::retireIdle, nanos, NANOSECONDS);
     }
   }
@@ -469,14 +471,16 @@ final class Pool {
   private void retireIdle() {
     idleTimerSet = false;
     long now = System.nanoTime();
-    while (!withRoom.isEmpty() && now - withRoom.firstEntry().getValue() > idleNanosMax()) {
+    while (!withRoom.isEmpty() && now - withRoom.firstEntry().getValue() > idleNanosMax(now)) {
       withRoom.pollFirstEntry().getKey().retire();
     }
     setIdleTimer();
   }
 
-  private long idleNanosMax() {
-    if (withRoom.size() > Math.max(DESERTED_MIN, sent.size())) {
+  private long idleNanosMax(long nowNanos) {
+    if (withRoom.size() > Math.max(DESERTED_MIN, sent.size())
+        || (capacity.isServiceFull(nowNanos)
+            && withRoom.size() + sent.size() > spares.placesNeeded(nowNanos))) {
       return DESERTED_IDLE_NANOS;
     }
     return withRoom.size() > CONNECTIONS_ASSURED ? SURPLUS_IDLE_NANOS : IDLE_NANOS;
