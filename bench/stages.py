@@ -18,7 +18,8 @@ from typing import Any, NamedTuple
 
 from threads import PROGRESS, descends_from
 
-KINDS = ("turn", "loop", "calls", "log", "store", "ZWorkerYoung")
+# Kinds of thread that neither ran nor waited for this much of a core are left out.
+LEAST_CORES = 0.1
 WORST_SECONDS = 4
 
 
@@ -68,9 +69,24 @@ def report_owner(first: Sample, last: Sample) -> None:
     for key, now in last.threads.items():
         shares[key[:2]].append([(n - then) / seconds for n, then in zip(now, first.threads.get(key, (0, 0, 0)))])
     process = max((key for key in shares if key[1] == "turn"), key=lambda key: max(shares[key]))[0]
-    busiest = {kind: max(shares[process, kind], key=sum) for kind in KINDS if shares[process, kind]}
-    print("busiest thread, % in the program, kernel, waiting for a core:",
-          "; ".join(kind + "".join(f" {100 * share:.0f}" for share in thread) for kind, thread in busiest.items()))
+    report_threads(shares, process)
+
+
+def report_threads(shares: dict[tuple[str, str], list[list[float]]], owner: str) -> None:
+    print("threads: the busiest's % in the program, kernel, waiting for a core, idle; the cores that all ran and waited for")
+    print(f"{'':13}{'on the owner':>26} |{'on the other nodes':>26}")
+    sides: dict[str, tuple[list[list[float]], list[list[float]]]] = defaultdict(lambda: ([], []))
+    for (process, kind), threads in shares.items():
+        sides[kind][process != owner].extend(threads)
+    for kind, both in sorted(sides.items(), key=lambda item: -sum(map(sum, item[1][0]))):
+        if sum(map(sum, both[0] + both[1])) >= LEAST_CORES:
+            print(f"{kind:13.13}" + " |".join(split(threads) for threads in both))
+
+
+def split(threads: list[list[float]]) -> str:
+    busiest = max(threads, key=sum, default=[0, 0, 0])
+    ran, waited = sum(user + kernel for user, kernel, _ in threads), sum(thread[2] for thread in threads)
+    return "".join(f"{100 * share:4.0f}" for share in [*busiest, max(0, 1 - sum(busiest))]) + f"{ran:5.1f}{waited:5.1f}"
 
 
 def report_buyers(result: dict[str, Any]) -> None:

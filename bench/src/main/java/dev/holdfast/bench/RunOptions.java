@@ -128,8 +128,14 @@ final class RunOptions {
    */
   @Option(
       names = "--busy-host",
-      description = "Take half of every core's time from all but the buyers and the provider.")
+      description = "Take a share of every core's time from all but the buyers and the provider.")
   boolean busyHost;
+
+  @Option(
+      names = "--busy-host-share",
+      paramLabel = "SHARE",
+      description = "How much of every core --busy-host takes, between 0 and 1.")
+  double busyHostShare = 0.5;
 
   ClientSettings client(boolean browsers) {
     return new ClientSettings(

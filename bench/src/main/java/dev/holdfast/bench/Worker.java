@@ -68,7 +68,7 @@ final class Worker {
     var briefing = new Briefing(names.prefix(), urls, admins, workload.describe(plan));
     var progress = new Progress(plan);
     int processes = plan.workers() * (1 + Role.allFor(plan).size());
-    try (var busyHost = options.busyHost ? BusyHost.start() : null;
+    try (var busyHost = options.busyHost ? BusyHost.start(options.busyHostShare) : null;
         var hub = new Hub(options.hubAddress(), processes, briefing, progress::add);
         var team = new Team(hub.address(), -1, Thread.currentThread()::interrupt)) {
       var children = startChildren(plan, hub.address());
