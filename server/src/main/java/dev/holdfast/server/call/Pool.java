@@ -118,7 +118,8 @@ final class Pool {
   }
 
   /**
-   * For any thread. The sockets are read first, so a call is not written to an idle connection whose close had already come, which would put it in doubt.
+   * For any thread. The sockets are read first, so a call is not written to an idle connection
+   * whose close had already come, which would put it in doubt.
    */
   void submit(List<Call> calls) {
     thread.execute(() -> looks.afterQuickPass(() -> take(calls)));

@@ -97,6 +97,19 @@ class CapacityTest {
   }
 
   @Test
+  void atAFullServiceANodeKeepsOnlyTheConnectionsThatItsLoadNeeds() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      fill(provider, caller, 48);
+      overfill(provider, caller, 45);
+
+      IntStream.range(20, 45).forEach(_ -> provider.held.remove().run());
+
+      await().atMost(PATIENCE).until(() -> provider.connected() == 25);
+    }
+  }
+
+  @Test
   void roomIsLeftOnceHoweverOftenAServiceDeniesAndAgainIfASearchTakesIt() {
     var capacity = new Capacity();
     IntStream.range(0, 1000).forEach(_ -> capacity.onOpened(1));

@@ -14,6 +14,25 @@ import org.junit.jupiter.api.Test;
 
 class LooksTest {
   @Test
+  void aPassThatCallsWaitForIsHurriedButNeverTwoInARow() {
+    EventLoopGroup group = Transport.group("looks", 1);
+    try {
+      var looks = new Looks(group.next());
+      var hurried = new ArrayList<>(List.of(looks.hurries()));
+
+      for (int pass = 0; pass < 4; pass++) {
+        looks.afterQuickPass(() -> {});
+        hurried.add(looks.hurries());
+      }
+      hurried.add(looks.hurries());
+
+      assertThat(hurried).containsExactly(false, true, false, true, false, false);
+    } finally {
+      group.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  @Test
   void aLookAtThousandsOfSocketsTakesMorePassesThanOneAtAFew() throws Exception {
     EventLoopGroup group = Transport.group("looks", 1);
     try {
