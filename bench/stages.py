@@ -78,8 +78,8 @@ def report_threads(shares: dict[tuple[str, str], list[list[float]]], owner: str)
     sides: dict[str, tuple[list[list[float]], list[list[float]]]] = defaultdict(lambda: ([], []))
     for (process, kind), threads in shares.items():
         sides[kind][process != owner].extend(threads)
-    for kind, both in sorted(sides.items(), key=lambda item: -sum(map(sum, item[1][0]))):
-        if sum(map(sum, both[0] + both[1])) >= LEAST_CORES:
+    for kind, both in sorted(sides.items(), key=lambda item: -sum(sum(thread) for thread in item[1][0])):
+        if sum(sum(thread) for thread in both[0] + both[1]) >= LEAST_CORES:
             print(f"{kind:13.13}" + " |".join(split(threads) for threads in both))
 
 
