@@ -38,7 +38,10 @@ final class CallThread {
     }
     long nanos = LINGER_NANOS_MAX;
     for (Pool pool : pools) {
-      nanos = pool.callsSent() == 0 ? nanos : Math.min(nanos, pool.answerNanos() / LINGER_PART);
+      if (pool.callsSent() > 0) {
+        // A connection lies idle for a linger and a half between two calls.
+        nanos = pool.isShortOfConnections() ? 0 : Math.min(nanos, pool.answerNanos() / LINGER_PART);
+      }
     }
     return Math.max(nanos, LINGER_NANOS_MIN);
   }

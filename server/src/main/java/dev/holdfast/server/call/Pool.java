@@ -48,6 +48,7 @@ final class Pool {
   private static final long LAST_LOOK_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final int ANSWERS_AVERAGED = 64;
+  private static final int SHORT_PART = 16;
 
   /** More at once would overflow a server's accept queue, and each lost one waits a second. */
   private static final int DIALS_MAX = 128;
@@ -154,6 +155,11 @@ final class Pool {
   /** For any thread: returns how many calls its connections carried after the last burst. */
   int callsSent() {
     return callsSent;
+  }
+
+  /** Returns whether nearly all its connections are in use, and it can have no more. */
+  boolean isShortOfConnections() {
+    return sent.size() > places - places / SHORT_PART && capacity.isLimited(System.nanoTime());
   }
 
   /** Returns a moving average of the time that its service takes to answer. */
