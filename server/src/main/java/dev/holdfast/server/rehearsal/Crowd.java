@@ -8,6 +8,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +34,7 @@ public final class Crowd implements AutoCloseable {
   private final SocketFactory sockets;
   private final Password password;
   private final List<TurnThread> clients = new ArrayList<>();
+  private final Set<Visit> visits = ConcurrentHashMap.newKeySet();
   private final int firstId = ThreadLocalRandom.current().nextInt(1000);
   private final AtomicLong answered = new AtomicLong();
   private final AtomicBoolean warned = new AtomicBoolean();
@@ -67,8 +70,14 @@ public final class Crowd implements AutoCloseable {
     closed = true;
   }
 
-  /** Once closed, returns whether all visits end in time. */
-  public boolean awaitVisits(long deadlineNanos) throws InterruptedException {
+  /**
+   * Once closed, returns whether all visits end in time. It hangs up on them first, since a node
+   * that has halted may never close a connection that it was just accepting.
+   */
+  public boolean awaitVisits(long deadlineNanos) throws InterruptedException, IOException {
+    for (Visit visit : visits) {
+      visit.close();
+    }
     for (Thread client : clients) {
       if (!client.join(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
         return false;
@@ -118,7 +127,12 @@ public final class Crowd implements AutoCloseable {
   private void keepVisiting() {
     while (!closed) {
       try (var visit = new Visit(this, sockets)) {
-        script.visit(visit);
+        visits.add(visit);
+        try {
+          script.visit(visit);
+        } finally {
+          visits.remove(visit);
+        }
       } catch (IOException | UncheckedIOException nodeStopped) {
         LockSupport.parkNanos(NANOS_AFTER_FAILURE);
       } catch (RuntimeException | Error failure) {

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import javax.net.SocketFactory;
@@ -43,6 +45,7 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
 
   private final Crowd crowd;
   private final SocketFactory sockets;
+  private final Queue<Socket> opened = new ConcurrentLinkedQueue<>();
   private final Socket socket;
   private final List<Socket> watching = new ArrayList<>();
   private byte[] received = new byte[4096];
@@ -50,7 +53,7 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
   Visit(Crowd crowd, SocketFactory sockets) throws IOException {
     this.crowd = crowd;
     this.sockets = sockets;
-    socket = sockets.createSocket();
+    socket = open();
   }
 
   @Override
@@ -105,7 +108,7 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
     try {
       request.append(BLANK_LINE);
       for (int left = random().nextInt(WATCHERS_MAX); left >= 0; left--) {
-        watching.add(sockets.createSocket());
+        watching.add(open());
         write(watching.getLast(), request);
       }
     } catch (IOException e) {
@@ -113,13 +116,18 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
     }
   }
 
+  /** Any thread may hang up, which ends the visit's wait for an answer. */
   @Override
   public void close() throws IOException {
-    try (socket) {
-      for (Socket watcher : watching) {
-        watcher.close();
-      }
+    for (Socket each : opened) {
+      each.close();
     }
+  }
+
+  private Socket open() throws IOException {
+    Socket created = sockets.createSocket();
+    opened.add(created);
+    return created;
   }
 
   private void readFeeds() throws IOException {
@@ -135,7 +143,7 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
 
   /** The two race, so the repeat may find its twin queued, at the gate or long answered. */
   private Rehearsal.Response askTwice(StringBuilder request) throws IOException {
-    try (Socket twin = sockets.createSocket()) {
+    try (Socket twin = open()) {
       write(twin, request);
       Rehearsal.Response response = ask(request);
       read(twin);
@@ -146,7 +154,7 @@ final class Visit implements Rehearsal.Client, AutoCloseable {
   private void throng(String path) throws IOException {
     String head = begin("GET", path).toString();
     var requests = new StringBuilder((head + BLANK_LINE).repeat(THRONG_READS));
-    try (Socket all = sockets.createSocket()) {
+    try (Socket all = open()) {
       write(all, requests.append(head).append("\r\nConnection: close").append(BLANK_LINE));
       all.getInputStream().transferTo(OutputStream.nullOutputStream());
     }
