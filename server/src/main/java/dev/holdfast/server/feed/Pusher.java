@@ -160,6 +160,7 @@ final class Pusher implements AutoCloseable {
     long now = pass.nowNanos();
     stretch = isShortOfCpu.getAsBoolean() ? STRETCH_WHILE_SHORT : 1;
     for (var due = cohorts.takeDue(now); !due.isEmpty(); due = cohorts.takeDue(now)) {
+      pass.unite(due.stream().filter(Watcher::keepsUp).map(it -> it.watch).toList());
       for (Watcher watcher : due) {
         visit(watcher, pass);
       }

@@ -114,6 +114,11 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     return owesFirstFrame || !lastWrite.isDone();
   }
 
+  /** Returns whether it is served at its cohort's turn. */
+  boolean keepsUp() {
+    return !isOutOfStep && !isBlocked();
+  }
+
   boolean owesFirstFrame() {
     return owesFirstFrame;
   }

@@ -8,18 +8,18 @@ import java.util.List;
 /**
  * The changes that lead up to a {@link Mirror}'s copy, for watchers that have yet to see them.
  *
- * <p>They are kept as bytes, and decoded for each message: a busy feed's history would be a million
- * objects for the collector to trace and move, which costs more than decoding does. But laggards
- * come in waves, so the old changes that one of them has had decoded stay, weakly, for the next.
+ * <p>They are kept as bytes: a busy feed's history is a million objects for the collector to trace
+ * and move, which costs more than decoding it a few times. But a crowd has many cohorts, newcomers
+ * and laggards, who each need it for a message of their own. For them it stays decoded, weakly.
  */
 final class History {
   private static final long KEPT_NANOS = 20_000_000_000L;
 
   /**
-   * No watcher that keeps up needs older changes. Newer ones must not be kept even weakly, since a
-   * young collection takes every reference for a strong one.
+   * A few watchers need a step once for each thread that serves them. For those it must not be kept
+   * even weakly, since a young collection takes every reference for a strong one.
    */
-  private static final long LAGGING_NANOS = 3_000_000_000L;
+  private static final int UNKEPT_DECODINGS_MAX = 4;
 
   private static final WeakReference<List<Object>> NOT_DECODED = new WeakReference<>(null);
 
@@ -30,6 +30,7 @@ final class History {
     final long through;
     final long atNanos;
     WeakReference<List<Object>> decoded = NOT_DECODED;
+    int decodings;
 
     Step(Push push, long from, long through, long atNanos) {
       this.push = push;
@@ -96,7 +97,7 @@ final class History {
     List<Object> changes = step.decoded.get();
     if (changes == null) {
       changes = encoding.changes(step.push, step.from, step.through);
-      if (steps.getLast().atNanos - step.atNanos > LAGGING_NANOS) {
+      if (++step.decodings > UNKEPT_DECODINGS_MAX) {
         step.decoded = new WeakReference<>(changes);
       }
     }

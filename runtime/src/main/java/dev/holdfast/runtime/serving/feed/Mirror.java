@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -218,6 +219,21 @@ final class Mirror {
     }
     boolean hasNews = version > from.version() || generation.get() != from.generation();
     return ended || version < atLeast || !hasNews ? null : encode(from, atLeast, pass);
+  }
+
+  /** It takes no lock, and runs none of the application's code. */
+  boolean mayHaveChangesAfter(Watch.Place from) {
+    return version > from.version() || !queue.isEmpty();
+  }
+
+  /** Gives {@code pass} the changes after each of the places that needs no whole view. */
+  synchronized void encodeToOneVersion(Set<Watch.Place> places, Pass pass) {
+    catchUp();
+    for (Watch.Place from : places) {
+      if (version > from.version() && isInHistory(from)) {
+        var _ = encode(from, version, pass);
+      }
+    }
   }
 
   /** Returns the last whole view, if it is held and may follow {@code from}. */

@@ -1,7 +1,11 @@
 package dev.holdfast.runtime.serving.feed;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,25 @@ public final class Pass {
   /** Begins a pass. */
   public Pass(long nowNanos) {
     this.nowNanos = nowNanos;
+  }
+
+  /**
+   * Makes the changes for watchers who are about to be served, so that those of one feed all end at
+   * one version. Otherwise a push would come between two slow encodings, and watchers who were once
+   * apart would need a message each for ever.
+   */
+  public void unite(List<Watch> watches) {
+    var places = new LinkedHashMap<Mirror, Set<Watch.Place>>();
+    for (Watch watch : watches) {
+      if (watch.mirror().mayHaveChangesAfter(watch.place())) {
+        places.computeIfAbsent(watch.mirror(), _ -> new LinkedHashSet<>()).add(watch.place());
+      }
+    }
+    places.forEach((mirror, starts) -> {
+      if (starts.size() > 1) {
+        mirror.encodeToOneVersion(starts, this);
+      }
+    });
   }
 
   /** Returns when the pass began. */

@@ -106,6 +106,14 @@ public final class Watch implements AutoCloseable {
     return mirror.failure();
   }
 
+  Mirror mirror() {
+    return mirror;
+  }
+
+  Place place() {
+    return place;
+  }
+
   @Override
   public void close() {
     if (!closed) {

@@ -112,6 +112,9 @@ class MirrorTest {
     var history = new History();
     history.add(push(FIRST, 0, "old"), 0, 1, 0, 1 << 20);
     history.add(push(FIRST, 1, "new"), 1, 2, 5_000_000_000L, 1 << 20);
+    for (int thread = 0; thread < 4; thread++) {
+      history.changesAfter(0, encoding);
+    }
 
     List<Object> forFirst = history.changesAfter(0, encoding);
     List<Object> forSecond = history.changesAfter(0, encoding);
@@ -121,7 +124,7 @@ class MirrorTest {
   }
 
   @Test
-  void butChangesThatEveryWatcherNeedsAreNotKeptDecoded() {
+  void butChangesThatFewWatchersNeedAreNotKeptDecoded() {
     var encoding = new Encoding(() -> Newsroom.WORDS, TimeLimit.NONE);
     var history = new History();
     history.add(push(FIRST, 0, "new"), 0, 1, 0, 1 << 20);
@@ -166,6 +169,29 @@ class MirrorTest {
 
     assertThat(watch.next(0).version()).isEqualTo(40);
     assertThat(foldsByCall).filteredOn(folds -> folds > 0).containsExactly(16, 16, 8);
+  }
+
+  @Test
+  void watchersWhoWereApartAreUnitedThoughPushesComeWhileTheyAreServed() {
+    givenAnEmptyCopyOf(Newsroom.WORDS);
+    offer(FIRST, 0, "a", 0);
+    var later = new Watch(mirror, 1);
+    assertThat(later.next(1_000_000_000).version()).isEqualTo(1);
+    var newcomer = new Watch(mirror, 2);
+    offer(FIRST, 1, "b", 0);
+    var pass = new Pass(2_000_000_000);
+
+    pass.unite(List.of(watch, newcomer, later));
+    Watch.Message first = watch.next(pass);
+    offer(FIRST, 2, "c", 0);
+
+    assertThat(first.bytes())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("{\"from\":0,\"version\":2,\"changes\":[\"a\",\"b\"]}");
+    assertThat(later.next(pass).bytes())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("{\"from\":1,\"version\":2,\"changes\":[\"b\"]}");
+    assertThat(newcomer.needsWholeView()).isTrue();
   }
 
   @Test
