@@ -27,7 +27,11 @@ final class Lister {
   /** How long to wait for a read, or for a show that still has unpaid holds to change. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  /** An abandoned hold that is in doubt ends with its answer, which comes 2 s after its time. */
+  private static final Duration PAST_ITS_TIME = Duration.ofSeconds(5);
+
   private final Setup setup;
+  private final Duration restPatience;
   private final AtomicInteger turn = new AtomicInteger();
   private final Set<URI> failed = ConcurrentHashMap.newKeySet();
 
@@ -40,17 +44,43 @@ final class Lister {
   static final class UnreadableException extends Exception {}
 
   Lister(Setup setup) {
+    this(setup, PATIENCE);
+  }
+
+  Lister(Setup setup, Duration restPatience) {
     this.setup = setup;
+    this.restPatience = restPatience;
   }
 
   /** Waits until the show has come to rest, lists it, and starts its audit. */
   ShowAudit list(int show, int seats, Complaints wrong)
       throws InterruptedException, UnreadableException {
     var path = "/shows/" + setup.names().of(show);
-    var counts = awaitRest(path, wrong);
+    long allDueNanos =
+        System.nanoTime() + PAST_ITS_TIME.plusMillis(setup.plan().holdMillis(show)).toNanos();
+    var counts = awaitRest(path, restPatience.toNanos(), wrong);
+    var holds = holds(path, show, counts.version, wrong);
+    long leftNanos = allDueNanos - System.nanoTime();
+    if (setup.plan().payments() && counts.held > 0 && leftNanos > 0 && awaitOnlyTheirTime(holds)) {
+      counts = awaitRest(path, leftNanos, wrong);
+      holds = holds(path, show, counts.version, wrong);
+    }
+    var audit =
+        new ShowAudit(setup.plan(), show, new History(seats, counts.version, holds, wrong), wrong);
+    audit.accept(new Fact.CountsRead(counts.version, counts.free, counts.held, counts.sold));
+    return audit;
+  }
+
+  /** The provider keeps silent about an abandoned hold, so a long one outlasts the patience. */
+  private static boolean awaitOnlyTheirTime(List<ListedHold> holds) {
+    return holds.stream().allMatch(it -> it.state != HoldState.HELD || Buyer.abandons(it.buyer));
+  }
+
+  private List<ListedHold> holds(String path, int show, long version, Complaints wrong)
+      throws InterruptedException, UnreadableException {
     var holds = new ArrayList<ListedHold>();
     long after = 0;
-    for (long changes = 0; changes < counts.version; ) {
+    for (long changes = 0; changes < version; ) {
       var page = read(path + "/holds?limit=" + PAGE_HOLDS + "&after=" + after, wrong);
       long before = after;
       for (var record : Objects.requireNonNullElse(page.holds, List.<Body>of())) {
@@ -76,10 +106,7 @@ final class Lister {
       }
       if (after == before) break;
     }
-    var audit =
-        new ShowAudit(setup.plan(), show, new History(seats, counts.version, holds, wrong), wrong);
-    audit.accept(new Fact.CountsRead(counts.version, counts.free, counts.held, counts.sold));
-    return audit;
+    return holds;
   }
 
   /** Reads an account once it has as many tickets as expected, or none is coming any more. */
@@ -113,15 +140,16 @@ final class Lister {
     return tickets;
   }
 
-  private Body awaitRest(String path, Complaints wrong)
+  private Body awaitRest(String path, long atLeastNanos, Complaints wrong)
       throws InterruptedException, UnreadableException {
     var counts = read(path, wrong);
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    long deadline = System.nanoTime() + atLeastNanos;
     while (setup.plan().payments() && counts.held > 0 && System.nanoTime() - deadline < 0) {
       Thread.sleep(100);
       long before = counts.version;
       counts = read(path, wrong);
-      if (counts.version > before) deadline = System.nanoTime() + PATIENCE.toNanos();
+      long renewed = System.nanoTime() + restPatience.toNanos();
+      if (counts.version > before && renewed - deadline > 0) deadline = renewed;
     }
     return counts;
   }
