@@ -1,6 +1,6 @@
 # With payments off, a charged buyer got no refund
 
-**Fixed,** but such a cluster can still be started with `off`, if it once ran so.
+**Fixed.**
 
 **How it showed.** A cluster that had charged buyers was started with `payments=off`. A paid hold was released, and no refund was sent, then or later.
 
@@ -21,4 +21,10 @@ throws where it would have charged or refunded. The turn is undone: a release ge
 
 These were weighed, and none was built. Nothing is lost meanwhile: once `payments` is set again, a retry through `holdfast parked` ends those holds and sends their refunds.
 
-**The tests.** `PaymentSettingsTest` has both ways to `off`. Both failed without the fix. `aClusterThatHasHadPaymentsRefusesToTurnThemOffAgain` is expected to fail.
+**The way back was shut later.** A jar that has read the setting of a destination's name, and then goes without that destination, is no earlier version: it knows of those calls.
+It gets the full check although it has run before (`JarSchema.hasSwitchedOffAnyOf`). Every example names its URL's setting so. The rule needs nothing new in the history, and a true rollback still passes, since its jar never asks for that setting.
+
+**Cost.** Once one node has had a provider, a node that crashes with `off` starts again only with the provider's URL. So does a cluster that had already gone back to `off`. An application that gives the setting another name is not guarded.
+A node that is still running with `off` can take over a show that has charged, until its turn to restart comes. The cell guards that time.
+
+**The tests.** `PaymentSettingsTest` has both ways to `off`, and the node that is still running. Each failed without its fix.

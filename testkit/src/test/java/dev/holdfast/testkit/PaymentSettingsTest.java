@@ -1,7 +1,6 @@
 package dev.holdfast.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.api.Application;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,7 +39,7 @@ class PaymentSettingsTest {
     @RegisterExtension final TestCluster cluster = TestCluster.of(withPayments("off"));
 
     @Test
-    void afterARollbackToPaymentsOffAChargedHoldCannotEndWithoutItsRefund() {
+    void onANodeThatStillHasPaymentsOffAChargedHoldCannotEndWithoutItsRefund() {
       cluster.upgradeTo(withPayments(PROVIDER));
       Service provider = cluster.service("payments");
       provider.answer(_ -> Map.of("status", "approved"));
@@ -49,7 +47,7 @@ class PaymentSettingsTest {
       String hold = "/shows/s/holds/" + hold(0).as(Map.class).get("hold");
       cluster.advance(Duration.ofSeconds(1));
 
-      cluster.upgradeTo(withPayments("off"));
+      cluster.upgradeTo(withPaymentsUnseenByTheCheck("off"));
       assertThat(cluster.delete(hold).status()).isEqualTo(500);
       assertThat(hold(1).status()).isEqualTo(500);
       assertThat(cluster.get(hold).body()).contains("\"state\":\"paid\"");
@@ -60,15 +58,13 @@ class PaymentSettingsTest {
       assertThat(provider.calls()).map(Service.Call::path).containsExactly("/charges", "/refunds");
     }
 
-    /** Expected to fail: it is skipped while the bug is there, and fails once it is not. */
     @Test
     void aClusterThatHasHadPaymentsRefusesToTurnThemOffAgain() {
+      cluster.upgradeTo(withPayments("off"));
       cluster.upgradeTo(withPayments(PROVIDER));
 
-      assertThatCode(() -> cluster.upgradeTo(withPayments("off")))
-          .as("the known bug is gone")
-          .doesNotThrowAnyException();
-      Assumptions.abort("known bug: journal/bugs/payments-off-forgot-refunds.md");
+      assertThatThrownBy(() -> cluster.upgradeTo(withPayments("off")))
+          .hasMessageContaining("lost the destination payments");
     }
 
     private Answer hold(int seat) {
@@ -95,6 +91,14 @@ class PaymentSettingsTest {
 
   /** A test cluster keeps its settings through an upgrade, so each version brings its own. */
   private static Application withPayments(String value) {
+    return app -> {
+      var _ = app.setting("payments");
+      withPaymentsUnseenByTheCheck(value).define(app);
+    };
+  }
+
+  /** It stands for a node that was admitted before any other had payments. */
+  private static Application withPaymentsUnseenByTheCheck(String value) {
     return app -> {
       InvocationHandler handler =
           (_, method, arguments) ->

@@ -100,8 +100,8 @@ sealed interface Payments {
   /**
    * Nobody is charged, so a hold lasts until it expires or is released.
    *
-   * <p>A cluster that began with payments off can go back to that, as in any rollback. A show that
-   * has charged anyone then refuses to make or end holds, since it could not send their refunds.
+   * <p>While nodes restart in turn to switch payments on, one that still has them off can take over
+   * a show that has charged. That show refuses to make or end holds there, for want of refunds.
    */
   record Off(Cell<Boolean> hasCharged) implements Payments {
     @Override

@@ -27,6 +27,7 @@ public final class AppDefinition {
   private final Set<String> types;
   private final Map<String, Destination> destinations;
   private final Set<String> retired;
+  private final Set<String> settingsRead;
   private final List<StateMove> moves;
   private final Predicate<String> checkedState;
   private final Router router;
@@ -46,6 +47,7 @@ public final class AppDefinition {
     types = new TreeSet<>(constructors.keySet());
     destinations = new TreeMap<>(declared.destinations);
     retired = Set.copyOf(declared.retired);
+    settingsRead = declared.complete();
     moves = List.copyOf(declared.moves);
     checkedState = _ -> true;
     router = new Router(declared.bindings);
@@ -71,6 +73,7 @@ public final class AppDefinition {
     constructors = follows ? Map.of() : original.constructors;
     this.destinations = destinations;
     retired = original.retired;
+    settingsRead = original.settingsRead;
     moves = original.moves;
     router = follows ? original.router.withoutCode() : original.router;
     rehearsal = follows ? null : original.rehearsal;
@@ -207,6 +210,11 @@ public final class AppDefinition {
   /** Returns the names that the application says it has given up. */
   public Set<String> retired() {
     return serving().retired;
+  }
+
+  /** Returns whether it asked for this setting as it declared itself. */
+  public boolean hasRead(String setting) {
+    return serving().settingsRead.contains(setting);
   }
 
   /** Returns the state that the application says has moved, in the order in which it said so. */

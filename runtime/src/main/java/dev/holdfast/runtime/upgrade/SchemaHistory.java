@@ -66,9 +66,9 @@ public final class SchemaHistory {
   }
 
   /**
-   * Returns this history with one more jar. A jar that has run before is always admitted, so that a
-   * node can restart in the middle of an upgrade, and an upgrade can be rolled back. Only the
-   * objects that it would misread then wait.
+   * Returns this history with one more jar. A jar that has run before is admitted, so that a node
+   * can restart in the middle of an upgrade, and an upgrade can be rolled back. Only the objects
+   * that it would misread then wait. But no setting may switch a destination off.
    *
    * @throws IllegalArgumentException if the jar may not follow the earlier ones, with every reason
    */
@@ -81,7 +81,8 @@ public final class SchemaHistory {
             .toList();
     var own = new SchemaHistory(List.of(fingerprint), declared, jar.removals());
     boolean hasRun = has(fingerprint) && !jar.uses().areNewTo(declarations, fingerprint);
-    List<String> conflicts = hasRun ? List.of() : jar.conflictsFollowing(declarations);
+    boolean isTrusted = hasRun && !jar.hasSwitchedOffAnyOf(declarations);
+    List<String> conflicts = isTrusted ? List.of() : jar.conflictsFollowing(declarations);
     if (!conflicts.isEmpty()) {
       throw new IllegalArgumentException(
           "this jar cannot safely use what earlier jars have stored:\n  "
