@@ -7,6 +7,6 @@ A capture that got 502 and then 400 was called declined, so its buyer could pay 
 
 **Fix.** Only a whole refund of a valid id is passed on. After a doubtful capture the order asks the provider for the payment's status, once a minute until that is final.
 
-**Limit.** An operator who ends a capture with `calls --end` leaves its order `CAPTURING`, since no handler runs.
+A capture that an operator ends was [mended later](an-ended-call-left-its-order-open.md).
 
 **Tests.** The last three of `OrderTest`.

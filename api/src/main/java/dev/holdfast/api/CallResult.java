@@ -28,7 +28,8 @@ public sealed interface CallResult {
   }
 
   /**
-   * The call's {@linkplain CallRequest#withDeadline deadline} passed with no answer to handle.
+   * The call's {@linkplain CallRequest#withDeadline deadline} passed with no answer to handle, or
+   * an operator has ended the call, even one that had none.
    *
    * @param mayHaveBeenAnswered false only if it is certain that no attempt got an answer within its
    *     time-out. It is true if one may have been lost, as with a former owner or a broken

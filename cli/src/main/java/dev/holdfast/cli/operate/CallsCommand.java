@@ -54,8 +54,9 @@ public final class CallsCommand implements Callable<Integer> {
         required = true,
         paramLabel = "TYPE/ID",
         description =
-            "Give one call of this object up for good. Its handler never runs, and the timers that"
-                + " guard it may fire. The service may have acted on it.")
+            "Give one call of this object up for good, so that the timers that guard it may fire."
+                + " The service may have acted on it. An httpCaller's handler is told that it has"
+                + " expired, and any other never runs.")
     @Nullable String end;
   }
 

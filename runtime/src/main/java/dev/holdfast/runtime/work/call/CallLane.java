@@ -306,6 +306,27 @@ final class CallLane implements QueueConsumer {
     }
   }
 
+  /**
+   * Ends a call on an operator's order. An {@link HttpCallKind}'s handler must hear of every end,
+   * so such a call expires instead, once an attempt that is under way has had its time.
+   */
+  void giveUp(PendingCall call) {
+    if (dispatcher == null || call.stored().head() == null) {
+      end(call);
+    } else if (call.stored().deadlineMillis() > turn.wallMillis()) {
+      boolean mayBeUnderWay = awaits(call);
+      Trouble before = Trouble.of(call.entry());
+      Trouble trouble = before.after("ended by an operator", 0).afterAttempt(mayBeUnderWay, 0);
+      if (mayBeUnderWay) {
+        doubts.add(call, Doubt.UNHANDLED);
+      }
+      rows.expire(call, trouble, mayBeUnderWay ? dispatcher.destination().timeout().toMillis() : 0);
+    } else {
+      return; // It is expiring already.
+    }
+    turn.emit(call::withdraw);
+  }
+
   void doubt(PendingCall attempt, Doubt cause) {
     PendingCall call = awaits(attempt) ? attempt : ofFormerAttempt(attempt);
     if (call != null) {

@@ -114,6 +114,16 @@ final class CallRows {
     setAside(call, entryFor(call, dueMillis, failuresOf(call), Trouble.of(call.entry())));
   }
 
+  /** Has a call's deadline pass now, and the call come back after a time to be told so. */
+  void expire(PendingCall call, Trouble trouble, long millis) {
+    long nowMillis = turn.wallMillis();
+    long dueMillis =
+        outbox.backoff().beginWait(nowMillis) + Math.min(millis, Backoff.WAIT_MILLIS_MAX);
+    setAside(call, entryFor(call, dueMillis, failuresOf(call), trouble));
+    lane.table(Lane.Table.ASIDE)
+        .replace(call.number().toKey(), call.stored().expiringBy(nowMillis).encode());
+  }
+
   void park(PendingCall call, byte[] answer) {
     setAside(call, entryFor(call, 0, failuresOf(call), Trouble.parked(answer)).parked());
   }

@@ -236,8 +236,7 @@ public final class ShardCalls implements QueueConsumer.Factory {
     if (lane.isRetired()) {
       return false;
     }
-    lane.end(call);
-    turn.emit(call::withdraw);
+    lane.giveUp(call);
     awaitFormerOwners(turn, call);
     return true;
   }

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.object.turn.Label;
 import dev.holdfast.runtime.port.CallTransport;
 import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.runtime.queue.Outbox;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,14 @@ public record StoredCall(
 
   long deadlineMillis() {
     return content.options == null ? CallOptions.NO_DEADLINE : content.options.deadlineMillis();
+  }
+
+  /** Returns the same call of an {@link HttpCallKind}, with a deadline no later than this. */
+  StoredCall expiringBy(long millis) {
+    var options =
+        new CallOptions(Objects.requireNonNull(head()), Math.min(deadlineMillis(), millis));
+    var cut = new Content(content.body, content.request, content.answerSchema, options);
+    return new StoredCall(life, series, count, madeAtMillis, path, cut, trace);
   }
 
   /** Returns the path for a listing, which has many calls. A query may take megabytes. */

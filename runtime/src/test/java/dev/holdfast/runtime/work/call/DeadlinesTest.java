@@ -7,10 +7,12 @@ import dev.holdfast.api.CallRequest;
 import dev.holdfast.api.CallResult;
 import dev.holdfast.api.Headers;
 import dev.holdfast.api.HttpCaller;
+import dev.holdfast.runtime.node.shard.ShardEngine;
 import dev.holdfast.runtime.port.CallTransport.Answered;
 import dev.holdfast.runtime.port.CallTransport.Failed;
 import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.port.Limits;
+import dev.holdfast.runtime.port.TroubledCall;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +50,59 @@ class DeadlinesTest {
     answer("approved");
 
     assertThat(results).containsExactly("approved");
+  }
+
+  @Test
+  void aCallThatAnOperatorEndsExpires() {
+    chargeInVain();
+
+    endTheCall();
+    rig.passMillis(60_000);
+
+    assertThat(results).containsExactly("expired");
+    assertThat(rig.calls).isEmpty();
+    assertThat(rig.troubledCalls()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, approved", "false, unknown", "true, approved", "true, unknown"})
+  void butOnlyOnceAnAttemptThatIsUnderWayHasHadItsTime(boolean isTakenOver, String outcome) {
+    chargeInVain();
+    while (rig.calls.isEmpty()) {
+      rig.passMillis(100);
+    }
+    Rig.Call attempt = rig.calls.removeFirst();
+
+    endTheCall();
+    endTheCall();
+    if (isTakenOver) {
+      rig.takeOver(rig.b);
+    }
+    rig.passMillis(1000);
+    if (outcome.equals("approved")) {
+      attempt.done().accept(new Answered(200, outcome.getBytes(UTF_8)));
+    }
+    rig.passMillis(60_000);
+
+    assertThat(results).containsExactly(outcome);
+    assertThat(rig.calls).isEmpty();
+  }
+
+  private void chargeInVain() {
+    rig.service = call -> call.answer(503, "down");
+    rig.turn("x", _ -> charges.start(CallRequest.post("/capture"), "memo"));
+    rig.passMillis(20_000);
+    rig.calls.clear();
+    rig.service = rig.calls::add;
+  }
+
+  private void endTheCall() {
+    TroubledCall call = rig.troubledCalls().getFirst();
+    var obeyed = new ArrayList<Boolean>();
+    ShardEngine shard = rig.owner().shards.engineOf(call.object()).orElseThrow();
+    shard.endCall(call.object(), call.id(), obeyed::add);
+    rig.passMillis(20);
+    assertThat(obeyed).containsExactly(true);
   }
 
   @Test
