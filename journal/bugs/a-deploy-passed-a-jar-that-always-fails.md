@@ -12,4 +12,20 @@
 
 **Cost.** A node no longer starts on a jar with a damaged library, even an unused one. A deploy on a cluster that has just fallen quiet takes seven seconds more. Each call of a feed or the authenticator adds to a counter.
 
-**Still open.** On a cluster with no traffic, a jar whose handlers throw is still deployed. So is one that reaches a missing library only by reflection or through another library, though the command names it. Merged jars often keep a `Class-Path`, and `java -jar` runs them.
+## With no traffic
+
+A trial without turns shows nothing, so such a jar was still deployed, and stayed.
+
+**Fix.** Each node goes on watching until some node has seen three turns succeed (`Probation`). If most of its first turns fail before that, the cluster goes back, and `status` says why. The command says when a jar is still unproved.
+
+| not taken | why |
+|---|---|
+| Refuse a deploy that had no turns. | An idle cluster could never get a new jar. |
+| Judge the rehearsal's turns, or make requests up. | Most jars have no rehearsal, and nobody knows what body a route wants. |
+| Go back at any later time if turns fail. | One bad object, or a stranger, could bring back a jar of last month. |
+
+**Cost.** The first requests get 500 for a second or two. An idle cluster reads its nodes' reports once a second until the jar is proved. The proof travels as a fifth stage in a report, which earlier releases take for "all done".
+
+**Tests.** `DeployOrdersIT.aJarThatHadNoTrafficInItsTrialGoesBackOnceItsFirstTurnsFail`, `DeploymentTest` and `TurnWatchTest`.
+
+**Limits.** A node that restarts stops watching. As in any trial, only the routes that are used are judged, so a missing library that one reaches by reflection may go unnoticed.

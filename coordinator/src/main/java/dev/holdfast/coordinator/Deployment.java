@@ -204,6 +204,23 @@ public record Deployment(
   }
 
   /**
+   * Undoes a deploy that was settled for want of traffic, and whose first turns have since failed.
+   * Nothing changes once any node has proved the jar, or an operator has given a later order.
+   */
+  public Deployment failedLate(long id, String why, List<JarReport> nodes) {
+    if (trial != null
+        || settled == null
+        || settled.id != id
+        || settled.replaces == null
+        || !restarts.isEmpty()
+        || nodes.stream().anyMatch(it -> it.prefersOwn() || it.hasProved(id))) {
+      return this;
+    }
+    var before = new Settled(revision + 1, settled.replaces, null, false);
+    return settle(before, new Stop(id, settled.jar, why, false));
+  }
+
+  /**
    * Notes which jar a node was started on. Once all have the same, it is the cluster's.
    *
    * @param jar null if it runs the cluster's

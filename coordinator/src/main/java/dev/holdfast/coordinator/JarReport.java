@@ -34,6 +34,9 @@ public record JarReport(
   /** So many of them fit in the 1 MiB that ZooKeeper answers at once. */
   static final int PER_BATCH_MAX = 40;
 
+  /** What a node has done that has finished every stage, and seen the jar's turns succeed. */
+  public static final int PROVED = Deployment.Stage.values().length + 1;
+
   private static final int PROBLEM_LENGTH_MAX = 2_000;
   private static final int RISKS_MAX = 20;
   private static final int RISK_LENGTH_MAX = 250;
@@ -48,6 +51,10 @@ public record JarReport(
 
   public boolean hasKeptUpWith(Trial trial) {
     return (deploy == trial.id() ? stagesDone : 0) >= trial.stagesDueOf(self);
+  }
+
+  public boolean hasProved(long deployId) {
+    return deploy == deployId && stagesDone == PROVED;
   }
 
   static JarReport read(Decoder in) {

@@ -64,6 +64,27 @@ class DeploymentTest {
   }
 
   @Test
+  void soDoesOneWhoseFirstTurnsComeAfterItsTrialAndFail() {
+    long id = trial().id();
+    finish();
+
+    now = now.failedLate(id, "its turns fail", reports(id, 4, ""));
+
+    assertThat(now.settled()).isEqualTo(new Deployment.Settled(now.revision(), OLD, null, false));
+    assertThat(now.stop()).isEqualTo(new Deployment.Stop(id, NEW, "its turns fail", false));
+    assertThat(now.failedLate(id, "here too", reports(id, 4, ""))).isEqualTo(now);
+  }
+
+  @Test
+  void butNotOnceAnyNodeHasSeenItsTurnsSucceed() {
+    long id = trial().id();
+    finish();
+
+    assertThat(now.failedLate(id, "one object fails", reports(id, JarReport.PROVED, "")))
+        .isEqualTo(now);
+  }
+
+  @Test
   void thatLeavesTheJarOfARollbackAsItWas() {
     now = Deployment.NONE.deploy(OLD, OTHER, TOLD, reports(0, 0, ""));
     finish();

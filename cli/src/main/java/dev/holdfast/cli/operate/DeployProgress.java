@@ -87,6 +87,12 @@ final class DeployProgress {
       lines.add("The deploy of %s stopped: %s".formatted(stop.jar().label(), stop.why()));
     }
     lines.add(whoRuns(now, unreported.isEmpty()));
+    if (begun != null
+        && !begun.isRollback()
+        && !hasStopped
+        && now.nodes().stream().noneMatch(it -> it.hasProved(begun.id()))) {
+      lines.add("It has had too few turns to judge. If most of its first ones fail, it goes back.");
+    }
     lines.addAll(now.remarksOnNodes());
     if (!unreported.isEmpty()) {
       lines.add(ofUnreported(unreported));

@@ -101,7 +101,8 @@ class DeployOrdersIT extends DeployFixture {
   @Test
   void onlyTheFirstNodeRunsAnyOfAJarThatFailsThereAndItGoesBackToTheSameLoad() throws Exception {
     String counts =
-        "; System.setProperty(\"loads.%1$s\", \"\" + (Integer.getInteger(\"loads.%1$s\", 0) + 1))";
+        "; System.getProperties().put(\"loads.%1$s\", \"\" + (Integer.getInteger(\"loads.%1$s\", 0)"
+            + " + 1))";
     cluster.output("deploy", jarOf("good", "", "", "", counts.formatted("good")).toString());
     Path bad = jarOf("bad", "", "", "if (true) throw new Error();", counts.formatted("bad"));
     System.clearProperty("loads.good");
@@ -122,6 +123,18 @@ class DeployOrdersIT extends DeployFixture {
             "broken", it -> it.replace("soon = self", "if (true) throw new Error(); soon = self"));
 
     assertThat(cluster.output(1, "deploy", broken.toString())).contains("constructors of [till]");
+  }
+
+  @Test
+  void aJarThatHadNoTrafficInItsTrialGoesBackOnceItsFirstTurnsFail() throws Exception {
+    Path bad = jarOf("bad", "", "", "if (true) throw new Error();", "");
+    assertThat(cluster.output("deploy", bad.toString())).contains("too few turns to judge");
+
+    await(() -> cluster.call("POST", "/tills/t").statusCode() == 200);
+
+    await(() -> namesAtEachNode().stream().allMatch("\"first\""::equals));
+    assertThat(cluster.admin(0, "GET", "/deployment", "").body()).contains("turns failed");
+    assertThat(cluster.command("deploy", "--rollback")).startsWith("1 ").contains("by itself");
   }
 
   private Path named(String name) throws Exception {

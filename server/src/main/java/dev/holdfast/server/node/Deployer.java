@@ -76,6 +76,7 @@ final class Deployer implements AutoCloseable {
     long spreadAtNanos;
     @Nullable TurnWatch watch;
     long switchedAtNanos;
+    @Nullable Probation probation;
 
     Attempt(long id) {
       this.id = id;
@@ -143,7 +144,12 @@ final class Deployer implements AutoCloseable {
 
   private Duration pauseAfterStep() throws InterruptedException {
     try {
-      return step() ? BUSY_PAUSE : IDLE_PAUSE;
+      if (step()) {
+        return BUSY_PAUSE;
+      }
+      return attempt.probation != null && !attempt.probation.isOver()
+          ? Probation.PAUSE
+          : IDLE_PAUSE;
     } catch (RuntimeException | Error failure) {
       log.error("Failed to follow the cluster's deployment, and will try again", failure);
       return IDLE_PAUSE;
@@ -178,6 +184,9 @@ final class Deployer implements AutoCloseable {
     }
     if (trial == null || !attempt.problem.isEmpty()) {
       goHome(trial == null);
+    }
+    if (attempt.probation != null) {
+      attempt.probation.review(turns.sample(), trial == null);
     }
     return !report(trial != null) || trial != null;
   }
@@ -248,6 +257,9 @@ final class Deployer implements AutoCloseable {
     if (attempt.watch.isOver(now, nanos)
         && !(trial.stage() == Stage.FIRST && attempt.watch.awaitsTurns(now, nanos))) {
       attempt.stagesDone = due;
+      if (trial.stage() == Stage.ALL && attempt.probation == null) {
+        attempt.probation = new Probation(trial.id(), self, attempt.watch, record);
+      }
     }
   }
 
@@ -335,7 +347,9 @@ final class Deployer implements AutoCloseable {
             serving.jar(),
             jars.prefersOwn(),
             attempt.id,
-            attempt.stagesDone,
+            attempt.probation != null && attempt.probation.hasProved()
+                ? JarReport.PROVED
+                : attempt.stagesDone,
             attempt.problem,
             attempt.risks,
             attempt.hasRehearsed && format.getAsInt() >= Build.FORMAT_WITH_RESTARTS);

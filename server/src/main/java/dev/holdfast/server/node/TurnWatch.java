@@ -64,6 +64,18 @@ final class TurnWatch {
         && now.turns.since(atSwitch.turns).all() <= FAILURES_EXCUSED;
   }
 
+  /** Whether so many turns have succeeded that the jar cannot be one that always fails. */
+  boolean hasProved(Turns now) {
+    Tally since = now.turns.since(atSwitch.turns);
+    return since.all() - since.failed() > FAILURES_EXCUSED && since.failedShare() <= 0.5;
+  }
+
+  /** After a deploy has ended, it takes more than a few bad requests to undo it. */
+  Optional<String> lateComplaint(Turns now) {
+    return failures("turns", Turns::turns, now)
+        .filter(_ -> now.turns.since(atSwitch.turns).failedShare() > 0.5);
+  }
+
   private Optional<String> failures(String what, Function<Turns, Tally> kind, Turns now) {
     Tally before = kind.apply(atSwitch);
     double usualShare =

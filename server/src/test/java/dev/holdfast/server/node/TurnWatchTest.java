@@ -25,6 +25,18 @@ class TurnWatchTest {
   }
 
   @Test
+  void afterItsTrialAJarIsProvedByThreeSuccessesAndUndoneOnlyIfMostTurnsFail() {
+    var watch = new TurnWatch(turns(0, 0), turns(0, 0), turns(0, 0), DEADLINE_NANOS);
+
+    assertThat(watch.hasProved(turns(2, 0))).isFalse();
+    assertThat(watch.hasProved(turns(3, 0))).isTrue();
+    assertThat(watch.lateComplaint(turns(2, 2))).isEmpty();
+    assertThat(watch.lateComplaint(turns(10, 5))).isEmpty();
+    assertThat(watch.lateComplaint(turns(10, 6))).isPresent();
+    assertThat(watch.hasProved(turns(10, 6))).isFalse();
+  }
+
+  @Test
   void failuresThatBeganShortlyBeforeAreNotHeldAgainstTheNewJar() {
     var watch =
         new TurnWatch(turns(0, 0), turns(1_000_000, 0), turns(1_001_000, 100), DEADLINE_NANOS);
