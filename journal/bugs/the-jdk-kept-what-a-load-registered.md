@@ -14,7 +14,8 @@ A native library could not be loaded twice, so its deploy went back, and the old
 | JDBC drivers | Each load registers those that its jars name. A class that is defined in that load deregisters them, since `DriverManager` goes by its caller. |
 | security providers | One stand-in for each name asks the provider of the calling thread's load (`SharedProvider`). |
 | native libraries | A later load opens a copy of the file. |
-| MBeans, the defaults of `java.net`, the handler of uncaught exceptions | The latest load's is shown, and an earlier one's again if that is discarded (`Place`). |
+| system properties | Each load reads its own, or else what the process began with. The JDK reads the latest load's (`SharedProperties`). |
+| MBeans, the defaults of `java.net` and of TLS, the handler of uncaught exceptions | The latest load's is shown, and an earlier one's again if that is discarded (`Place`). |
 | shutdown hooks, handlers of `java.util.logging` | They are removed. |
 | a port, a file's lock, a factory of URL handlers | The jar is refused if `define` meets it, with the word that it needs restarts. |
 
@@ -27,5 +28,9 @@ Refusing every jar with a native library: reloads for a secret or a stop would s
 
 **Cost.** A jar's drivers are initialized at each load, used or not. `Security.getProvider` walks one frame of the stack.
 
-**Still open.** Calls by reflection, by method reference or from a class loader of the application's own are not rewritten, and a test in `ProcessWideTest` is expected to fail for that. System properties, and the defaults of TLS, stay as the last load set them.
+**Properties and TLS came later,** with static methods that are called by reflection or by method reference, as in `map.forEach(System::setProperty)`.
+Only putting the old value back would not do: a library that sets a property if it is missing would rely on the last load's, and lose it when that ends.
+
+**Still open.** A load is not seen to write into `System.getProperties()`, and a test in `ProcessWideTest` is expected to fail for that. Nor is it seen to call `Security.setProperty`, to reach an instance's method by reflection, or to use a class loader of its own.
+While a jar is checked, the JDK already follows its defaults.
 A native library that another one needs is opened once, by the system's linker, so its state is shared.

@@ -42,6 +42,11 @@ final class Place<V> {
     return values.get(load);
   }
 
+  /** Returns what a load would find here if it were the only one. */
+  synchronized @Nullable V seenBy(ApplicationLoader load) {
+    return values.getOrDefault(load, original);
+  }
+
   /** Returns the value of the load that is likeliest to serve. */
   synchronized @Nullable V oldest() {
     return values.isEmpty() ? null : values.firstEntry().getValue();

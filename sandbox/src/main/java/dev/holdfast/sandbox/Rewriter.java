@@ -90,7 +90,13 @@ final class Rewriter {
           "java/net/Authenticator.setDefault",
           "java/net/ProxySelector.setDefault",
           "java/net/CookieHandler.setDefault",
-          "java/net/ResponseCache.setDefault");
+          "java/net/ResponseCache.setDefault",
+          "javax/net/ssl/SSLContext.setDefault",
+          "javax/net/ssl/HttpsURLConnection.setDefaultSSLSocketFactory",
+          "javax/net/ssl/HttpsURLConnection.setDefaultHostnameVerifier",
+          "java/lang/System.setProperty",
+          "java/lang/System.clearProperty",
+          "java/lang/System.getProperty");
 
   /** Each returns a pool or a task. */
   private static final Pattern STARTING =
@@ -198,8 +204,8 @@ final class Rewriter {
         }
         case InvokeInstruction call -> beforeCall(call, out);
         case InvokeDynamicInstruction call
-            when call.bootstrapArgs().stream().anyMatch(Rewriter::exits) -> {
-          out.invokedynamic(withoutExits(call));
+            when call.bootstrapArgs().stream().anyMatch(it -> standInFor(it) != null) -> {
+          out.invokedynamic(withStandIns(call));
           continue;
         }
         default -> {}
@@ -243,11 +249,11 @@ final class Rewriter {
     if (nameOf(call).equals("java/lang/reflect/Method.invoke")) {
       // It judges access by its caller, so it cannot be replaced. The method lies under two
       // arguments.
-      out.dup2_x1().pop2().dup_x2();
-      out.invokestatic(
-          CHECKPOINTS,
-          "beforeInvoking",
-          MethodTypeDesc.of(CD_void, ClassDesc.of(Method.class.getName())));
+      ClassDesc method = ClassDesc.of(Method.class.getName());
+      out.dup2_x1().pop2().dup();
+      out.invokestatic(CHECKPOINTS, "beforeInvoking", MethodTypeDesc.of(CD_void, method));
+      out.invokestatic(PROCESS_WIDE, "standInFor", MethodTypeDesc.of(method, method));
+      out.dup_x2().pop();
     } else if (LOADING_NATIVE.contains(nameOf(call))) {
       out.invokestatic(PROCESS_WIDE, "nativeFileFor", MethodTypeDesc.of(CD_String, CD_String));
     }
@@ -267,21 +273,35 @@ final class Rewriter {
         && call.typeSymbol().returnType().equals(CD_MethodHandle);
   }
 
-  /** Whether it is a reference such as {@code System::exit}. */
-  private static boolean exits(ConstantDesc constant) {
-    return constant instanceof DirectMethodHandleDesc method
-        && CancellationPoints.exits(
-            method.owner().packageName() + "." + method.owner().displayName(), method.methodName());
+  /** For a reference such as {@code System::exit}, returns the class that has its replacement. */
+  private static @Nullable ClassDesc standInFor(ConstantDesc constant) {
+    if (!(constant instanceof DirectMethodHandleDesc method)) {
+      return null;
+    }
+    String owner = method.owner().packageName() + "." + method.owner().displayName();
+    if (CancellationPoints.exits(owner, method.methodName())) {
+      return CHECKPOINTS;
+    }
+    boolean isStatic = method.kind() == DirectMethodHandleDesc.Kind.STATIC;
+    int parameters = method.invocationType().parameterCount();
+    return isStatic && registers(owner, method.methodName(), parameters) ? PROCESS_WIDE : null;
   }
 
-  private static DynamicCallSiteDesc withoutExits(InvokeDynamicInstruction call) {
+  /** Returns whether a method of the JDK's has a namesake in {@link ProcessWide}. */
+  static boolean registers(String owner, String method, int parameters) {
+    String name = owner.replace('.', '/') + "." + method;
+    return REGISTERING.contains(name) || (parameters == 0 && REGISTERING.contains(name + "()"));
+  }
+
+  private static DynamicCallSiteDesc withStandIns(InvokeDynamicInstruction call) {
     ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
     for (int i = 0; i < arguments.length; i++) {
-      if (arguments[i] instanceof DirectMethodHandleDesc method && exits(method)) {
+      ClassDesc standIn = standInFor(arguments[i]);
+      if (standIn != null && arguments[i] instanceof DirectMethodHandleDesc method) {
         arguments[i] =
             MethodHandleDesc.ofMethod(
                 DirectMethodHandleDesc.Kind.STATIC,
-                CHECKPOINTS,
+                standIn,
                 method.methodName(),
                 method.invocationType());
       }
@@ -323,14 +343,12 @@ final class Rewriter {
 
   /** Calls a method's namesake in {@link ProcessWide}, and returns false if it has none. */
   private static boolean redirect(InvokeInstruction call, CodeBuilder out) {
-    boolean isListed =
-        REGISTERING.contains(nameOf(call))
-            || (call.type().stringValue().startsWith("()")
-                && REGISTERING.contains(nameOf(call) + "()"));
-    if (!isListed || call.opcode() == Opcode.INVOKESPECIAL) {
+    MethodTypeDesc type = call.typeSymbol();
+    if (call.opcode() == Opcode.INVOKESPECIAL
+        || !registers(
+            call.owner().asInternalName(), call.name().stringValue(), type.parameterCount())) {
       return false;
     }
-    MethodTypeDesc type = call.typeSymbol();
     out.invokestatic(
         PROCESS_WIDE,
         call.name().stringValue(),

@@ -17,9 +17,14 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.spi.ToolProvider;
+import javax.net.ssl.HostnameVerifier;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each load registers what the JDK keeps for a whole process, as libraries usually do. */
 class ProcessWideTest {
@@ -62,7 +67,7 @@ class ProcessWideTest {
         public void define(Definition app) {
           name = app.setting("name").orElseThrow();
           if (Security.getProvider("Seals") == null) Security.addProvider(new Seals());
-          Runtime.getRuntime().addShutdownHook(new Thread(() -> System.setProperty("hook", name)));
+          Runtime.getRuntime().addShutdownHook(new Thread(() -> System.getProperties().put("hook", name)));
           Logger.getLogger("").addHandler(new StreamHandler() {});
           java.net.CookieHandler.setDefault(new java.net.CookieManager() {});
           try {
@@ -136,13 +141,72 @@ class ProcessWideTest {
     try (ApplicationJar jar =
         compile(SOURCE.replace("Security.addProvider(new Seals());", reflects))) {
       jar.load(Map.of("name", "a")).discard();
-      await().atMost(Duration.ofMinutes(1)).until(() -> CookieHandler.getDefault() == null);
-
-      assertThat(Security.getProvider("Seals")).isNotNull();
-    } finally {
-      Security.removeProvider("Seals");
+      awaitEnd();
     }
-    Assumptions.abort("known bug: what a load registers by reflection outlives it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "System.setProperty(\"rate\", name);",
+        "if (System.getProperty(\"rate\") == null) System.setProperty(\"rate\", name);",
+        "Map.of(\"rate\", name).forEach(System::setProperty);"
+      })
+  void soDoesASystemPropertyAndEachLoadReadsItsOwn(String sets) throws Exception {
+    String code =
+        SOURCE
+            .replace("app.setting(\"library\")", sets + " app.setting(\"library\")")
+            .replace("return new String(", "return System.getProperty(\"rate\") + new String(");
+    try (ApplicationJar jar = compile(code)) {
+      try (Reloader node = jar.load(Map.of("name", "a"))) {
+        Reloader refused = jar.load(Map.of("name", "b"));
+        assertThat(namesSeenBy(node)).startsWith("aa");
+        assertThat(namesSeenBy(refused)).startsWith("bb");
+
+        refused.discard();
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> "a".equals(System.getProperty("rate")));
+      }
+      awaitEnd();
+      await().atMost(Duration.ofMinutes(1)).until(() -> System.getProperty("rate") == null);
+    }
+  }
+
+  @Test
+  void soDoTheDefaultsOfTls() throws Exception {
+    SSLContext context = SSLContext.getDefault();
+    HostnameVerifier names = HttpsURLConnection.getDefaultHostnameVerifier();
+    String trustsAll =
+        """
+        var tls = javax.net.ssl.SSLContext.getInstance("TLS");
+        tls.init(null, null, null);
+        javax.net.ssl.SSLContext.setDefault(tls);
+        javax.net.ssl.HttpsURLConnection.setDefaultHostnameVerifier((_, _) -> true);
+        DriverManager.getDriver("jdbc:rates:eur");
+        """;
+    try (ApplicationJar jar =
+        compile(SOURCE.replace("DriverManager.getDriver(\"jdbc:rates:eur\");", trustsAll))) {
+      Reloader refused = jar.load(Map.of("name", "a"));
+      assertThat(SSLContext.getDefault()).isNotSameAs(context);
+
+      refused.discard();
+      awaitEnd();
+    }
+    assertThat(SSLContext.getDefault()).isSameAs(context);
+    assertThat(HttpsURLConnection.getDefaultHostnameVerifier()).isSameAs(names);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void soDoesAPropertyThatWasPutIntoTheJdksOwnTable() throws Exception {
+    String puts = "System.getProperties().put(\"rate\", name); app.setting(\"library\")";
+    try (ApplicationJar jar = compile(SOURCE.replace("app.setting(\"library\")", puts))) {
+      jar.load(Map.of("name", "a")).discard();
+      awaitEnd();
+    }
+
+    assertThat(System.clearProperty("rate")).isEqualTo("a");
+    Assumptions.abort("known bug: journal/bugs/the-jdk-kept-what-a-load-registered.md");
   }
 
   private static void awaitEnd() {
