@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sale makes 500 holds a second, which last ten seconds. Its service can take 2,000 calls. */
@@ -23,10 +24,10 @@ class BacklogOrderTest {
   private static final int STEPS_PER_SECOND = 10;
   private static final int HOLDS_PER_STEP = 50;
 
-  /** With the usual backlog, A7 would refuse most of these outages' holds. */
+  /** For outages that leave more calls open than A7 usually allows. Each has a usual twin. */
   private static final Destination SERVICE = Rig.SERVICE.withBacklog(Integer.MAX_VALUE);
 
-  private Rig rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(1000));
+  private Rig rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(1000));
   private final ArrayDeque<List<Rig.Call>> underWay = new ArrayDeque<>();
   private final List<Integer> expired = new ArrayList<>();
   private Timers expiry;
@@ -34,6 +35,7 @@ class BacklogOrderTest {
   private boolean namesCalls = true;
   private boolean isBusy;
   private int holds;
+  private int paid;
 
   @BeforeEach
   void declare() {
@@ -54,15 +56,20 @@ class BacklogOrderTest {
                   "service",
                   Integer.class,
                   String.class,
-                  (hold, _) -> expiry.cancel("" + hold));
+                  (hold, _) -> {
+                    paid++;
+                    expiry.cancel("" + hold);
+                  });
         };
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void callsThatCanStillBeatTheirTimeOutsGoBeforeThoseThatCannot(boolean timersNameTheirCalls) {
+  @CsvSource({"true, 50, false", "false, 50, false", "true, 32, true", "false, 32, true"})
+  void callsThatCanStillBeatTheirTimeOutsGoBeforeThoseThatCannot(
+      boolean timersNameTheirCalls, int seconds, boolean isUsual) {
     namesCalls = timersNameTheirCalls;
-    sellThroughAnOutage(50);
+    givenAService(isUsual, 1000);
+    sellThroughAnOutage(seconds);
     int firstWithSixSecondsLeft = holds - 4 * STEPS_PER_SECOND * HOLDS_PER_STEP;
 
     pass(11, HOLDS_PER_STEP);
@@ -114,10 +121,20 @@ class BacklogOrderTest {
     rig = new Rig(Limits.DEFAULTS, Rig.SERVICE.withConcurrency(8192));
     declare();
     isBusy = true;
-    sellThroughAnOutage(seconds, 1000);
+    rig.service = call -> call.answer(503, "down");
+    pass(seconds, 1000);
+    rig.service = call -> underWay.getLast().add(call);
     assertThat(holds).as("granted in the outage").isEqualTo(Math.min(seconds * 10_000, 17_000));
 
-    pass(2, 1000);
+    for (int step = 0; step < 2 * STEPS_PER_SECOND; step++) {
+      int open = holds - paid;
+      int granted = holds;
+      step(1000);
+      if (open < 16_384) {
+        assertThat(holds).as("step %d after it, %d open", step, open).isEqualTo(granted + 1000);
+      }
+    }
+    assertThat(holds - paid).as("open two seconds after it").isLessThan(16_384);
     int before = holds;
     pass(10, 1000);
 
@@ -125,12 +142,11 @@ class BacklogOrderTest {
     assertThat(holds - before).as("granted from two seconds after it").isEqualTo(100_000);
   }
 
-  @Test
-  void afterALongOutageABusySaleSavesAllButItsOldestHolds() {
-    rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(8192));
-    declare();
+  @ParameterizedTest
+  @CsvSource({"200, false", "115, true"})
+  void afterALongOutageABusySaleSavesAllButItsOldestHolds(int holdsPerStep, boolean isUsual) {
+    givenAService(isUsual, 8192);
     isBusy = true;
-    int holdsPerStep = 200;
     sellThroughAnOutage(14, holdsPerStep);
     int firstWithFourSecondsLeft = holds - 6 * STEPS_PER_SECOND * holdsPerStep;
 
@@ -139,11 +155,10 @@ class BacklogOrderTest {
     assertThat(expired.stream().filter(it -> it >= firstWithFourSecondsLeft).count()).isZero();
   }
 
-  @Test
-  void andManyIfItsSlotsAreShort() {
-    rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(1600));
-    declare();
-    int holdsPerStep = 200;
+  @ParameterizedTest
+  @CsvSource({"200, false", "115, true"})
+  void andManyIfItsSlotsAreShort(int holdsPerStep, boolean isUsual) {
+    givenAService(isUsual, 8 * holdsPerStep);
     sellThroughAnOutage(14, holdsPerStep);
     int open = holds - expired.size();
     expired.clear();
@@ -153,11 +168,11 @@ class BacklogOrderTest {
     assertThat(open - expired.size()).as("saved").isGreaterThan(open / 5);
   }
 
-  @Test
-  void anObjectThatIsBehindItsTimeOutsGetsNoFloodOfOldAnswers() {
-    rig = new Rig(Limits.DEFAULTS, SERVICE.withConcurrency(8192));
-    declare();
-    sellThroughAnOutage(14, 600);
+  @ParameterizedTest
+  @CsvSource({"600, false", "115, true"})
+  void anObjectThatIsBehindItsTimeOutsGetsNoFloodOfOldAnswers(int holdsPerStep, boolean isUsual) {
+    givenAService(isUsual, 8192);
+    sellThroughAnOutage(14, holdsPerStep);
 
     int mostUnderWay = 0;
     var workers = new ArrayList<Runnable>();
@@ -180,6 +195,11 @@ class BacklogOrderTest {
     assertThat(rig.store.countWork()).isZero();
   }
 
+  private void givenAService(boolean isUsual, int concurrency) {
+    rig = new Rig(Limits.DEFAULTS, (isUsual ? Rig.SERVICE : SERVICE).withConcurrency(concurrency));
+    declare();
+  }
+
   private void sellThroughAnOutage(int seconds) {
     sellThroughAnOutage(seconds, HOLDS_PER_STEP);
   }
@@ -187,19 +207,24 @@ class BacklogOrderTest {
   private void sellThroughAnOutage(int seconds, int holdsPerStep) {
     rig.service = call -> call.answer(503, "down");
     pass(seconds, holdsPerStep);
+    assertThat(holds).as("granted in it").isEqualTo(seconds * STEPS_PER_SECOND * holdsPerStep);
     rig.service = call -> underWay.getLast().add(call);
   }
 
   private void pass(int seconds, int holdsPerStep) {
     for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
-      long endMillis = rig.wallMillis() + 1000 / STEPS_PER_SECOND;
-      underWay.add(new ArrayList<>());
-      if (underWay.size() > STEPS_PER_SECOND / 2) {
-        answer(underWay.remove());
-      }
-      rig.turn("x", _ -> IntStream.range(0, holdsPerStep).forEach(_ -> hold(holds++)));
-      rig.passMillis(endMillis - rig.wallMillis());
+      step(holdsPerStep);
     }
+  }
+
+  private void step(int holdsPerStep) {
+    long endMillis = rig.wallMillis() + 1000 / STEPS_PER_SECOND;
+    underWay.add(new ArrayList<>());
+    if (underWay.size() > STEPS_PER_SECOND / 2) {
+      answer(underWay.remove());
+    }
+    rig.turn("x", _ -> IntStream.range(0, holdsPerStep).forEach(_ -> hold(holds++)));
+    rig.passMillis(endMillis - rig.wallMillis());
   }
 
   /** A busy object's worker comes only when the first answers have waited for two ticks. */

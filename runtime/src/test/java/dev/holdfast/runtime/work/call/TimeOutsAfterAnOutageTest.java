@@ -18,11 +18,16 @@ import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time-outs that an outage leaves behind take neither new calls' slots nor a read each. */
 class TimeOutsAfterAnOutageTest {
   private static final int SLOTS = 3200;
   private static final int WAVE = 2000;
+
+  /** A7 allows an object so many open calls in an outage, unless its backlog is raised. */
+  private static final int USUALLY_OPEN = 16_000;
 
   private final List<Integer> fired = new ArrayList<>();
   private final Map<Integer, Call> handles = new HashMap<>();
@@ -54,10 +59,11 @@ class TimeOutsAfterAnOutageTest {
     assertThat(count("refund")).isEqualTo(WAVE);
   }
 
-  @Test
-  void answersShareTheirReadsAndFreeEveryTimerThatTheyLeave() {
+  @ParameterizedTest
+  @ValueSource(ints = {USUALLY_OPEN, 30_000})
+  void answersShareTheirReadsAndFreeEveryTimerThatTheyLeave(int count) {
     List<Integer> holds =
-        inheritBlocked(30_000, hold -> expiry.cancel(hold % 97 == 0 ? "another" : "" + hold));
+        inheritBlocked(count, hold -> expiry.cancel(hold % 97 == 0 ? "another" : "" + hold));
     rig.store.scannedFrom.clear();
     rig.store.gets = 0;
 
@@ -113,10 +119,11 @@ class TimeOutsAfterAnOutageTest {
 
   /** Returns holds whose timers wait for charges that a new owner has sent again. */
   private List<Integer> inheritBlocked(int count, IntConsumer onAnswer) {
+    var service = count > USUALLY_OPEN ? Rig.SERVICE.withBacklog(Integer.MAX_VALUE) : Rig.SERVICE;
     rig =
         new Rig(
             Limits.DEFAULTS.withMemory(128 << 20, 4 << 20, 128 << 20, 0),
-            Rig.SERVICE.withConcurrency(1024).withBacklog(Integer.MAX_VALUE));
+            service.withConcurrency(1024));
     rig.declarations =
         self -> {
           expiry = self.timers("expiry", name -> fired.add(Integer.valueOf(name)));
@@ -137,6 +144,7 @@ class TimeOutsAfterAnOutageTest {
       List<Integer> some = holds.subList(i, i + 100);
       rig.turn("x", _ -> some.forEach(this::chargeWithTimeOut));
     }
+    assertThat(handles.keySet().containsAll(holds)).as("all were granted").isTrue();
     rig.calls.clear();
     rig.takeOver(rig.b);
     rig.passMillis(1500);

@@ -1,0 +1,20 @@
+# While a provider hangs, holds are granted that expire before any attempt
+
+**Open.** It is the price of [admission by answers](../admission-by-answers.md), under which a service that is down holds up no write below a bound.
+
+**Found by** a review of replaced tests. `ChokedServiceTest` had allowed under 200 such holds, and its heir did not count them.
+
+**How it shows.** A sale of 100 holds a second, which last ten seconds, meets a service that hangs for 25 s. The grants are those of the last 23 s.
+
+| slots | granted at 2d95dd09 | expired unattempted | granted now | expired unattempted |
+|---|---|---|---|---|
+| 64 | 28 | 53 | 2,300 | 2,472 |
+| 1,024, the default | 1,091 | 0 | 2,300 | 326 |
+| 4,096 | 1,224 | 0 | 2,300 | 182 |
+
+**Cause.** A kind that is down gets 50 attempts a second, and an attempt that hangs keeps its slot for ten seconds.
+With 1,024 slots or more, each of those holds was due by the end of the hang, so no attempt would have saved it. With 64, about 1,000 expired after the service was back.
+
+All are charged later, and Larkfield refunds them.
+
+**Test.** `HangingServiceTest.andWithoutThemToo` is expected to fail. Its neighbours pin what holds.
