@@ -5,9 +5,11 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { Agent, createServer, get } from "node:http";
+import { get as getSecurely } from "node:https";
 import { connect } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { WebSocket } from "ws";
 import { folderOf, startCluster, until } from "./cluster.js";
 
@@ -160,6 +162,7 @@ describe("behind a proxy", { skip: missing && `${missing.name} is not installed`
         }
       });
       await until("all wait for the paused node", () => held.length === clients || failures.length > 0);
+      await sleep(3000); // Longer than the settings keep anything waiting but an answer.
       paused = -1;
       held.splice(0).forEach((it) => it.end());
       await Promise.all(crowd);
@@ -176,7 +179,7 @@ describe("behind a proxy, with TLS", { skip: missing && `${missing.name} is not 
   after(() => (secured.forEach((it) => it.process?.kill()), stop?.()));
 
   for (const [i, proxy] of secured.entries()) {
-    test(`${proxy.name} differs from its plain settings only by TLS, and carries a socket`, async (t) => {
+    test(`${proxy.name} differs from its plain settings only by TLS, and carries a request and a socket`, async (t) => {
       const [plain, withTls] = [proxies[i], proxy].map(({ file }) =>
         readFileSync(join(import.meta.dirname, "../../deploy/proxies", file), "utf8").split("\n").filter((it) => !/#|ssl|:8080|proxy_pass/.test(it)),
       );
@@ -184,7 +187,12 @@ describe("behind a proxy, with TLS", { skip: missing && `${missing.name} is not 
 
       const tls = join(home, "cluster/tls/localhost");
       await start(proxy, ports[i], nodes, tls);
-      const socket = new WebSocket(`wss://${proxy.address}/rooms/secret/live?name=${proxy.name}`, { ca: readFileSync(join(tls, "ca.pem")) });
+      const ca = readFileSync(join(tls, "ca.pem"));
+      const [answer] = await once(getSecurely(`https://${proxy.address}/.holdfast/map`, { ca, agent: false }), "response");
+      assert.equal(answer.statusCode, 200);
+      assert.equal(JSON.parse(Buffer.concat(await answer.toArray()).toString()).nodes.length, nodes.length);
+
+      const socket = new WebSocket(`wss://${proxy.address}/rooms/secret/live?name=${proxy.name}`, { ca });
       t.after(() => socket.terminate());
       await once(socket, "open");
       socket.ping("there?");

@@ -533,6 +533,17 @@ for (const hours of [1, -1]) {
   });
 }
 
+// Expected to fail: it is skipped while the bug is there, and fails once it is not.
+test("after a reload, a change that a fast clock had dated is known not to have run", async (t) => {
+  const door = new Doorstep();
+  door.time -= 3_600_000;
+  const dated = { key: "k", keyTime: door.client().now() };
+
+  await assert.rejects(door.client().post("/a", {}, dated), OutcomeUnknown, "the known bug is gone");
+  assert.deepEqual(door.ran, []);
+  t.skip("known bug: journal/bugs/clients-began-without-knowing-their-cluster.md");
+});
+
 test("a key that a client made keeps its age in another client", async () => {
   const door = new Doorstep();
   await door.client().post("/a", {});

@@ -58,6 +58,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -802,6 +803,37 @@ class HoldfastTest {
       mayReturn.complete(true);
       wire.close();
     }
+  }
+
+  /** Expected to fail. The earlier turns stand for watches whose shards do not answer. */
+  @Test
+  void aHealthyWatchDoesNotWaitBehindStuckOnes() throws Exception {
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    Handshakes line = wire.watchHandshakes;
+    try (var node = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      var uri = URI.create("https://127.0.0.1:" + node.getLocalPort() + "/");
+      var turns = new ArrayList<Handshakes.Turn>();
+      for (int i = 0; i < Handshakes.AT_ONCE; i++) {
+        turns.add(line.awaitTurn(uri, Duration.ZERO));
+      }
+      var stuck = new FutureTask<>(() -> line.awaitTurn(uri, Duration.ofMinutes(2)));
+      Thread.startVirtualThread(stuck);
+      while (line.waitingAt(uri) < 1) {
+        Thread.sleep(1);
+      }
+      try (var _ = new Watch(wire, new Guide(wire, List.of(uri), false), "/things/a", _ -> {})) {
+        while (line.waitingAt(uri) < 2) {
+          Thread.sleep(1);
+        }
+
+        turns.getFirst().end();
+
+        assertThat(stuck.get(1, TimeUnit.MINUTES)).as("the known bug is gone").isNotNull();
+      }
+    } finally {
+      wire.close();
+    }
+    Assumptions.abort("known bug: journal/bugs/stuck-watches-delay-healthy-ones.md");
   }
 
   private static Socket answerGreeting(Socket socket) throws IOException {

@@ -11,12 +11,15 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.holdfast.json.Json;
 import java.math.BigDecimal;
+import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -274,6 +277,25 @@ class WrittenFormsTest {
       assertThatThrownBy(() -> atNode(Map.of(key, 1))).hasMessageContaining("@JsonKey");
       assertThatThrownBy(() -> atClient(Map.of(key, 1))).hasMessageContaining("@JsonKey");
     }
+  }
+
+  /** Expected to fail. 0.1.0 wrote only an instant and an offset, which a page can read. */
+  @Test
+  void aTimeReachesAPageInTheFormThatItsDateReads() {
+    String written = Json.read(Json.write(IN_PARIS), String.class);
+
+    assertThatThrownBy(() -> OffsetDateTime.parse(written), "the known bug is gone")
+        .isInstanceOf(DateTimeParseException.class);
+    Assumptions.abort("known bug: journal/bugs/three-values-changed-in-json.md");
+  }
+
+  /** Expected to fail. A node answers another body under the same key with 422. */
+  @Test
+  void aRepeatHasTheBytesThatTheClientOfTheFirstReleaseSent() {
+    assertThat(Holdfast.JSON.writeValueAsString(new Zoned(IN_PARIS)))
+        .as("the known bug is gone")
+        .isNotEqualTo("{\"at\":\"2026-10-25T02:30:00+01:00\"}");
+    Assumptions.abort("known bug: journal/bugs/three-values-changed-in-json.md");
   }
 
   private static Object atNode(Object value) {

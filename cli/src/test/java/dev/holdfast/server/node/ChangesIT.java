@@ -137,7 +137,7 @@ class ChangesIT {
       for (int round = 0; round < 4; round++) {
         stir(cluster);
         changes("--to", database.url());
-        assertThat(tablesOf(database)).isEqualTo(exportOf(cluster));
+        assertThat(tablesOf(database)).isEqualTo(tablesDueFor(cluster));
         if (round == 2) {
           database.query("drop table holdfast.shelf_cells");
         } else if (round == 1) {
@@ -206,7 +206,7 @@ class ChangesIT {
               + "; drop table holdfast.leases"
               + "; update holdfast.cursors set cursor = regexp_replace(cursor, '.*:', '')");
       changes("--to", database.url());
-      assertThat(tablesOf(database)).isEqualTo(exportOf(cluster));
+      assertThat(tablesOf(database)).isEqualTo(tablesDueFor(cluster));
 
       database.query(stale);
       changes("--to", database.url());
@@ -290,8 +290,14 @@ class ChangesIT {
         database.query(
             "select to_jsonb(t) from holdfast.shelf_cells t union all select to_jsonb(t) from"
                 + " holdfast.shelf_maps t");
-    // One of the pantry's words looks like an escape, and so has its backslash escaped.
-    return applyTo(new HashMap<>(), rows.stream().map(it -> it.replace("u005c", "")).toList());
+    return applyTo(new HashMap<>(), rows);
+  }
+
+  /** One of the pantry's words looks like an escape, so a table has its backslash escaped. */
+  private static Map<List<String>, JsonNode> tablesDueFor(TestCluster cluster) {
+    String export = cluster.output("export", "shelf");
+    assertThat(export).contains("\\\\u0000");
+    return applyTo(new HashMap<>(), export.replace("\\\\u0000", "\\\\u005cu0000").lines().toList());
   }
 
   private static Map<List<String>, JsonNode> applyTo(
