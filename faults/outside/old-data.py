@@ -7,89 +7,17 @@ The earlier nodes are killed with charges and refunds unanswered. This build mus
 keys, repeat those calls under their keys, and go on with the sale. It exits with 0 only if so.
 """
 import argparse
-import contextlib
-import json
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
-import threading
-import time
-import urllib.error
-import urllib.request
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
-SHOWS, ACCOUNTS, HOLDS, PROVIDER_PORT = 7, 11, 1500, 6999
+from small_sale import SHOWS, Provider, ask, cluster, holds, is_settled, open_provider, sell, tickets, until
 
-
-class Provider(BaseHTTPRequestHandler):
-    """Treats a hold by its buyer's name. Until it is open, it refuses refunds and the charges of those who wait."""
-
-    is_open = False
-    keys: dict[tuple[str, str, str], set[str]] = {}
-    answered: set[tuple[str, str, str]] = set()
-
-    def do_POST(self) -> None:
-        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        call, buyer = (self.path, body["show"], body["hold"]), body.get("buyer")
-        self.keys.setdefault(call, set()).add(self.headers["Idempotency-Key"])
-        if self.is_open or buyer not in (None, "waits"):
-            self.answered.add(call)
-        answer = json.dumps({"status": {None: "refunded", "poor": "declined"}.get(buyer, "approved")}).encode()
-        self.send_response(200 if call in self.answered else 503)
-        self.send_header("Content-Length", str(len(answer)))
-        self.end_headers()
-        self.wfile.write(answer)
-
-    def log_message(self, format: str, *args: object) -> None:
-        pass
-
-
-def ask(method: str, path: str, body: object = None, key: str = "") -> tuple[int, Any]:
-    headers = {"Content-Type": "application/json"} | ({"Idempotency-Key": key} if key else {})
-    request = urllib.request.Request(
-        "http://127.0.0.1:7000" + path, json.dumps(body).encode() if body else None, headers, method=method
-    )
-    for _ in range(60):
-        try:
-            with urllib.request.urlopen(request, timeout=60) as answer:
-                return answer.status, json.load(answer)
-        except urllib.error.HTTPError as refusal:
-            if refusal.code not in (429, 503):
-                return refusal.code, json.load(refusal)
-        time.sleep(1)
-    raise TimeoutError(path)
-
-
-def until(what: str, is_so: Callable[[], bool]) -> None:
-    deadline = time.time() + 180
-    while not is_so():
-        assert time.time() < deadline, what
-        time.sleep(0.5)
-
-
-@contextlib.contextmanager
-def cluster(checkout: Path, folder: Path, *flags: str) -> Iterator[list[int]]:
-    """Gives the nodes' process ids."""
-    (file := folder / "cluster.json").unlink(missing_ok=True)
-    options = [
-        f"--dir={folder}",
-        f"--payments=http://127.0.0.1:{PROVIDER_PORT}",
-        "--heap=768m",
-        "--node-option=--rehearsal=0s",
-        *flags,
-    ]
-    with subprocess.Popen([checkout / "holdfast", "cluster", *options], stdout=subprocess.DEVNULL) as launcher:
-        try:
-            until("the cluster starts", lambda: file.exists() or launcher.poll() is not None)
-            yield [node["pid"] for node in json.loads(file.read_text())["nodes"]]
-        finally:
-            launcher.terminate()
+HOLDS = 1500
 
 
 def keeps_refusals() -> bool:
@@ -102,47 +30,6 @@ def keeps_refusals() -> bool:
     repeat = ask("POST", path, first, "refused")
     assert refusal[0] == repeat[0] == 409, (refusal, repeat)
     return repeat == refusal
-
-
-def buy(number: int, tries: int) -> list[tuple[int, Any]]:
-    """Takes a seat, may try for it again, and may give it back, each under a key."""
-    path, buyer = f"/shows/s{number % SHOWS}/holds", ["waits", "poor", "fickle", *["pays"] * 7][number % 10]
-    body = {"buyer": buyer, "seats": [number], "account": f"a{number % ACCOUNTS}"}
-    answers = [ask("POST", path, body, f"try-{each}-{number}") for each in range(tries)]
-    assert answers[0][0] == 201, answers
-    if buyer == "fickle":
-        answers.append(ask("DELETE", f"{path}/{answers[0][1]['hold']}", key=f"release-{number}"))
-    return answers
-
-
-def sell(numbers: range, tries: int = 2) -> list[list[tuple[int, Any]]]:
-    with ThreadPoolExecutor(8) as pool:
-        return list(pool.map(lambda number: buy(number, tries), numbers))
-
-
-def holds() -> dict[tuple[str, str], Any]:
-    found = {}
-    for show in (f"s{number}" for number in range(SHOWS)):
-        after = 0
-        while page := ask("GET", f"/shows/{show}/holds?after={after}")[1]["holds"]:
-            found.update({(show, hold["hold"]): hold for hold in page})
-            after = page[-1]["heldAt"]
-    return found
-
-
-def tickets() -> list[tuple[str, str]]:
-    return [
-        (it["show"], it["hold"])
-        for number in range(ACCOUNTS)
-        for it in ask("GET", f"/accounts/a{number}")[1]["tickets"]
-    ]
-
-
-def is_settled() -> bool:
-    ledger = holds()
-    if any(it["state"] == "held" and (Provider.is_open or it["buyer"] != "waits") for it in ledger.values()):
-        return False
-    return sorted(tickets()) == sorted(name for name, it in ledger.items() if it["paidAt"])
 
 
 def everything() -> list[object]:
@@ -184,10 +71,7 @@ def main() -> None:
     old, new, folder = options.earlier.resolve(), Path.cwd(), Path(tempfile.mkdtemp(prefix="old-data-"))
     app = f"--app={os.path.abspath(options.app)}"
     print("After a failure, see", folder, flush=True)
-    ThreadingHTTPServer.request_queue_size = 1024
-    threading.Thread(
-        target=ThreadingHTTPServer(("127.0.0.1", PROVIDER_PORT), Provider).serve_forever, daemon=True
-    ).start()
+    open_provider()
     with cluster(old, folder / "data") as nodes:
         for number in range(SHOWS):
             ask("PUT", f"/shows/s{number}", {"seats": 60_000, "holdMillis": 3_600_000})
