@@ -24,4 +24,13 @@ We did not have the entry node hold early frames. The owner goes on at the detou
 
 **Cost.** Each change of way sends up to 1 MiB and one frame twice. A node keeps at most 16 MiB of such frames, and one that finds no room can be lost as before.
 
-**Test.** `SocketStoriesTest.unsavedMessagesThatADetourOvertakesAreNotDropped`. It was not tried on real nodes.
+**Test.** `SocketStoriesTest.unsavedMessagesThatADetourOvertakesAreNotDropped`.
+
+**On real nodes,** [a script](../../faults/outside/mended/slow-links-drop-unsaved-messages.py) sent eight such messages in each round, on a machine that was overloaded.
+
+| build | rounds | lost some under one owner | the owner changed | of those, lost some |
+|---|---|---|---|---|
+| 2d95dd09 | 25 | 3 | 0 | |
+| with the fix | 27 | 0 | 5 | 2 |
+
+So the promise holds, but owners are now replaced under this load, and a takeover may lose unsaved messages. The likely cause is that the repeats fill the owner's second link, so that both followers hear its heartbeats late. That was not traced.
