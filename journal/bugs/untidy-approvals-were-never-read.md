@@ -12,3 +12,6 @@ A header that HTTP does not allow is left out of what a handler sees, and no lon
 **Cost.** About 150 lines.
 
 **Tests.** `ResponseDecodingTest.anUntidyResponseWithOneMeaningIsWholeAtItsLastByte` and `chunksThatLeaveADoubtAreNoAnswer`.
+
+**One more form,** which an independent test found by reading: a chunked answer whose connection closes after its last chunk's size, with no empty line. Only trailers can follow that, and nobody reads those, so it is now whole.
+Two tests of `ResponseDecodingTest` had wanted such a cut to fail. They now want the answer from that byte on, and a failure at every byte before it.

@@ -3,6 +3,7 @@ package dev.holdfast.server.call;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,6 +28,13 @@ final class CallSockets {
           .config()
           .setOption(EpollChannelOption.TCP_USER_TIMEOUT, Math.clamp(millis, 0, Integer.MAX_VALUE));
     }
+  }
+
+  /** Returns how many packets a socket has had to send again, or 0 where that is not known. */
+  static long lostPackets(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? socket.tcpInfo().totalRetrans()
+        : 0;
   }
 
   /** Closes a socket whose requests have all arrived, without the reset that services log. */

@@ -246,7 +246,9 @@ final class Dialer {
     // A call that is overdue on a shared connection may have to wait for the others to end.
     CallSockets.limitDelivery(channel, http2 ? 2 * timeoutNanos : timeoutNanos);
     if (http2) {
-      var _ = new Http2Connection(channel, endpoint, stalls, onRoom, opened);
+      var _ =
+          new Http2Connection(
+              channel, endpoint, stalls, () -> CallSockets.lostPackets(channel), onRoom, opened);
     } else {
       opened.trySuccess(new Http1Connection(channel, endpoint, onRoom));
     }

@@ -267,7 +267,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
     @Override
     protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
-      cutOff = !closeNotified;
+      cutOff = !closeNotified && !isChunked();
       super.decodeLast(context, in, out);
     }
   }

@@ -84,6 +84,10 @@ class UntidyDecoder extends HttpResponseDecoder {
         && !(response.headers() instanceof Head head && head.isChunked && head.hasLength);
   }
 
+  boolean isChunked() {
+    return next != Next.NO_CHUNKS;
+  }
+
   @Override
   protected HttpMessage createMessage(String[] firstLine) {
     var plain = (HttpResponse) super.createMessage(firstLine);
@@ -106,12 +110,16 @@ class UntidyDecoder extends HttpResponseDecoder {
     }
   }
 
-  /** Netty would take the close for the end of the body. */
+  /**
+   * Netty would take the close for the end of the body. It is whole once its last chunk has come.
+   */
   @Override
   protected void decodeLast(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws Exception {
     if (next == Next.NO_CHUNKS) {
       super.decodeLast(context, in, out);
+    } else if (next == Next.TRAILER) {
+      out.add(LastHttpContent.EMPTY_LAST_CONTENT);
     }
   }
 

@@ -26,6 +26,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +64,7 @@ class ResponseDecodingTest {
   private final List<String> kinds = new ArrayList<>();
   private EmbeddedChannel channel;
   private CallConnection connection;
+  private long lostPackets;
 
   @ParameterizedTest
   @ValueSource(strings = {SIZED, CHUNKED, INTERIM})
@@ -70,7 +73,7 @@ class ResponseDecodingTest {
     for (int length = 0; length < bytes.length; length++) {
       openHttp1();
       receive(Arrays.copyOf(bytes, length));
-      assertThat(hangUp()).containsExactly("failed");
+      assertThat(hangUp()).containsExactly(length < wholeLength(response) ? "failed" : "200 ok");
     }
 
     openHttp1();
@@ -119,6 +122,7 @@ class ResponseDecodingTest {
       })
   void anUntidyResponseWithOneMeaningIsWholeAtItsLastByte(String response) {
     byte[] bytes = response.replace("|", "\r\n").getBytes(ISO_8859_1);
+    int wholeLength = wholeLength(new String(bytes, ISO_8859_1));
     for (int length = 0; length <= bytes.length; length++) {
       outcomes.clear();
       channel = new EmbeddedChannel();
@@ -127,8 +131,14 @@ class ResponseDecodingTest {
       connection.send(
           call(new Attempt(PAYMENTS, "/", "key", new byte[2], null, _ -> true, head, () -> true)));
       receiveInTwo(Arrays.copyOf(bytes, length), new Random(length));
-      assertThat(hangUp()).containsExactly(length == bytes.length ? "200 ok" : "failed");
+      assertThat(hangUp()).containsExactly(length < wholeLength ? "failed" : "200 ok");
     }
+  }
+
+  /** Chunks are whole with the line of the last, which is empty. Only trailers can follow it. */
+  private static int wholeLength(String response) {
+    Matcher lastChunk = Pattern.compile("\n0[ ;]?\r?\n").matcher(response);
+    return lastChunk.find() ? lastChunk.end() : response.length();
   }
 
   @ParameterizedTest
@@ -212,6 +222,18 @@ class ResponseDecodingTest {
     hangUp();
 
     assertThat(kinds).as(what).containsExactly(kind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1, true", "500, 2, true", "500, 1, false"})
+  void aConnectionThatHasLostManyPacketsIsReplacedOnceItIsIdle(int lost, int calls, boolean stays) {
+    lostPackets = lost;
+    openHttp2(calls);
+    receive(hex(FIRST_GETS_200_OK));
+
+    assertThat(outcomes).containsExactly("200 ok");
+    assertThat(connection.hasRoom()).isEqualTo(stays);
+    assertThat(channel.isOpen()).isEqualTo(stays);
   }
 
   @Test
@@ -410,7 +432,12 @@ class ResponseDecodingTest {
     Promise<CallConnection> opened = channel.eventLoop().newPromise();
     connection =
         new Http2Connection(
-            channel, ENDPOINT, new Stalls(channel.eventLoop(), () -> false), _ -> {}, opened);
+            channel,
+            ENDPOINT,
+            new Stalls(channel.eventLoop(), () -> false),
+            () -> lostPackets,
+            _ -> {},
+            opened);
     receive(hex(SETTINGS));
     assertThat(opened.isSuccess()).isTrue();
     for (int i = 0; i < calls; i++) {

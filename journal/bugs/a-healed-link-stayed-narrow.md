@@ -1,0 +1,16 @@
+# A sale stayed at a choked link's rate after the link had healed
+
+**Found by** the outside case of [a choked provider](a-choked-provider-gets-holds-that-it-cannot-charge.md), in one run of three, and then in two of four. Once the link was wide again, about 1,020 of 5,000 buyers got a hold, and the rest 429.
+
+**Cause: the kernel.** We sent the same bytes over the same link from a bare socket, with no node. Two runs of eight stayed at the choke's 140 requests a second, for five and nine seconds of sending.
+`ss` showed BBR at 162 kbit/s with a gain of 1, and 40 kB unsent. That fits its guess that a link which loses many packets at a steady rate is policed, which it keeps for 48 round trips. Admission rightly followed the answers.
+
+**Fix.** An HTTP/2 connection that has lost 64 packets is replaced once it is idle.
+
+The case then passed three runs of three.
+
+**What is left.** A connection that is never idle stays narrow for those seconds. To replace it in the choke would make two connections fight over the link, and the new one would soon guess the same.
+
+**Cost.** A handshake, and a system call whenever a connection falls idle.
+
+**Test.** `ResponseDecodingTest.aConnectionThatHasLostManyPacketsIsReplacedOnceItIsIdle`.
