@@ -71,12 +71,12 @@ The floor was later tied to the declared backlog too, so that an author who want
 
 ## What is left
 
-- [A service that sheds its surplus](bugs/a-service-that-sheds-its-surplus.md) and answers the rest promptly shows no queue.
-- [A service that only gets much slower](bugs/a-slower-provider-gets-buyers-refused.md) is taken for a queue.
-- The narrow link was run once more, with the bound. None of 2,939 holds expired uncharged, but that run **failed**: once the link was wide again, only 1,003 of 4,996 requests were paid. The provider went on receiving about 140 charges a second, as in the choke, and admission followed that. Why the connection stayed slow is not traced. The kernel used BBR, which may have kept its estimate of the narrow link. A third run, made to look at the socket, passed and showed nothing.
+- The rule has since been mended for [a service that sheds its surplus](bugs/a-service-that-sheds-its-surplus.md), [one that only gets slower](bugs/a-slower-provider-gets-buyers-refused.md), [a sudden crowd](bugs/a-crowd-swamps-a-small-provider.md) and [holds of different lengths](bugs/long-holds-made-short-ones-late.md).
+  An average that is kept at all times replaced the spans. Each record says what is left.
+- The narrow link was run once more, with the bound. None of 2,939 holds expired uncharged, but that run **failed**: once the link was wide again, only 1,003 of 4,996 requests were paid. [That was the kernel](bugs/a-healed-link-stayed-narrow.md).
 - A choke takes a second or two to show, and the holds of that time may expire.
 - A new owner still takes on calls only as they leave, for its first two seconds (`CallRoom`).
-- The code did not shrink. `Pacing` had 98 lines, and `CallDebt` and `Pace` have nearly three times that.
+- The code did not shrink. `Pacing` had 98 lines, and `CallDebt` and `Pace` had nearly three times that. With those fixes, and `AnswerTime`, they have over five times.
 
 ## Checks that the bound has changed
 

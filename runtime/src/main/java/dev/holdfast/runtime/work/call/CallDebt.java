@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class CallDebt {
   /** The account of any object that has made no call. */
-  static final Account NEWCOMER = new Account();
+  private static final Account NEWCOMER = new Account();
 
   /** The time-out that is assumed for calls which have none, where connections are few. */
   private static final long UNTIMED_MILLIS = 1_500;
@@ -26,6 +26,11 @@ final class CallDebt {
   /** An author who declares a far larger backlog wants calls to gather, and gets this part. */
   private static final int BACKLOG_PART = 512;
 
+  // While room is ample, so many questions within so long get the same answer.
+  private static final int AMPLE_ANSWERS = 32;
+  private static final long AMPLE_NANOS = MILLISECONDS.toNanos(2);
+
+  private final long attemptNanos;
   private final int openCallsMin;
   private final Pace pace;
   private final Slots slots;
@@ -33,7 +38,10 @@ final class CallDebt {
   /** The routes that have been seen to add to it. Only those are refused. */
   private final Set<String> routes = ConcurrentHashMap.newKeySet();
 
-  private long latestTimeOutMillis = Lane.NEVER;
+  // The shortest time-out of late, and when a call last had it.
+  private long timeOutMillis = Lane.NEVER;
+  private long timeOutAtNanos;
+
   private long fullUntilNanos;
   private int calls;
   private int sent;
@@ -44,10 +52,15 @@ final class CallDebt {
     private int calls;
     private int sent;
     private boolean isClosed;
+
+    // For the object's worker.
+    private int answersLeft;
+    private long askedAtNanos;
   }
 
   CallDebt(Destination destination, Slots slots, long nowNanos) {
-    pace = new Pace(destination.ratePerSecond(), nowNanos);
+    pace = new Pace(destination, nowNanos);
+    attemptNanos = destination.timeout().toNanos();
     openCallsMin =
         Math.max(
             Math.max(OPEN_CALLS_MIN, destination.concurrency()),
@@ -66,40 +79,60 @@ final class CallDebt {
    * the pace halves. Somebody waits for it, so that is 5 s for any from 15 s to two minutes.
    */
   private static long waitNanos(long timeOutMillis) {
-    return MILLISECONDS.toNanos(Math.max(Math.min(timeOutMillis / 3, 5_000), timeOutMillis / 24));
+    long millis = Math.max(Math.min(timeOutMillis / 3, 5_000), timeOutMillis / 24);
+    return Math.clamp(MILLISECONDS.toNanos(millis), 1, Long.MAX_VALUE / 4);
   }
 
-  /** Returns for how long its latest call may queue, or 0 if it has no limit. */
+  /** Returns for how long a call of an unknown time-out may queue, or 0 if there is no limit. */
   synchronized long waitNanos() {
-    return waitNanosOf(Lane.NEVER);
-  }
-
-  /** An object that has had no time-out yet is taken to be like the last that had one. */
-  private long waitNanosOf(long timeOutMillis) {
-    long millis = timeOutMillis != Lane.NEVER ? timeOutMillis : latestTimeOutMillis;
-    if (millis != Lane.NEVER) {
-      return Math.clamp(waitNanos(millis), 1, Long.MAX_VALUE / 4);
+    if (timeOutMillis != Lane.NEVER) {
+      return waitNanos(Math.max(timeOutMillis, UNTIMED_MILLIS));
     }
     return slots.hasFewConnections() ? waitNanos(UNTIMED_MILLIS) : 0;
   }
 
-  synchronized boolean admits(Account own, long timeOutMillis, long nowNanos) {
+  /** For the account's object, which takes the lock only now and then while room is ample. */
+  boolean admits(Account own, long ownTimeOutMillis, long nowNanos) {
+    if (own.answersLeft > 0 && nowNanos - own.askedAtNanos < AMPLE_NANOS) {
+      own.answersLeft--;
+      return true;
+    }
+    double room = room(own, ownTimeOutMillis, nowNanos);
+    own.answersLeft = (int) Math.min(AMPLE_ANSWERS, room / AMPLE_ANSWERS);
+    own.askedAtNanos = nowNanos;
+    return room > 0;
+  }
+
+  /** For any object that has made no call. */
+  boolean admitsNewcomer(long nowNanos) {
+    return room(NEWCOMER, Lane.NEVER, nowNanos) > 0;
+  }
+
+  private synchronized double room(Account own, long ownTimeOutMillis, long nowNanos) {
+    long waitNanos = ownTimeOutMillis == Lane.NEVER ? waitNanos() : waitNanos(ownTimeOutMillis);
+    if (waitNanos == 0) {
+      return Double.POSITIVE_INFINITY;
+    } else if (calls == 0 && !pace.isRefusing(nowNanos)) {
+      return 1;
+    } else if (pace.hasQueueBeyond(nowNanos) && timeOutMillis != Lane.NEVER) {
+      // Nobody takes turns beyond this node, and an attempt has a time-out too.
+      waitNanos = Math.min(Math.min(waitNanos, waitNanos()), attemptNanos / 2);
+    }
     // Objects take turns. So no other has more calls ahead than this one, but later ones pass it.
     long fair = callers * (own.calls + 1L);
     double inTurn = Math.min(sent, fair) + (own.calls - own.sent + 1) / pace.share();
     double ahead = Math.max((double) Math.min(calls, fair), inTurn);
-    long waitNanos = waitNanosOf(timeOutMillis);
-    if (calls == 0 || waitNanos == 0) {
-      return true;
+    double room = pace.callsWithin(waitNanos, slots.ofOneKind(), nowNanos) - ahead;
+    if (room <= 0) {
+      fullUntilNanos = nowNanos + Pace.SILENCE_NANOS / 5;
+      pace.onFull(nowNanos);
     }
-    boolean admits = ahead < pace.callsWithin(waitNanos, slots.ofOneKind(), nowNanos);
-    fullUntilNanos = admits ? fullUntilNanos : nowNanos + Pace.SPAN_NANOS / 2;
-    return admits;
+    return room;
   }
 
   /** Returns whether a call of this age has a time-out that is still to come, or not long past. */
   synchronized boolean isRecent(long ageMillis) {
-    return latestTimeOutMillis != Lane.NEVER && ageMillis / 2 < latestTimeOutMillis;
+    return timeOutMillis != Lane.NEVER && ageMillis / 2 < timeOutMillis;
   }
 
   /**
@@ -119,8 +152,12 @@ final class CallDebt {
     return routes;
   }
 
-  synchronized void add(Account account, long timeOutMillis, long nowNanos) {
-    latestTimeOutMillis = timeOutMillis != Lane.NEVER ? timeOutMillis : latestTimeOutMillis;
+  synchronized void add(Account account, long ownTimeOutMillis, long nowNanos) {
+    if (ownTimeOutMillis != Lane.NEVER
+        && (ownTimeOutMillis <= timeOutMillis || nowNanos - timeOutAtNanos > attemptNanos)) {
+      timeOutMillis = ownTimeOutMillis;
+      timeOutAtNanos = nowNanos;
+    }
     if (account.isClosed) {
       return;
     } else if (calls++ == 0) {
@@ -153,8 +190,23 @@ final class CallDebt {
     account.isClosed = true;
   }
 
-  synchronized void onAnswer(boolean isToNewCall, long nanos, int waiting, long nowNanos) {
-    pace.onAnswer(isToNewCall, nanos, waiting, nowNanos);
+  synchronized void onAnswer(Pace.Sample answer, int underWay, int waiting, long nowNanos) {
+    pace.onAnswer(answer, underWay + calls - sent, waiting, nowNanos);
+  }
+
+  /** The first attempt of a call was turned away, for no fault of that call's. */
+  synchronized void onRefusal(long nowNanos) {
+    pace.onRefusal(waitNanos(), nowNanos);
+  }
+
+  synchronized void onTimeOut(long nowNanos) {
+    pace.onTimeOut(nowNanos);
+  }
+
+  /** Returns whether so many repeats under way would make new calls late. */
+  synchronized boolean isCrowdedBy(int repeats, long nowNanos) {
+    return timeOutMillis != Lane.NEVER
+        && pace.isCrowdedBy(repeats, Math.min(waitNanos(), attemptNanos / 2), nowNanos);
   }
 
   synchronized long answerNanos() {

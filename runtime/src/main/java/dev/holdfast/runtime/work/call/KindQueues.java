@@ -87,7 +87,7 @@ final class KindQueues {
     for (int i = 0; i < turns.size(); i++) {
       CallQueue queue = inPlaceOf(turns.get(turn));
       turn = (turn + 1) % turns.size();
-      if (!(queue.isBacklog() && isCrowded(nowNanos)) && queue.hasNext() && hasSlot.test(queue)) {
+      if (queue.hasNext() && !mustWait(queue, nowNanos) && hasSlot.test(queue)) {
         return queue;
       }
     }
@@ -100,12 +100,8 @@ final class KindQueues {
     }
   }
 
-  void onAnswer(CallQueue from, long startedAtNanos, long nowNanos) {
-    debt.onAnswer(
-        from == newCalls,
-        nowNanos - startedAtNanos,
-        newCalls.isEmpty() ? 0 : newCalls.callers().size(),
-        nowNanos);
+  void onAnswer(Pace.Sample answer, long nowNanos) {
+    debt.onAnswer(answer, inFlight(), newCalls.isEmpty() ? 0 : newCalls.callers().size(), nowNanos);
     if (isDown()) {
       wasDown = true;
       recoveredAtNanos = nowNanos;
@@ -113,6 +109,13 @@ final class KindQueues {
     failuresInARow = 0;
     unanswered = false;
     answeredAtNanos = nowNanos;
+  }
+
+  /** The service turned an attempt away, for no fault of its call's. */
+  void onRefusal(CallQueue from, long nowNanos) {
+    if (from == newCalls) {
+      debt.onRefusal(nowNanos);
+    }
   }
 
   void onFailure(long startedAtNanos, long nowNanos) {
@@ -171,6 +174,11 @@ final class KindQueues {
 
   boolean isAnswering(long nowNanos) {
     return !unanswered && nowNanos - answeredAtNanos < Pace.SILENCE_NANOS + answerNanos();
+  }
+
+  private boolean mustWait(CallQueue queue, long nowNanos) {
+    return (queue.isBacklog() && isCrowded(nowNanos))
+        || (queue != newCalls && debt.isCrowdedBy(inFlight() - newCalls.inFlight(), nowNanos));
   }
 
   private boolean isCrowded(long nowNanos) {

@@ -2,49 +2,81 @@ package dev.holdfast.runtime.work.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.holdfast.api.Destination;
+
 /**
  * A7: what the answers to one kind of call show of its service. They show its pace only while calls
- * queue, be it here or on the way. At other times they show only the demand, so the pace is the
- * most that the destination's limits allow. Its {@link CallDebt} guards it.
+ * queue, be it here, on the way, or between refusals. At other times they show only the demand, so
+ * the pace is the most that the destination's limits allow. Its {@link CallDebt} guards it.
  */
 final class Pace {
   /** A service that has answered nothing for this much longer than usual has no pace. */
   static final long SILENCE_NANOS = MILLISECONDS.toNanos(1_000);
 
-  /** The shortest queue that counts, and the shortest time over which a pace is taken. */
-  static final long SPAN_NANOS = MILLISECONDS.toNanos(400);
+  /** The shortest time over which answers are averaged. */
+  private static final long SPAN_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A queue that has just emptied, as after a stall, must not let the whole crowd in again. */
+  private static final long MEMORY_NANOS = MILLISECONDS.toNanos(5_000);
+
+  /** No answer is late by less than this. */
+  private static final long JITTER_NANOS = MILLISECONDS.toNanos(50);
 
   private static final int ANSWERS_AVERAGED = 64;
 
+  /** So four attempts in seven are refused, and about one call in a hundred for ten seconds. */
+  private static final double ANSWERS_PER_REFUSAL = 1.75;
+
   private final int ratePerSecond;
+  private final long attemptNanos;
+  private final AnswerTime time = new AnswerTime(MILLISECONDS.toNanos(200));
   private long heardAtNanos;
 
   /** Whether any answer has come since its calls last began. Failures alone begin nothing. */
   private boolean hasAnswers = true;
 
-  /** A moving average of the time that an answer takes, and its lowest since then. */
-  private long answerNanos = SPAN_NANOS / 2;
-
-  private long bestAnswerNanos = answerNanos;
-
   /** A moving average of the part of the turns that an object has while its calls wait. */
   private double share = 1;
 
-  /** Answers in a nanosecond. It is infinite unless calls have queued for a span. */
-  private double measured = Double.POSITIVE_INFINITY;
+  /** The answers of late in a nanosecond. */
+  private double measured;
 
-  /** The answers in the last second that had no gap. An outage leaves it as it was. */
+  /** The same over eight spans, or the latest if that is more. An outage's end hardly moves it. */
   private volatile double lastPerSecond;
 
-  private long secondFromNanos;
-  private int answersInSecond;
-  private long spanFromNanos;
-  private double answersInSpan;
+  private double lasting;
 
-  Pace(int ratePerSecond, long nowNanos) {
-    this.ratePerSecond = ratePerSecond;
-    spanFromNanos = nowNanos;
-    secondFromNanos = nowNanos;
+  /** When the last to leave of all the answered attempts left. */
+  private long frontNanos;
+
+  /** When no more calls were open than prompt answers explain. */
+  private long calmAtNanos;
+
+  private boolean callsQueue;
+  private boolean hasQueueOnTheWay;
+  private long fullUntilNanos;
+  private long repeatTakenAtNanos;
+
+  /** When the service will have worked off the attempts that have failed for want of room. */
+  private long busyUntilNanos;
+
+  /**
+   * An attempt that has been answered.
+   *
+   * @param ahead how many of its kind were under way as it started, with itself
+   * @param nanos the time since then, with any wait for a connection
+   * @param lagNanos for how long the node may have left its answer unread
+   */
+  record Sample(
+      boolean isNew, boolean isRepeat, int ahead, long nanos, long leftAtNanos, long lagNanos) {}
+
+  Pace(Destination destination, long nowNanos) {
+    ratePerSecond = destination.ratePerSecond();
+    attemptNanos = destination.timeout().toNanos();
+    frontNanos = nowNanos;
+    busyUntilNanos = nowNanos;
+    fullUntilNanos = nowNanos;
+    repeatTakenAtNanos = nowNanos - SILENCE_NANOS;
   }
 
   /** Returns how many calls may be ahead of one that is to queue for no longer than this. */
@@ -52,14 +84,41 @@ final class Pace {
     if (isSilent(nowNanos)) {
       return Double.POSITIVE_INFINITY;
     }
-    double most = Math.min((double) slots / answerNanos, ratePerSecond / 1e9);
-    // A queue on the way looks like a slower service, and only so much of it is believed.
-    long serviceNanos = Math.min(answerNanos, bestAnswerNanos + waitNanos / 2);
-    return Math.min(measured, most) * (waitNanos + serviceNanos);
+    double serviceNanos = time.withoutQueue(waitNanos);
+    double most = Math.min(slots / time.usual(), ratePerSecond / 1e9) * (waitNanos + serviceNanos);
+    if (!showsPace(nowNanos)) {
+      return most;
+    }
+    double pace = isSlow() ? Math.min(measured, time.paceOfQueue()) : measured;
+    // A shorter queue is lost in the noise.
+    long leftNanos = Math.max(waitNanos, SPAN_NANOS) - busyNanos(nowNanos);
+    return Math.min(most, pace * (leftNanos + serviceNanos));
+  }
+
+  /** Returns whether so many repeats would take much of a new call's time in a queue on the way. */
+  boolean isCrowdedBy(int repeats, long waitNanos, long nowNanos) {
+    return hasQueueOnTheWay
+        && repeats > measured * time.withoutQueue(waitNanos / 2)
+        && !isSilent(nowNanos);
+  }
+
+  /** Returns whether calls queue where objects take no turns. */
+  boolean hasQueueBeyond(long nowNanos) {
+    return hasQueueOnTheWay || isBusy(nowNanos);
+  }
+
+  /** Otherwise a lone call is always taken on, since only its answer can show a change. */
+  boolean isRefusing(long nowNanos) {
+    return isBusy(nowNanos) && !isSwamped();
+  }
+
+  /** A call had no room. */
+  void onFull(long nowNanos) {
+    fullUntilNanos = callsQueue ? nowNanos + MEMORY_NANOS : fullUntilNanos;
   }
 
   long answerNanos() {
-    return answerNanos;
+    return (long) time.usual();
   }
 
   /** For any thread. */
@@ -73,65 +132,99 @@ final class Pace {
 
   /** A new call is made while no other lacks an outcome. */
   void onFirstCall(long nowNanos) {
-    if (hasAnswers) {
+    if (hasAnswers && (isSilent(nowNanos) || !showsPace(nowNanos))) {
       hasAnswers = false;
+      hasQueueOnTheWay = false;
+      callsQueue = false;
       heardAtNanos = nowNanos;
-      forgetUntil(nowNanos);
+      calmAtNanos = nowNanos;
     }
   }
 
-  /** So many objects have new calls that are {@code waiting} to be sent. */
-  void onAnswer(boolean isToNewCall, long nanos, int waiting, long nowNanos) {
+  /** So many calls are {@code open}, and so many objects have new ones {@code waiting} to leave. */
+  void onAnswer(Sample it, int open, int waiting, long nowNanos) {
     boolean wasSilent = isSilent(nowNanos);
-    count(wasSilent, nowNanos);
-    double sinceLast = hasAnswers ? (double) (nowNanos - heardAtNanos) / SPAN_NANOS : 1;
-    double weight = Math.clamp(sinceLast, 1.0 / ANSWERS_AVERAGED, 1);
+    boolean wasSwamped = isSwamped();
+    long nanos = Math.max(1, it.nanos);
+    long gapNanos = nowNanos - heardAtNanos;
+    double spanNanos = Math.max((double) SPAN_NANOS, time.usual() / 3);
+    double spans = Math.min(1, gapNanos / spanNanos);
+    // New calls could have had half of the turns that repeats got.
+    measured = measured * (2 - spans) / (2 + spans) + (it.isNew ? 1 : 0.5) / spanNanos;
+    lasting += (measured - lasting) * spans / 8;
+    lastPerSecond = Math.max(measured, lasting) * 1e9;
+    double weight = hasAnswers ? Math.clamp(spans, 1.0 / ANSWERS_AVERAGED, 0.25) : 1;
+    share += (1.0 / Math.max(1, waiting) - share) / Math.max(1, measured * spanNanos);
+    time.add(nanos, it.ahead, measured, weight);
+    hasAnswers = true;
     heardAtNanos = nowNanos;
-    share += (1.0 / Math.max(1, waiting) - share) * weight;
-    answerNanos += (long) ((Math.max(1, nanos) - answerNanos) * weight);
-    bestAnswerNanos = hasAnswers ? Math.min(bestAnswerNanos, answerNanos) : answerNanos;
-    boolean callsQueue = waiting > 0 || answerNanos > 2 * bestAnswerNanos + SPAN_NANOS;
-    if (wasSilent || !hasAnswers || !callsQueue) {
-      hasAnswers = true;
+    frontNanos += Math.max(0, it.leftAtNanos - frontNanos);
+    repeatTakenAtNanos = it.isRepeat ? nowNanos : repeatTakenAtNanos;
+
+    // Until the answers to a crowd's first calls are overdue, the pace is that of the time before.
+    double overdueNanos = 2 * time.best() + JITTER_NANOS;
+    if (wasSilent || open <= 1 + measured * overdueNanos) {
       // After a silence, calls are sent in earnest only from now on.
-      forgetUntil(nowNanos + (wasSilent ? nanos : 0));
-    } else if (nowNanos - spanFromNanos >= 0) {
-      // New calls could have had half of the turns that repeats got.
-      measure(isToNewCall ? 1 : 0.5, nowNanos);
+      calmAtNanos = nowNanos + (wasSilent ? nanos : 0);
+    } else {
+      // The node itself may have stood still, and the crowd with it.
+      calmAtNanos += Math.max(0, gapNanos - (long) (overdueNanos / 2));
+    }
+    // In a queue no answer is prompt. On a link that drops packets some are, so that takes longer.
+    double behindNanos = nowNanos - calmAtNanos - overdueNanos;
+    boolean isNonePrompt = nowNanos - it.lagNanos - frontNanos > 1.5 * time.best() + JITTER_NANOS;
+    hasQueueOnTheWay =
+        behindNanos >= SPAN_NANOS ? isNonePrompt || isSlow() : behindNanos >= 0 && isNonePrompt;
+    callsQueue = hasQueueOnTheWay || (behindNanos >= SPAN_NANOS && waiting > 0);
+    busyUntilNanos = wasSwamped && !isSwamped() ? nowNanos : busyUntilNanos;
+  }
+
+  /** A service that turns a new call away, and takes others when they are repeated, is full. */
+  void onRefusal(long waitNanos, long nowNanos) {
+    if (nowNanos - repeatTakenAtNanos < SILENCE_NANOS
+        && busyNanos(nowNanos) < waitNanos + SPAN_NANOS) {
+      addWork(ANSWERS_PER_REFUSAL, nowNanos);
     }
   }
 
-  private void count(boolean wasSilent, long nowNanos) {
-    answersInSecond++;
-    if (wasSilent || nowNanos - secondFromNanos >= SILENCE_NANOS) {
-      if (!wasSilent && nowNanos - heardAtNanos < SPAN_NANOS) {
-        lastPerSecond = answersInSecond * 1e9 / (nowNanos - secondFromNanos);
-      }
-      secondFromNanos = nowNanos;
-      answersInSecond = 0;
+  /** A queue that has outgrown the attempts' time-out still has those that were given up. */
+  void onTimeOut(long nowNanos) {
+    if (isSwamped() && !isSilent(nowNanos)) {
+      addWork(1, nowNanos);
     }
   }
 
-  /** Answers may come in waves, one for each round trip, and a few say little. */
-  private void measure(double answers, long nowNanos) {
-    answersInSpan += answers;
-    if (nowNanos - spanFromNanos >= Math.max(SPAN_NANOS, bestAnswerNanos)
-        && answersInSpan >= ANSWERS_AVERAGED / 8.0) {
-      double latest = answersInSpan / (nowNanos - spanFromNanos);
-      measured = Double.isInfinite(measured) ? latest : (3 * measured + latest) / 4;
-      spanFromNanos = nowNanos;
-      answersInSpan = 0;
-    }
+  private void addWork(double answers, long nowNanos) {
+    busyUntilNanos = nowNanos + busyNanos(nowNanos) + (long) (answers / measured);
   }
 
-  /** Under a low rate, the turns of other kinds leave gaps that are no silence. */
+  private long busyNanos(long nowNanos) {
+    return Math.max(0, busyUntilNanos - nowNanos);
+  }
+
+  private boolean isBusy(long nowNanos) {
+    return busyNanos(nowNanos) > SPAN_NANOS / 2;
+  }
+
+  private boolean showsPace(long nowNanos) {
+    return callsQueue || isBusy(nowNanos) || nowNanos - fullUntilNanos < 0;
+  }
+
+  private boolean isSlow() {
+    return time.usual() > 2 * time.best() + SPAN_NANOS;
+  }
+
+  private boolean isSwamped() {
+    return hasQueueOnTheWay && time.usual() - time.best() > attemptNanos / 2.0;
+  }
+
+  /**
+   * Under a low rate, the turns of other kinds leave gaps that are no silence. Nor is it silence
+   * while a service answers attempts that have been given up.
+   */
   private boolean isSilent(long nowNanos) {
-    return nowNanos - heardAtNanos >= SILENCE_NANOS + answerNanos + 4_000_000_000L / ratePerSecond;
-  }
-
-  private void forgetUntil(long nanos) {
-    measured = Double.POSITIVE_INFINITY;
-    spanFromNanos += Math.max(0, nanos - spanFromNanos);
-    answersInSpan = 0;
+    double quietNanos = SILENCE_NANOS + time.usual() + 4e9 / ratePerSecond;
+    return nowNanos - heardAtNanos >= quietNanos
+        && !(isSwamped() && nowNanos - busyUntilNanos < quietNanos);
   }
 }

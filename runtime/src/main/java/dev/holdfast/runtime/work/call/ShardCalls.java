@@ -75,7 +75,7 @@ public final class ShardCalls implements QueueConsumer.Factory {
       SendBudget kind = node.sendBudgets().find(turn.address().type(), name);
       CallDebt debt = kind == null ? null : node.debtOf(kind, host.ports().clock());
       return debt != null
-          && !debt.admits(CallDebt.NEWCOMER, Lane.NEVER, ObjectQueues.of(turn).nanos())
+          && !debt.admitsNewcomer(ObjectQueues.of(turn).nanos())
           && debt.routes().contains(ObjectQueues.of(turn).handler());
     }
   }

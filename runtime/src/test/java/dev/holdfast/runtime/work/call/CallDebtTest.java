@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,10 @@ class CallDebtTest {
   private Limit limit;
   private Health health = Health.WELL;
   private double linkIsFreeAtMillis;
+  private int scatterPercent;
+  private boolean servesTheAbandoned;
+  private boolean hasLongHolds;
+  private LongPredicate isDeafAt = _ -> false;
 
   enum Limit {
     CONCURRENCY,
@@ -75,6 +82,7 @@ class CallDebtTest {
   private record Shop(Timers expiry, Calls<String> charges) {}
 
   private static final class Hold {
+    String show = "";
     long askedAtMillis;
     long paidAfterMillis = Long.MAX_VALUE;
     Rig.Answer answer;
@@ -153,6 +161,19 @@ class CallDebtTest {
   }
 
   @Test
+  void aShortOutageOfALargeSaleHoldsUpNoWriteAsItEnds() {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    sell(10_000, 6);
+    health = Health.REFUSING;
+    sell(10_000, 2);
+    health = Health.WELL;
+
+    List<Hold> asked = sell(10_000, 1);
+
+    assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+  }
+
+  @Test
   void aServiceThatRefusesEveryCallHoldsUpNoWriteBelowThat() {
     givenASale(Limit.CONCURRENCY, 280, 200, 10_000, 1);
     sell(100, 3);
@@ -161,31 +182,154 @@ class CallDebtTest {
     assertThat(grantedOf(sell(100, 20))).hasSize(2000);
   }
 
-  @Test
-  void aServiceThatOnlyGetsSlowerLimitsNoSale() {
-    givenASale(Limit.LINK, 100_000, 500, 10_000, 1);
+  @ParameterizedTest
+  @CsvSource({"500, 7000, 10000, 0", "300, 2000, 3000, 0", "300, 7000, 10000, 10"})
+  void aServiceThatOnlyGetsSlowerLimitsNoSale(int before, int after, int millis, int scatter) {
+    givenASale(Limit.LINK, 100_000, before, millis, 1);
+    scatterPercent = scatter;
     sell(100, 3);
-    answerMillis = 7_000;
+    answerMillis = after;
     sell(100, 20);
 
-    assertThat(grantedOf(sell(100, 20)).size()).as("the known bug still shows").isLessThan(2000);
-    Assumptions.abort("known bug: journal/bugs/a-slower-provider-gets-buyers-refused.md");
+    assertThat(grantedOf(sell(100, 20)).size()).isEqualTo(2000);
+  }
+
+  /** That looks just like a queue which grows, until fewer calls are seen to take as long. */
+  @Test
+  void oneThatGetsSlowerByDegreesLimitsItOnlyForAWhile() {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    for (; answerMillis < 7_000; answerMillis += 200) {
+      sell(100, 1);
+    }
+    sell(100, 90);
+
+    assertThat(grantedOf(sell(100, 20)).size()).isEqualTo(2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 400, 1", "100, 400, 3000", "100, 130, 1", "20, 1000, 1", "1000, 3000, 3"})
+  void aServiceThatRefusesItsSurplusLimitsTheSaleToo(int carried, int offered, int manyShows) {
+    givenASale(Limit.LINK, carried, 200, 10_000, manyShows);
+    refuse(429, _ -> linkIsFreeAtMillis > rig.wallMillis() + 2 * STEP_MILLIS);
+
+    sell(offered, 20);
+    List<Hold> asked = sell(offered, 20);
+    rest();
+
+    assertPaidInTime(asked, "a surplus");
+    assertThat(grantedOf(asked).size()).isGreaterThan(carried * 20 * 2 / 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"503, 10, false", "503, 45, false", "503, 80, true", "403, 80, true"})
+  void oneThatRefusesAPartAtAnyLoadDoesNot(int status, int percent, boolean isAlwaysTheSame) {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    ToIntFunction<Rig.Call> luck =
+        call -> isAlwaysTheSame ? Integer.parseInt(call.request()) % 100 : random.nextInt(100);
+    refuse(status, call -> luck.applyAsInt(call) < percent);
+
+    assertThat(grantedOf(sell(100, 30)).size()).isEqualTo(3000);
+  }
+
+  /** It works off even the calls whose attempts have been given up. */
+  @ParameterizedTest
+  @CsvSource({"20, 1000", "50, 2000", "20, 3000"})
+  void aCrowdSwampsASmallServiceOnlyWithItsFirstHalfSecond(int carried, int offered) {
+    givenASale(Limit.LINK, carried, 150, 10_000, 1);
+    servesTheAbandoned = true;
+    sell(carried / 2, 5);
+
+    List<Hold> first = grantedOf(sell(offered, 2));
+    sell(200, 150);
+    List<Hold> asked = sell(200, 20);
+    rest();
+
+    assertThat(first.size()).isLessThan(offered / 2);
+    assertPaidInTime(asked, "after the crowd");
+    assertThat(grantedOf(asked).size()).isGreaterThan(carried * 20 / 2);
   }
 
   @Test
-  void aServiceThatRefusesItsSurplusLimitsTheSaleToo() {
-    givenASale(Limit.LINK, 100, 200, 10_000, 1);
+  void norAgainOnceAStallHasEmptiedItsQueue() {
+    givenASale(Limit.LINK, 20, 150, 10_000, 1);
+    sell(60, 15);
+    long untilMillis = rig.wallMillis() + 5500;
+    isDeafAt = millis -> millis < untilMillis;
+    sell(60, 5);
+    rig.passMillis(250);
+
+    assertThat(grantedOf(sell(3000, 1)).size()).isLessThan(20 * 5 * 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "200, 0", "200, 50", "200, 90", "2000, 50", "2000, 90"})
+  void aCrowdAtAServiceThatIsWellIsGrantedAll(int millis, int scatter) {
+    givenASale(Limit.LINK, 100_000, millis, 10_000, 1);
+    scatterPercent = scatter;
+    for (int perSecond : List.of(2, 2000, 20, 2000)) {
+      List<Hold> asked = sell(perSecond, 6);
+      assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+    }
+  }
+
+  /** A real node that is short of CPU reads its answers late, and in bursts. */
+  @ParameterizedTest
+  @CsvSource({"300, 100", "800, 200", "2000, 3000"})
+  void soIsOneWhoseAnswersAreReadInBursts(int deafMillis, int hearingMillis) {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    isDeafAt = millis -> millis % (deafMillis + hearingMillis) < deafMillis;
+    scatterPercent = 50;
+    for (int perSecond : List.of(20, 1000, 2000)) {
+      List<Hold> asked = sell(perSecond, 8);
+      assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+    }
+  }
+
+  @Test
+  void soIsOneThatComesAsAStallEnds() {
+    givenASale(Limit.LINK, 100_000, 500, 10_000, 1);
+    sell(10, 5);
+    long untilMillis = rig.wallMillis() + 1100;
+    isDeafAt = millis -> millis < untilMillis;
+    rig.passMillis(1050);
+
+    List<Hold> asked = sell(2000, 2);
+
+    assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LINK, 2", "LINK, 30000", "CONCURRENCY, 2", "CONCURRENCY, 30000"})
+  void showsWithHoldsOfADayMakeNoShortOnesLate(Limit kind, int manyShows) {
+    givenASale(kind, 100, 200, 6_000, manyShows);
+    hasLongHolds = true;
+    sell(400, 10);
+
+    List<Hold> asked = sell(400, 20).stream().filter(it -> !isLong(it.show)).toList();
+    rest();
+
+    assertPaidInTime(asked, "the short holds");
+    assertThat(grantedOf(asked).size()).isGreaterThan(100 * 20 / 4);
+  }
+
+  @Test
+  void aServiceThatRefusesMostAttemptsAtAnyLoadLimitsNoSale() {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    refuse(503, _ -> random.nextInt(100) < 70);
+
+    assertThat(grantedOf(sell(100, 20)).size()).as("the known bug still shows").isLessThan(2000);
+    Assumptions.abort("known bug: journal/bugs/a-service-that-sheds-its-surplus.md");
+  }
+
+  private void refuse(int status, Predicate<Rig.Call> refuses) {
     rig.service =
         call -> {
-          if (linkIsFreeAtMillis > rig.wallMillis() + 2 * STEP_MILLIS) {
-            call.answer(429, "too many");
+          if (refuses.test(call)) {
+            call.answer(status, "no");
           } else {
             serve(call);
           }
         };
-
-    assertThat(grantedOf(sell(400, 10))).as("the known bug still shows").hasSizeGreaterThan(3000);
-    Assumptions.abort("known bug: journal/bugs/a-service-that-sheds-its-surplus.md");
   }
 
   private void assertPaidInTime(List<Hold> asked, String story) {
@@ -248,7 +392,8 @@ class CallDebtTest {
         String name = "" + holds.size();
         holds.add(hold);
         hold.askedAtMillis = rig.wallMillis();
-        hold.answer = rig.turn(anyShow(), show -> hold(show, name));
+        hold.show = anyShow();
+        hold.answer = rig.turn(hold.show, show -> hold(show, name));
       }
       if (millis % 500 == 0) {
         others.add(rig.owner().send(rig.get(anyShow(), _ -> "a read")));
@@ -270,7 +415,12 @@ class CallDebtTest {
   private void hold(Thing show, String name) {
     unpaid++;
     Shop shop = shops.get(show.self.id());
-    shop.expiry.set(name, Duration.ofMillis(holdMillis), List.of(shop.charges.start("/", name)));
+    var time = isLong(show.self.id()) ? Duration.ofDays(1) : Duration.ofMillis(holdMillis);
+    shop.expiry.set(name, time, List.of(shop.charges.start("/", name)));
+  }
+
+  private boolean isLong(String show) {
+    return hasLongHolds && Integer.parseInt(show.substring("show".length())) % 2 == 0;
   }
 
   private void pay(String show, String name) {
@@ -291,7 +441,9 @@ class CallDebtTest {
   }
 
   private void step() {
-    while (!replies.isEmpty() && replies.element().atMillis <= rig.wallMillis()) {
+    while (!isDeafAt.test(rig.wallMillis())
+        && !replies.isEmpty()
+        && replies.element().atMillis <= rig.wallMillis()) {
       replies.remove().end.run();
     }
     rig.settle();
@@ -310,12 +462,15 @@ class CallDebtTest {
     } else if (health == Health.HANGING
         || luck == 1
         || leavesAtMillis + answerMillis > nowMillis + ATTEMPT_MILLIS) {
+      linkIsFreeAtMillis += servesTheAbandoned ? 1000.0 / capacity : 0;
       var silence = new Failed(Failure.SILENT, "timed out");
       replies.add(new Reply(nowMillis + ATTEMPT_MILLIS, () -> call.done().accept(silence)));
     } else {
       linkIsFreeAtMillis =
           leavesAtMillis + (health == Health.TRICKLING ? 4000.0 : 1000.0) / capacity;
-      replies.add(new Reply(leavesAtMillis + answerMillis, () -> call.answer(200, "ok")));
+      int percent = scatterPercent == 0 ? 0 : random.nextInt(-scatterPercent, scatterPercent);
+      double atMillis = leavesAtMillis + answerMillis * (100.0 + percent) / 100;
+      replies.add(new Reply(atMillis, () -> call.answer(200, "ok")));
     }
   }
 }
