@@ -35,6 +35,7 @@ final class Attempts {
   /** A question that is only repeated is answered no sooner. */
   private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private static final int TOO_MANY_REQUESTS = 429;
   private static final String NO_ROOM = "no room for the answer";
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long REVIEW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -381,6 +382,11 @@ final class Attempts {
           // A transport that has not run since the attempt began may never have written it.
           attempt.doubt(Doubt.STALLED);
         }
+        if (kind == CallTransport.Failure.SILENT) {
+          attempt.call.caller().debt().onTimeOut(ranAtNanos);
+        } else {
+          attempt.slot.kind().onRefusal(attempt.slot.from(), ranAtNanos);
+        }
         onFailure(attempt, reason, kind != CallTransport.Failure.UNSENT, 0);
       }
     }
@@ -407,6 +413,9 @@ final class Attempts {
           status,
           kindOf(attempt.call));
     }
+    if (status == TOO_MANY_REQUESTS || status >= 500) {
+      attempt.slot.kind().onRefusal(attempt.slot.from(), ranAtNanos);
+    }
     long notBeforeMillis = RetryAfter.notBeforeMillis(headers, clock.wallMillis());
     onFailure(attempt, "status " + status, CallResults.mayHaveActed(status), notBeforeMillis);
   }
@@ -415,7 +424,7 @@ final class Attempts {
     if (attempt.slot.kind().isDown()) {
       LOG.info("The destination {} answers again: {}", destination.name(), kindOf(attempt.call));
     }
-    attempt.slot.kind().onAnswer(attempt.slot.from(), attempt.startedAtNanos, ranAtNanos);
+    attempt.slot.kind().onAnswer(attempt.slot, attempt.startedAtNanos, ranAtNanos);
   }
 
   /** Returns false if the answer has no room. A stand-in needs none. */

@@ -47,7 +47,7 @@ final class CallDebt {
   }
 
   CallDebt(Destination destination, Slots slots, long nowNanos) {
-    pace = new Pace(destination.ratePerSecond(), nowNanos);
+    pace = new Pace(destination, nowNanos);
     openCallsMin =
         Math.max(
             Math.max(OPEN_CALLS_MIN, destination.concurrency()),
@@ -89,11 +89,11 @@ final class CallDebt {
     double inTurn = Math.min(sent, fair) + (own.calls - own.sent + 1) / pace.share();
     double ahead = Math.max((double) Math.min(calls, fair), inTurn);
     long waitNanos = waitNanosOf(timeOutMillis);
-    if (calls == 0 || waitNanos == 0) {
+    if (waitNanos == 0 || (calls == 0 && !pace.isRefusing(nowNanos))) {
       return true;
     }
     boolean admits = ahead < pace.callsWithin(waitNanos, slots.ofOneKind(), nowNanos);
-    fullUntilNanos = admits ? fullUntilNanos : nowNanos + Pace.SPAN_NANOS / 2;
+    fullUntilNanos = admits ? fullUntilNanos : nowNanos + Pace.SILENCE_NANOS / 5;
     return admits;
   }
 
@@ -107,7 +107,7 @@ final class CallDebt {
    * service, as it last was, would answer in a third of their time-out.
    */
   long openMax(long timeOutMillis) {
-    return Math.max(openCallsMin, (long) (pace.lastPerSecond() * timeOutMillis / 3_000));
+    return Math.max(openCallsMin, (long) (pace.perSecond() * timeOutMillis / 3_000));
   }
 
   /** Room comes and goes with each answer, so it counts as full for a moment longer. */
@@ -153,8 +153,22 @@ final class CallDebt {
     account.isClosed = true;
   }
 
-  synchronized void onAnswer(boolean isToNewCall, long nanos, int waiting, long nowNanos) {
-    pace.onAnswer(isToNewCall, nanos, waiting, nowNanos);
+  synchronized void onAnswer(Pace.Sample answer, int underWay, int waiting, long nowNanos) {
+    pace.onAnswer(answer, underWay + calls - sent, waiting, nowNanos);
+  }
+
+  /** The first attempt of a call was turned away, for no fault of that call's. */
+  synchronized void onRefusal(boolean isNew, long nowNanos) {
+    pace.onRefusal(isNew, waitNanos(), nowNanos);
+  }
+
+  synchronized void onTimeOut(long nowNanos) {
+    pace.onTimeOut(nowNanos);
+  }
+
+  /** Returns whether so many repeats under way would make new calls late. */
+  synchronized boolean isCrowdedBy(int repeats, long nowNanos) {
+    return latestTimeOutMillis != Lane.NEVER && pace.isCrowdedBy(repeats, waitNanos(), nowNanos);
   }
 
   synchronized long answerNanos() {

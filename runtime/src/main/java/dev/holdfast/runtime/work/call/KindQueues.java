@@ -87,7 +87,7 @@ final class KindQueues {
     for (int i = 0; i < turns.size(); i++) {
       CallQueue queue = inPlaceOf(turns.get(turn));
       turn = (turn + 1) % turns.size();
-      if (!(queue.isBacklog() && isCrowded(nowNanos)) && queue.hasNext() && hasSlot.test(queue)) {
+      if (queue.hasNext() && !mustWait(queue, nowNanos) && hasSlot.test(queue)) {
         return queue;
       }
     }
@@ -100,10 +100,11 @@ final class KindQueues {
     }
   }
 
-  void onAnswer(CallQueue from, long startedAtNanos, long nowNanos) {
+  void onAnswer(Slots.Slot slot, long startedAtNanos, long nowNanos) {
     debt.onAnswer(
-        from == newCalls,
-        nowNanos - startedAtNanos,
+        new Pace.Sample(
+            slot.from() == newCalls, slot.call().isAside(), startedAtNanos, slot.ahead()),
+        inFlight(),
         newCalls.isEmpty() ? 0 : newCalls.callers().size(),
         nowNanos);
     if (isDown()) {
@@ -113,6 +114,11 @@ final class KindQueues {
     failuresInARow = 0;
     unanswered = false;
     answeredAtNanos = nowNanos;
+  }
+
+  /** The service turned an attempt away, for no fault of its call's. */
+  void onRefusal(CallQueue from, long nowNanos) {
+    debt.onRefusal(from == newCalls, nowNanos);
   }
 
   void onFailure(long startedAtNanos, long nowNanos) {
@@ -171,6 +177,11 @@ final class KindQueues {
 
   boolean isAnswering(long nowNanos) {
     return !unanswered && nowNanos - answeredAtNanos < Pace.SILENCE_NANOS + answerNanos();
+  }
+
+  private boolean mustWait(CallQueue queue, long nowNanos) {
+    return (queue.isBacklog() && isCrowded(nowNanos))
+        || (queue != newCalls && debt.isCrowdedBy(inFlight() - newCalls.inFlight(), nowNanos));
   }
 
   private boolean isCrowded(long nowNanos) {

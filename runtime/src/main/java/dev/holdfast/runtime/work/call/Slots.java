@@ -57,8 +57,8 @@ final class Slots {
   /** Whether the last {@link #take} passed a call over for want of a slot. */
   private boolean wasFull;
 
-  /** A call that has been given a slot. */
-  record Slot(PendingCall call, KindQueues kind, CallQueue from) {}
+  /** A call that has been given a slot, with so many of its kind under way. */
+  record Slot(PendingCall call, KindQueues kind, CallQueue from, int ahead) {}
 
   Slots(Destination destination) {
     this.destination = destination;
@@ -156,7 +156,7 @@ final class Slots {
     call.take();
     inFlight++;
     from.addInFlight(call, 1);
-    return new Slot(call, kind, from);
+    return new Slot(call, kind, from, kind.inFlight());
   }
 
   private KindQueues kindOf(PendingCall call, long nowNanos) {

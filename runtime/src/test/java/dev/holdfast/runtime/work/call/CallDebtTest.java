@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +51,8 @@ class CallDebtTest {
   private Limit limit;
   private Health health = Health.WELL;
   private double linkIsFreeAtMillis;
+  private int scatterPercent;
+  private boolean servesTheAbandoned;
 
   enum Limit {
     CONCURRENCY,
@@ -161,20 +162,34 @@ class CallDebtTest {
     assertThat(grantedOf(sell(100, 20))).hasSize(2000);
   }
 
-  @Test
-  void aServiceThatOnlyGetsSlowerLimitsNoSale() {
-    givenASale(Limit.LINK, 100_000, 500, 10_000, 1);
+  @ParameterizedTest
+  @CsvSource({"500, 7000, 10000, 0", "300, 2000, 3000, 0", "300, 7000, 10000, 10"})
+  void aServiceThatOnlyGetsSlowerLimitsNoSale(int before, int after, int millis, int scatter) {
+    givenASale(Limit.LINK, 100_000, before, millis, 1);
+    scatterPercent = scatter;
     sell(100, 3);
-    answerMillis = 7_000;
+    answerMillis = after;
     sell(100, 20);
 
-    assertThat(grantedOf(sell(100, 20)).size()).as("the known bug still shows").isLessThan(2000);
-    Assumptions.abort("known bug: journal/bugs/a-slower-provider-gets-buyers-refused.md");
+    assertThat(grantedOf(sell(100, 20)).size()).isEqualTo(2000);
   }
 
+  /** That looks just like a queue which grows, until fewer calls are seen to take as long. */
   @Test
-  void aServiceThatRefusesItsSurplusLimitsTheSaleToo() {
-    givenASale(Limit.LINK, 100, 200, 10_000, 1);
+  void oneThatGetsSlowerByDegreesLimitsItOnlyForAWhile() {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    for (; answerMillis < 7_000; answerMillis += 200) {
+      sell(100, 1);
+    }
+    sell(100, 90);
+
+    assertThat(grantedOf(sell(100, 20)).size()).isEqualTo(2000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 400, 1", "100, 400, 3000", "100, 130, 1", "20, 1000, 1", "1000, 3000, 3"})
+  void aServiceThatRefusesItsSurplusLimitsTheSaleToo(int carried, int offered, int manyShows) {
+    givenASale(Limit.LINK, carried, 200, 10_000, manyShows);
     rig.service =
         call -> {
           if (linkIsFreeAtMillis > rig.wallMillis() + 2 * STEP_MILLIS) {
@@ -184,8 +199,60 @@ class CallDebtTest {
           }
         };
 
-    assertThat(grantedOf(sell(400, 10))).as("the known bug still shows").hasSizeGreaterThan(3000);
-    Assumptions.abort("known bug: journal/bugs/a-service-that-sheds-its-surplus.md");
+    List<Hold> first = grantedOf(sell(offered, 20));
+    List<Hold> asked = sell(offered, 20);
+    rest();
+    System.out.println("SHED " + carried + " " + offered + " first " + first.size() + " late " + first.stream().filter(it -> it.paidAfterMillis > holdMillis).count() + " then " + grantedOf(asked).size()+ " late " + grantedOf(asked).stream().filter(it -> it.paidAfterMillis > holdMillis).count());
+
+    assertPaidInTime(asked, "a surplus");
+    assertThat(grantedOf(asked).size()).isGreaterThan(carried * 20 * 2 / 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"503, 10, false", "503, 45, false", "503, 70, false", "503, 80, true", "403, 80, true"})
+  void oneThatRefusesAPartAtAnyLoadDoesNot(int status, int percent, boolean isAlwaysTheSame) {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    rig.service =
+        call -> {
+          int luck = isAlwaysTheSame ? Integer.parseInt(call.request()) % 100 : random.nextInt(100);
+          if (luck < percent) {
+            call.answer(status, "no");
+          } else {
+            serve(call);
+          }
+        };
+
+    assertThat(grantedOf(sell(100, 60)).size()).isEqualTo(6000);
+  }
+
+  /** It works off even the calls whose attempts have been given up. */
+  @ParameterizedTest
+  @CsvSource({"20, 1000", "50, 2000", "20, 3000"})
+  void aCrowdSwampsASmallServiceOnlyWithItsFirstHalfSecond(int carried, int offered) {
+    givenASale(Limit.LINK, carried, 150, 10_000, 1);
+    servesTheAbandoned = true;
+    sell(carried / 2, 5);
+
+    List<Hold> first = grantedOf(sell(offered, 2));
+    List<Hold> then = grantedOf(sell(200, 150));
+    List<Hold> asked = sell(200, 20);
+    rest();
+    System.out.println("CROWD " + carried + " " + offered + " first " + first.size() + " late " + first.stream().filter(it -> it.paidAfterMillis > holdMillis).count() + " then " + then.size()+ " late " + then.stream().filter(it -> it.paidAfterMillis > holdMillis).count() + " last " + grantedOf(asked).size());
+
+    assertThat(first.size()).isLessThan(offered / 2);
+    assertPaidInTime(asked, "after the crowd");
+    assertThat(grantedOf(asked).size()).isGreaterThan(carried * 20 / 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "200, 0", "200, 50", "200, 90", "2000, 50", "2000, 90"})
+  void aCrowdAtAServiceThatIsWellIsGrantedAll(int millis, int scatter) {
+    givenASale(Limit.LINK, 100_000, millis, 10_000, 1);
+    scatterPercent = scatter;
+    for (int perSecond : List.of(2, 2000, 20, 2000)) {
+      List<Hold> asked = sell(perSecond, 6);
+      assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+    }
   }
 
   private void assertPaidInTime(List<Hold> asked, String story) {
@@ -260,6 +327,7 @@ class CallDebtTest {
       step();
     }
     assertThat(others).as("reads, and writes that make no call").allMatch(it -> it.status == 200);
+    if (seconds > 8 && Boolean.getBoolean("line")) { var by = new java.util.TreeMap<Long,Integer>(); holds.subList(first, holds.size()).forEach(h -> by.merge(h.askedAtMillis / 1000, h.answer.status == 200 ? 1 : 0, Integer::sum)); System.out.println("LINE " + by.values()); }
     return List.copyOf(holds.subList(first, holds.size()));
   }
 
@@ -310,12 +378,15 @@ class CallDebtTest {
     } else if (health == Health.HANGING
         || luck == 1
         || leavesAtMillis + answerMillis > nowMillis + ATTEMPT_MILLIS) {
+      linkIsFreeAtMillis += servesTheAbandoned ? 1000.0 / capacity : 0;
       var silence = new Failed(Failure.SILENT, "timed out");
       replies.add(new Reply(nowMillis + ATTEMPT_MILLIS, () -> call.done().accept(silence)));
     } else {
       linkIsFreeAtMillis =
           leavesAtMillis + (health == Health.TRICKLING ? 4000.0 : 1000.0) / capacity;
-      replies.add(new Reply(leavesAtMillis + answerMillis, () -> call.answer(200, "ok")));
+      int percent = scatterPercent == 0 ? 0 : random.nextInt(-scatterPercent, scatterPercent);
+      double atMillis = leavesAtMillis + answerMillis * (100.0 + percent) / 100;
+      replies.add(new Reply(atMillis, () -> call.answer(200, "ok")));
     }
   }
 }
