@@ -31,7 +31,7 @@ Those figures are from before the changes below.
 - To keep the pace for six time-outs of silence. The third row's queue outlasted that, and was swamped again.
 - To count a stall at a crowd's start as overdue answers. It refused all but 33 calls, which passed the outside case by luck. A gap between answers now counts for only half of that time.
 - To time answers from an attempt's start. At the opening of the full sale on 20 cores, attempts waited for connections, and holds were refused for over half a second. With the time from the write, one such opening had no refusal.
-- To forget a queue once it was empty. The provider stood still for some seconds, answered all at once, and 1,700 waiting buyers were let in. 1,577 holds expired.
+- To forget a queue once it was empty. By the log, the provider stood still for some seconds and answered all at once, and 1,700 waiting buyers were let in. 1,577 holds expired.
 - To let one refusal, or a queue of 150 ms, bring the pace in. That throttled a node's rehearsal, whose service fails one attempt in fifty.
 - To bound an object's open calls by the same quick average. After an outage of 2 s, the full sale then granted 1,764 holds in one second. That bound now has a slower one, which only a unit test has checked.
 
