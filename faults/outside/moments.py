@@ -1,4 +1,5 @@
 """For promise-check.py --backup: follows the continuous backup during the faults, and afterwards reads and restores its moments."""
+import base64
 import collections
 import glob
 import http.server
@@ -12,13 +13,14 @@ import subprocess
 import tempfile
 import threading
 import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 
 now = time.time
 ROUNDING = 0.002  # A moment is a whole millisecond.
-SKEW = 1.1  # A node goes by its own clock while that is within a second of the majority's.
-STALE = 1.5  # The gauge is renewed each second.
+SKEW = 1  # The manual lets a minority of wrong clocks move a moment by so much.
+STALE = 1  # And it lets the gauge be so late.
 DATABASE_PORT, STAND_IN_PORT, RESTORED_PORT = 6998, 6997, 8000
 STEPS = "heldAt", "paidAt", "endedAt"
 TITLES = {
@@ -67,6 +69,21 @@ def maps_in(lines, name):
 
 def whole_lines(text):
     return [json.loads(line) for line in text.split("\n")[:-1]]
+
+
+def is_of_another_cluster(cursor, backup):
+    """A cursor's last word is deflated, and names its cluster."""
+    return any(
+        os.path.basename(backup).encode() not in zlib.decompress(base64.urlsafe_b64decode(word + "=="))
+        for word in cursor.split()[-1:]
+    )
+
+
+def read_life(path):
+    """Returns one run's lines, whether it was given --afresh, and whether it got beyond any state that it began with."""
+    with open(path + ".out") as out, open(path + ".err") as err:
+        given, *said = err
+        return whole_lines(out.read()), "--afresh" in given.split(), any("Following from" in it for it in said)
 
 
 class Database:
@@ -133,12 +150,17 @@ class Operator:
     def source_for(s, reader, backup):
         """As the manual says, a reader whose cursor is another cluster's is given --afresh."""
         if reader == "tables":
-            cursor = "".join(s.database.ask("select to_json(it::text) from holdfast.cursors it"))
+            cursor = "".join(s.database.ask("select to_json(cursor) from holdfast.cursors"))
         else:
             cursor = "".join(open(it).read() for it in glob.glob(s.folder + "/cursor"))
         if backup == s.backup_at(0):
             return ["--backup", s.place]
-        return ["--backup", backup, *["--afresh"] * (os.path.basename(backup) not in cursor)]
+        return ["--backup", backup, *["--afresh"] * is_of_another_cluster(cursor, backup)]
+
+    def start_reader(s, name, words):
+        with open(f"{s.folder}/{name}.out", "w") as out, open(f"{s.folder}/{name}.err", "w") as err:
+            print(*words, file=err, flush=True)
+            return subprocess.Popen([s.server, "changes", "show", *words], stdout=out, stderr=err)
 
     def restart(s, reader):
         backup = s.backup_at(now())
@@ -150,11 +172,8 @@ class Operator:
         url = f"jdbc:postgresql://127.0.0.1:{DATABASE_PORT}/postgres?user=postgres"
         flags = ["--to", url] if reader == "tables" else ["--cursor", s.folder + "/cursor"]
         s.followed[reader] = backup
-        s.readers[reader] = subprocess.Popen(
-            [s.server, "changes", "show", *s.source_for(reader, backup), "--follow", *flags],
-            stdout=open(f"{s.folder}/{reader}.{next(s.lives):03}.out", "w"),
-            stderr=open(f"{s.folder}/{reader}.err", "a"),
-        )
+        words = [*s.source_for(reader, backup), "--follow", *flags]
+        s.readers[reader] = s.start_reader(f"{reader}.{next(s.lives):03}", words)
 
     def follow(s):
         """Samples the tables, and now and then kills a reader or the database."""
@@ -220,9 +239,8 @@ class Operator:
 
     def look_back(s, run, restored_type, read_ledgers):
         """With the cluster gone, reads moments from around its faults and its end, and restores one of the former."""
-        with open(s.folder + "/lines.last.out", "w") as out:
-            last = [s.server, "changes", "show", *s.source_for("lines", s.backup_at(now()))]
-            subprocess.run([*last, "--cursor", s.folder + "/cursor"], stdout=out)
+        last = [*s.source_for("lines", s.backup_at(now())), "--cursor", s.folder + "/cursor"]
+        s.start_reader("lines.last", last).wait()
         edges = [edge for fault in run["faults"] for edge in (fault.applied, fault.healing)]
         times = [edge + s.dice.uniform(-0.3, 1) for edge in s.dice.sample(edges, min(7, len(edges)))] + [run["ended"]]
         crashes = [fault for fault in run["faults"] if fault.kind in ("kill all", "amnesia", "leap")]
@@ -235,7 +253,7 @@ class Operator:
         return dict(
             moments=moments,
             restored=usable and s.restore(usable[0], usable[0] - slack, run["ops"], restored_type, read_ledgers),
-            stream=[whole_lines(open(it).read()) for it in sorted(glob.glob(s.folder + "/lines.*.out"))],
+            stream=[read_life(it.removesuffix(".out")) for it in sorted(glob.glob(s.folder + "/lines.*.out"))],
         )
 
     def restore(s, moment, saved_by, ops, restored_type, read_ledgers):
@@ -378,10 +396,11 @@ class Verdicts:
     def lines(s):
         """A reader that was killed may repeat its last lines, so order is judged within each of its lives."""
         holds, rows = {(show, it["heldAt"]): it for show in s.ledgers for it in s.ledgers[show]}, []
-        began_state, rebuilds = False, sum(fault.kind == "rebuild" for fault in s.judge.faults)
-        for number, life in enumerate(s.stream):
-            latest, causes = {}, ["within its state"] * began_state + ["--afresh"] * rebuilds
-            began_state = number == 0 or (began_state and not life) or any("restart" in row for row in life)
+        is_within_state, rebuilds = False, sum(fault.kind == "rebuild" for fault in s.judge.faults)
+        for number, (life, is_afresh, has_followed) in enumerate(s.stream):
+            latest, causes = {}, ["--afresh"] * (rebuilds > 0) if is_afresh else ["within its state"] * is_within_state
+            is_within_state = (is_within_state or is_afresh or number == 0) and not has_followed
+            rebuilds -= is_afresh and bool(life)
             for row in life:
                 if "restart" in row:
                     asked = row is life[0] and any(it in row["restart"] for it in causes)
