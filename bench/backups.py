@@ -2,14 +2,18 @@
 """Measures the continuous backup and its stream of changes under the sale. For Linux.
 
     bench/backups.py site [--seconds 60] [-- FLAGS OF bench sale]
+    bench/backups.py outage [--seconds 60] [-- FLAGS OF bench sale]
     bench/backups.py stream [--calm] [--postgres BIN] [-- --rate 5000]
 
 `site` kills every node mid-sale, deletes the disks, restores the backup, and says how old the oldest missing hold is.
+`outage` kills every node a third of the way in, and restarts them. The sale must pass its audit, the backup must end up
+with just the cluster's rows, the moment of the kill must have the holds seen before it, and a stream must meet no gap.
 `stream` keeps PostgreSQL's tables current, and times holds to their rows. Unless it is --calm, it then kills the show's
 owner, the readers and the database. It compares the tables with `export`, and prints its figures and its verdict last.
-Both exit with 1 if what they find is wrong.
+All exit with 1 if what they find is wrong.
 """
 import argparse
+import hashlib
 import json
 import os
 import re
@@ -24,6 +28,7 @@ import urllib.request
 from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -76,11 +81,11 @@ def await_line(process: subprocess.Popen[bytes], log: Path, pattern: str) -> Non
 
 
 class Cluster:
-    def __init__(self, folder: Path, *flags: Any):
+    def __init__(self, folder: Path, *flags: Any, scheme: str = "http"):
         log = folder.with_suffix(".log")
         log.unlink(missing_ok=True)
         self.process = start(log, HOLDFAST, "cluster", "--dir", folder, "--nodes", 5, "--base-port", BASE_PORT,
-                             "--payments", f"http://{PROVIDER}", *flags)
+                             "--payments", f"{scheme}://{PROVIDER}", *flags)
         await_line(self.process, log, "The cluster is ready")
         self.file = folder / "cluster.json"
         self.nodes = json.loads(self.file.read_text())["nodes"]
@@ -182,6 +187,65 @@ def site(folder: Path, given: argparse.Namespace) -> bool:
     return bool(recent) and age <= 5
 
 
+def digest_of(kind: str, *source: Any) -> tuple[int, int]:
+    """Returns how many rows `export` gives, and a sum of them that their order does not change."""
+    rows = total = 0
+    with subprocess.Popen([HOLDFAST, "export", kind, *source], stdout=subprocess.PIPE) as export:
+        for line in export.stdout or ():
+            rows, total = rows + 1, total + int.from_bytes(hashlib.md5(line).digest())
+    if export.returncode:
+        sys.exit(f"WRONG: {kind} cannot be exported.")
+    return rows, total
+
+
+class Outage(NamedTuple):
+    killed_at: str
+    sightings: list[Sighting]
+    digests: dict[str, tuple[int, int]]
+    sale_status: int
+
+
+def sell_through_an_outage(folder: Path, given: argparse.Namespace) -> Outage:
+    cluster = Cluster(folder / "cluster", "--backup", folder / "backup", scheme="h2c")
+    reader = start(folder / "show.log", HOLDFAST, "changes", "show", "--backup", folder / "backup", "--follow", "--cursor", folder / "cursor")
+    await_line(reader, folder / "show.log", "Following from")
+    kill(reader)
+    sale = Sale(folder, cluster, given.seconds, ["--patience", "120s", *given.flags])
+    time.sleep(given.seconds / 3)
+    sale.is_witnessed = False
+    sightings, killed_at = list(sale.sightings), datetime.fromtimestamp(time.time() + 0.001, UTC).isoformat()
+    for node in cluster.nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+    time.sleep(1)
+    for node in cluster.nodes:
+        start(folder / f"{node['name']}.log", *node["command"])
+    status = sale.process.wait()
+    print(*sale.log.read_text().splitlines()[-40:], sep="\n", flush=True)
+    admin = cluster.nodes[0]["admin"].partition("//")[2]
+    return Outage(killed_at, sightings, {kind: digest_of(kind, "--rate", "100", "--admin", admin) for kind in TYPES}, status)
+
+
+def is_restorable(folder: Path, run: Outage) -> bool:
+    source = ["--backup", str(folder / "backup")]
+    differing = [kind for kind in TYPES if digest_of(kind, *source) != run.digests[kind]]
+    print(f"The cluster had {sum(rows for rows, _ in run.digests.values())} rows. The backup differs in these types: {differing}.")
+    missing = {(it.show, it.held_at) for it in run.sightings}
+    with subprocess.Popen([HOLDFAST, "export", "show", *source, "--at", run.killed_at], stdout=subprocess.PIPE) as export:
+        for row in map(json.loads, export.stdout or ()):
+            if row.get("map") == "holds":
+                missing.discard((row["id"], row["key"]))
+    print(f"The moment of the kill lacks {len(missing)} of the {len(run.sightings)} holds that were seen before it.")
+    stream = subprocess.run([HOLDFAST, "changes", "show", *source, "--cursor", folder / "cursor"], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    print(f"A stream from before the sale exits with {stream.returncode}, and says: {stream.stderr}")
+    return bool(run.sightings) and not (run.sale_status or differing or missing or stream.returncode or "Beginning again" in stream.stderr)
+
+
+def outage(folder: Path, given: argparse.Namespace) -> bool:
+    is_right = is_restorable(folder, sell_through_an_outage(folder, given))
+    print("RIGHT" if is_right else "WRONG")
+    return is_right
+
+
 def require_running(readers: dict[str, subprocess.Popen[bytes]], folder: Path, until: float) -> None:
     for kind, reader in readers.items():
         if reader.poll() is not None or time.monotonic() > until:
@@ -272,9 +336,9 @@ def stream(folder: Path, given: argparse.Namespace) -> bool:
 def main() -> int:
     installed = [it.parent for it in [*Path("/opt/holdfast-test-servers").glob("bin/initdb"), *Path("/usr/lib/postgresql").glob("*/bin/initdb")]]
     parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("kind", choices=["site", "stream"])
+    parser.add_argument("kind", choices=["site", "outage", "stream"])
     parser.add_argument("flags", nargs="*")
-    parser.add_argument("--seconds", type=int, default=60, help="of the sale, before anything is killed")
+    parser.add_argument("--seconds", type=int, default=60, help="of the sale; site and stream kill nothing before that")
     parser.add_argument("--calm", action="store_true", help="kill nothing")
     parser.add_argument("--postgres", type=Path, default=next(iter(installed), None), required=not installed, help="the folder of its programs")
     parser.add_argument("--dir", type=Path, help="keep the logs and the backup here")
@@ -283,7 +347,7 @@ def main() -> int:
     with cleanup:
         folder = given.dir or Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="holdfast-backups-")))
         folder.mkdir(parents=True, exist_ok=True)
-        is_right = (site if given.kind == "site" else stream)(folder.resolve(), given)
+        is_right = {"site": site, "outage": outage, "stream": stream}[given.kind](folder.resolve(), given)
     return 0 if is_right else 1
 
 

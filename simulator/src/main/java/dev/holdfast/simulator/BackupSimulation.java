@@ -16,6 +16,7 @@ import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.simulator.backup.Ambushes;
 import dev.holdfast.simulator.backup.DateAudit;
 import dev.holdfast.simulator.backup.FakeSite;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
@@ -62,6 +63,7 @@ final class BackupSimulation {
   private static final long TIMEOUT = seconds(120);
   private static final long DAY_MILLIS = 86_400_000;
 
+  private static final long NOTE_NANOS = millis(10);
   private static final long NO_BOUND = 1 << 30;
 
   /** The last in which the backlog is no part of the shard. */
@@ -89,11 +91,14 @@ final class BackupSimulation {
   /** For the clocks that are days off, and for the dates that are asked for. */
   private final Dice calendar;
 
+  private final Dice plots;
+
   private final List<String> mailboxes;
   private final Correspondents clients;
   private final List<Restored> restores = new ArrayList<>();
   private final Map<MemoryBucket, List<Restored>> newestByBucket = new HashMap<>();
   private long harmedAt = -1;
+  private boolean isNoting = true;
   private @Nullable Tail tail;
   private @Nullable MemoryBucket followed;
 
@@ -122,6 +127,7 @@ final class BackupSimulation {
     audit = new RestoreAudit(cluster, oracle, clocks);
     dates = new DateAudit(cluster, oracle, clocks);
     calendar = new Dice(~seed);
+    plots = new Dice(Long.reverse(seed));
     lags = new LagAudit(cluster, clocks);
     mailboxes = IntStream.range(0, dice.between(2, 8)).mapToObj(i -> "m" + i).toList();
     var internet = new Internet(cluster, application.router(), dice.fork());
@@ -151,6 +157,7 @@ final class BackupSimulation {
     var storm = new Storm(cluster, provider, clocks, dice.fork());
     scheduler.runFor(dice.between(0, seconds(2)));
     storm.begin();
+    takeNotes();
     double failing = dice.pick(List.of(0.0, 0.2, 0.5));
     for (int left = dice.between(15, 40); left > 0; left--) {
       if (dice.chance(failing)) {
@@ -163,8 +170,6 @@ final class BackupSimulation {
         tail = null;
       }
       scheduler.runFor(dice.between(0, millis(600)));
-      audit.note(mail.lastSerial());
-      dates.note();
       restoreSome();
       askForADate();
     }
@@ -176,7 +181,9 @@ final class BackupSimulation {
       cluster.machines().forEach(it -> clocks.set(it, 0));
     }
     cluster.machines().forEach(it -> site.set(it.id(), Trouble.NONE));
+    ambush();
     clients.leave();
+    isNoting = false;
     PROGRESS.check(
         scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT),
         () -> "the cluster is not at full strength:" + cluster.describe());
@@ -192,6 +199,44 @@ final class BackupSimulation {
     }
     Rest.await(cluster);
     dice.shuffled(restores).stream().limit(2).forEach(this::reopen);
+  }
+
+  /** The audits know the true time of a write only as well as this. */
+  private void takeNotes() {
+    if (isNoting) {
+      audit.note(mail.lastSerial());
+      dates.note(mail.lastSerial());
+      scheduler.after(NOTE_NANOS, this::takeNotes);
+    }
+  }
+
+  /** A cluster that has never had a backup cannot know that a mount is missing, so this waits. */
+  private void ambush() {
+    var ambushes = new Ambushes(cluster, site, clients, plots, this::restoreEachShard);
+    if (plots.chance(0.4) && scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT)) {
+      scheduler.runFor(seconds(3));
+      if (plots.chance(0.7)) {
+        ambushes.deposeAnIdleOwner();
+      } else if (restore(site.bucket(), this::newestOf).isPresent()) {
+        ambushes.unmount();
+      }
+    }
+  }
+
+  /** So does {@code export} of one object, which waits for no other shard. */
+  private void restoreEachShard() {
+    try {
+      for (int shard = 0; shard < cluster.layout().shards() && harmedAt < 0; shard++) {
+        Optional<Archive> archive = site.bucket().open();
+        if (archive.isPresent()) {
+          audit.checkShards(new Restored(newestOf(new Moments(archive.get(), List.of(shard)))));
+        }
+      }
+    } catch (NoSuchMomentException refusal) {
+      story.tell("operator", () -> "is told that " + refusal.getMessage());
+    } catch (IOException failure) {
+      throw EVERY_MOMENT_RESTORES.broken(failure.toString(), failure);
+    }
   }
 
   /** Sets one clock or most wrong, from the start or later, and returns when they are right. */

@@ -10,6 +10,7 @@ import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.backup.MemoryBucket;
 import dev.holdfast.simulator.backup.RestoreAudit;
 import dev.holdfast.simulator.backup.Restored;
@@ -149,6 +150,36 @@ class BackupClockStoriesTest extends BackupStory {
     long horizon = Horizon.of(site.bucket(), MemoryBucket.PLAIN);
     assertThat(newest().millis() - horizon).isBetween(39_000L, 50_000L);
     assertThat(filesIn("log")).noneMatch(it -> it.contains("/001"));
+  }
+
+  @Test
+  void slowClocksAfterAnOutageChangeNoMomentThatTheBackupHad() throws IOException {
+    restartWithASlowClockAndOneNodeMissing(Trouble.NONE);
+  }
+
+  @Test
+  @KnownBug("slow-clocks-after-an-outage-changed-old-moments")
+  void norDoTheyIfThePlaceIsAwayThen() throws IOException {
+    restartWithASlowClockAndOneNodeMissing(Trouble.AWAY);
+  }
+
+  /** Two nodes cannot tell which of their clocks is right, and no shard's log has the idle time. */
+  private void restartWithASlowClockAndOneNodeMissing(Trouble atTheStart) throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    write(seconds(1));
+    scheduler.runFor(seconds(60));
+    var idle = new Seen(cluster.wallMillis() - 20_000, live());
+    cluster.machines().forEach(Machine::kill);
+    setClocks(1, -DAY_MILLIS);
+    setAll(atTheStart);
+    cluster.machines().subList(0, 2).forEach(Machine::start);
+    scheduler.runFor(seconds(3));
+    write(seconds(1));
+    setAll(Trouble.NONE);
+    cluster.machines().getLast().start();
+    scheduler.runFor(seconds(10));
+
+    assertRestores(idle);
   }
 
   private void setClocks(int count, long errorMillis) {

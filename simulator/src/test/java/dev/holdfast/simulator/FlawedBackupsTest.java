@@ -13,6 +13,7 @@ import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Notice;
 import dev.holdfast.runtime.backup.file.Span;
 import dev.holdfast.runtime.backup.file.Stamps;
+import dev.holdfast.runtime.backup.read.Calendar;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.state.Layout;
@@ -20,6 +21,7 @@ import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.simulator.backup.MemoryBucket;
 import dev.holdfast.simulator.backup.Restored;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,31 @@ class FlawedBackupsTest {
   }
 
   @Test
+  void soItDoesIfThatWasUploadedAnHourLater() throws IOException {
+    upload("a", 0, 5_000, List.of(), claim(1, 2), span(0, 2, write(1_500, 1)));
+    upload(
+        "c",
+        0,
+        3_600_000,
+        List.of(new Notice(0, 3, 6_000)),
+        claim(3, 4),
+        span(2, 4, write(3_000, 2)));
+
+    assertThat(valueAt(4_000)).containsExactly(2);
+  }
+
+  @Test
+  void andIfAGapHidesWhereTheLogWentOnItsLastSecondsAreRefused() throws IOException {
+    upload("a", 0, 2_000, List.of(), claim(1, 2), span(0, 2, write(1_500, 1)));
+    upload("a", 1, 60_000, List.of(), claim(1, 2));
+    upload("a", 2, 61_000, List.of(), claim(1, 2));
+    upload("c", 0, 63_000, List.of(new Notice(0, 3, 62_000)), claim(3, 9));
+
+    assertThat(valueAt(2_000)).containsExactly(1);
+    assertThatThrownBy(() -> valueAt(30_000)).isInstanceOf(NoSuchMomentException.class);
+  }
+
+  @Test
   void filesCountThoughTheirRunLaterBeganItsNumbersAgain() throws IOException {
     upload("a", 0, 2_000, List.of(), claim(1, 2), span(0, 2, write(1_500, 1)));
     upload("a", 1, 3_000, List.of(), claim(1, 3), span(2, 3, write(2_500, 2)));
@@ -92,12 +119,11 @@ class FlawedBackupsTest {
     upload("a", 1, 90_000, List.of(), claim(1, 3), span(2, 3, write(90_000, 2)));
     Moments moments = Moments.of(bucket.open().orElseThrow());
     assertThatThrownBy(() -> moments.dated(10_000, 20_000)).hasMessageContaining("clocks");
-    assertThat(moments.dated(10_000, 100_000).millis()).as("as after an outage").isEqualTo(10_000);
-
-    upload("a", 2, 90_003, List.of(), claim(1, 3));
-    upload("a", 3, 90_006, List.of(), claim(1, 3));
-
-    assertThatThrownBy(() -> moments.dated(10_000, 100_000)).hasMessageContaining("clocks");
+    assertThatThrownBy(() -> moments.dated(10_000, 100_000))
+        .as("though it looks like an outage")
+        .hasMessageContainingAll(
+            "clocks", Instant.ofEpochMilli(Calendar.nameOf(10_000)).toString());
+    assertThat(moments.dated(Calendar.nameOf(10_000), 100_000).millis()).isEqualTo(10_000);
     assertThat(moments.dated(1_800, 100_000).millis()).isEqualTo(1_800);
   }
 

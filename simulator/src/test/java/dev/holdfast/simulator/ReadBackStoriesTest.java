@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogName;
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.BackupStanding;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes believe only what can be read back from the backup's place, and mend what cannot. */
 class ReadBackStoriesTest extends BackupStory {
@@ -129,6 +132,29 @@ class ReadBackStoriesTest extends BackupStory {
   }
 
   @Test
+  void norDoesOneWithANewDiskWhileNoNodeHasTheMount() throws IOException {
+    start(Layout.ordinary(4), USUAL);
+    long from = cluster.wallMillis();
+    write(seconds(1));
+    setAll(Trouble.ELSEWHERE);
+    write(seconds(8));
+    Machine odd = ownerOf("m0");
+    odd.kill();
+    odd.wipeDisk();
+    odd.start();
+    write(seconds(10));
+    cluster.machines().forEach(Machine::cutPower);
+    cluster.machines().forEach(Machine::start);
+    write(seconds(10));
+    List<BackupStanding> unmounted = standings();
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(8));
+
+    assertNoGapSince(from);
+    assertThat(unmounted).allMatch(it -> it.failure().contains("Mount it"));
+  }
+
+  @Test
   void momentsOutlastAPlaceThatWasSwappedForAWhile() throws IOException {
     start(Layout.ordinary(4), USUAL);
     write(seconds(20));
@@ -156,6 +182,37 @@ class ReadBackStoriesTest extends BackupStory {
 
     assertThatThrownBy(this::newest)
         .hasMessageContainingAll("it once reached", "The newest moment that can be restored is");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesThatOfTheLastSecondsWithOrWithoutTheFileThatNamesThem(boolean losesReached) {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(5));
+    Set<String> early = Set.copyOf(filesIn(LogName.FOLDER));
+    write(seconds(2));
+    cluster.machines().forEach(Machine::destroy);
+    filesIn(LogName.FOLDER).stream().filter(it -> !early.contains(it)).forEach(site.bucket()::lose);
+    if (losesReached) {
+      site.bucket().lose(Reached.NAME);
+    }
+
+    assertThatThrownBy(this::newest)
+        .hasMessageContainingAll("reached", "The newest moment that can be restored is");
+  }
+
+  @Test
+  @KnownBug("the-loss-of-the-newest-files-went-unnoticed")
+  void norDoesAWholePlaceThatWasPutBackToAnEarlierCopy() {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(5));
+    var copy = new TreeMap<>(site.bucket().files());
+    write(seconds(5));
+    cluster.machines().forEach(Machine::destroy);
+    site.bucket().files().clear();
+    site.bucket().files().putAll(copy);
+
+    assertThatThrownBy(this::newest).isInstanceOf(NoSuchMomentException.class);
   }
 
   @Test

@@ -53,7 +53,7 @@ final class Backup {
           (shard, epochs, chunks) -> copied.put(shard, folder.write(shard, epochs, chunks)));
       return new Manifest(
           stored.get(),
-          cluster.id(),
+          roll.cluster() + "-" + cluster.id(), // A restored shard then names its source.
           roll.cluster(),
           began.toString(),
           pinned.toString(),

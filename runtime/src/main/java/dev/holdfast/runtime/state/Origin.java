@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import dev.holdfast.replication.Ownership;
 import dev.holdfast.replication.cluster.Generation;
+import dev.holdfast.replication.log.ChangeReader;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
@@ -23,6 +24,17 @@ public record Origin(String backup, String cluster, long epochs, long emptiedIn)
   /** Reads a shard's origin. */
   public static Origin of(Head head) {
     return head.record(Layout.ORIGIN).map(Origin::read).orElse(NONE);
+  }
+
+  /** Reads it from the puts with which a copy of the shard begins. */
+  public static Origin among(byte[] puts) {
+    var first = new ChangeReader(puts);
+    if (!first.next() || !Layout.ORIGIN.equals(new Key(first.key()))) {
+      return NONE;
+    }
+    var in = new Decoder(puts);
+    in.skip(first.valueStart());
+    return read(in);
   }
 
   /** Reads what {@link #write} wrote. */

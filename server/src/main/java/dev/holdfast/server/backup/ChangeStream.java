@@ -203,6 +203,7 @@ public final class ChangeStream {
     Arrays.fill(stamps, tail.cursor().millis());
     long lookedAtNanos = System.nanoTime();
     long firstMillis = tail.cursor().millis();
+    boolean isStill = false;
     do {
       Cursor before = tail.cursor();
       tail.advance((shard, _, entries) -> entries.forEach(it -> give(shard, it)));
@@ -214,8 +215,18 @@ public final class ChangeStream {
       }
       if (tail.cursor().millis() != before.millis()) {
         lookedAtNanos = System.nanoTime();
+        if (isStill) {
+          options.notes.accept("The backup goes on.");
+        }
+        isStill = false;
       } else if (System.nanoTime() - lookedAtNanos > STANDSTILL.toNanos()) {
         requireNoSuccessor(tail.cursor());
+        if (!isStill) {
+          options.notes.accept(
+              "The backup stands still at %s. If its cluster has been restored elsewhere, name that place and give --afresh."
+                  .formatted(Moments.textOf(tail.cursor().millis())));
+        }
+        isStill = true;
         lookedAtNanos = System.nanoTime();
       }
       if (tail.cursor().millis() == before.millis() || !tail.hasMore()) {

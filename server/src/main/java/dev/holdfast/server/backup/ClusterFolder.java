@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
  * @param bucket is the finder's to close
  */
 record ClusterFolder(Location name, OpenBucket bucket, Marker marker) {
-  private static final Pattern CLUSTER_ID = Pattern.compile("[0-9a-f]{16}");
+  /** That of a rebuilt coordinator goes on with its generation. */
+  private static final Pattern CLUSTER_ID = Pattern.compile("[0-9a-f]{16}(-\\d+-[0-9a-f]+)?");
 
   /**
    * Nodes may be given one cluster's folder as their place, and begin another within it. With this

@@ -44,6 +44,7 @@ public final class Uploads implements AutoCloseable {
       new ThreadPoolExecutor(
           READERS, READERS, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Uploads::thread);
   private volatile BackupStanding standing = new BackupStanding(0, 0, 0, 0, "");
+  private volatile long lookedNanos = System.nanoTime();
 
   /** Has a node that has not started yet upload into the folder named after its cluster. */
   public Uploads(
@@ -78,7 +79,7 @@ public final class Uploads implements AutoCloseable {
     metrics.gauge(
         "backup_lag_seconds",
         "The age of the newest moment that can be restored from the continuous backup.",
-        () -> standing.lagMillis() / 1e3);
+        this::lagSeconds);
     metrics.gauge(
         "backup_shards_without_base",
         "Shards that the continuous backup cannot restore until they have been copied whole.",
@@ -124,6 +125,13 @@ public final class Uploads implements AutoCloseable {
           now.failure());
     }
     standing = now;
+    lookedNanos = System.nanoTime();
+  }
+
+  /** It goes on growing while the loop, or the whole process, stands still. */
+  private double lagSeconds() {
+    long overdueNanos = Math.max(0, System.nanoTime() - lookedNanos - LOOK.toNanos());
+    return standing.lagMillis() / 1e3 + overdueNanos / 1e9;
   }
 
   private static Thread thread(Runnable work) {

@@ -119,6 +119,11 @@ final class FolderBucket implements OpenBucket {
     }
   }
 
+  @Override
+  public boolean mayBeAStandIn() throws IOException {
+    return known.isBlank() && !isMeantForBackup();
+  }
+
   private interface Publisher {
     void publish(Path draft) throws IOException;
   }
@@ -219,6 +224,7 @@ final class FolderBucket implements OpenBucket {
 
   private boolean isMeantForBackup() throws IOException {
     return Files.exists(root.resolve(Marker.NAME))
+        || Files.exists(known.lastRoot().resolve(Marker.NAME))
         || (Files.isDirectory(root) && Folders.list(root).isEmpty());
   }
 

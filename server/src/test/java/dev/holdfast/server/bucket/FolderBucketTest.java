@@ -76,6 +76,35 @@ class FolderBucketTest extends BucketContract {
         .isEqualTo(marker);
   }
 
+  @Test
+  void aNodeThatHasSeenNoBackupIsSureOfNoEmptyFolderButTheClustersOwn() throws IOException {
+    Path place = Files.createDirectory(folder.resolve("place"));
+    assertThat(ofANode(place).mayBeAStandIn()).isTrue();
+    Files.createDirectory(place.resolve("cluster"));
+    assertThat(ofANode(place).mayBeAStandIn()).isFalse();
+
+    new Marker(Marker.LAYOUT, "cluster", 1, 7).settleIn(ofANode(place));
+    assertThat(ofANode(Files.createDirectory(folder.resolve("moved"))).mayBeAStandIn()).isFalse();
+  }
+
+  @Test
+  void aRebuiltClusterBeginsOnlyBesideItsFormerFolder() throws IOException {
+    Path share = Files.createDirectory(folder.resolve("share"));
+    Path mount = Files.createSymbolicLink(folder.resolve("mount"), share);
+    new Marker(Marker.LAYOUT, "cluster", 1, 7).settleIn(ofANode(mount));
+    Path other = Files.createDirectory(folder.resolve("other"));
+    Files.delete(mount);
+    Files.createSymbolicLink(mount, other);
+    OpenBucket rebuilt = new Location.Folder(mount).open("rebuilt");
+    rebuilt.rememberIn(folder);
+    var marker = new Marker(Marker.LAYOUT, "rebuilt", 1, 9);
+
+    assertThatThrownBy(() -> marker.settleIn(rebuilt)).hasMessageContaining("Mount that");
+    // A share may have another device after a reboot.
+    Files.move(share.resolve("cluster"), other.resolve("cluster"));
+    assertThat(marker.settleIn(rebuilt)).isEqualTo(marker);
+  }
+
   private Bucket ofANode(Path place) {
     OpenBucket opened = new Location.Folder(place).open("cluster");
     opened.rememberIn(folder);

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.backup.upload.Backlog;
 import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.check.Oracle;
 import dev.holdfast.simulator.core.Dice;
+import dev.holdfast.simulator.mail.Mail;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
@@ -21,8 +22,10 @@ public final class DateAudit {
   /** A greater error is longer than any seed, so its dates cannot pass for true ones. */
   public static final long PLAUSIBLE_MILLIS_MAX = 1_000_000;
 
-  /** A node goes by its own clock while that is so near to the majority's. */
-  private static final long SLACK_MILLIS = 1_100;
+  /**
+   * A node goes by its own clock while that is so near to the majority's, in whole milliseconds.
+   */
+  private static final long SLACK_MILLIS = 1_002;
 
   private final Cluster cluster;
   private final Oracle oracle;
@@ -31,13 +34,17 @@ public final class DateAudit {
   /** By true time: how many entries each shard had committed. */
   private final NavigableMap<Long, List<Integer>> committed = new TreeMap<>();
 
+  /** By true time: the last letter that had been written. */
+  private final NavigableMap<Long, Long> serials = new TreeMap<>();
+
   public DateAudit(Cluster cluster, Oracle oracle, Clocks clocks) {
     this.cluster = cluster;
     this.oracle = oracle;
     this.clocks = clocks;
   }
 
-  public void note() {
+  public void note(long lastSerial) {
+    serials.put(cluster.wallMillis(), lastSerial);
     committed.put(
         cluster.wallMillis(),
         IntStream.range(0, cluster.layout().shards())
@@ -50,9 +57,19 @@ public final class DateAudit {
     return dice.between(committed.firstKey(), cluster.wallMillis());
   }
 
-  /** The moment that was given for a date must have all that was committed by then. */
+  /**
+   * The moment that was given for a date has all that was committed by then, and no later letter.
+   */
   public void check(long dateMillis, Restored restored) {
-    Map.Entry<Long, List<Integer>> due = committed.floorEntry(dateMillis - slackMillis());
+    Map.Entry<Long, Long> later = serials.higherEntry(dateMillis + slackMillis(-1));
+    for (Mail.Contents contents : RestoreAudit.mailboxesOf(restored).values()) {
+      for (Mail.Letter letter : contents.sent()) {
+        DATES_ARE_TRUE.check(
+            later == null || letter.serial() <= later.getValue(),
+            () -> letter + " was written after " + dateMillis);
+      }
+    }
+    Map.Entry<Long, List<Integer>> due = committed.floorEntry(dateMillis - slackMillis(1));
     if (due == null) {
       return;
     }
@@ -78,18 +95,28 @@ public final class DateAudit {
   }
 
   private LongStream plausibleErrorsOf(Machine machine) {
-    return clocks.errorsOf(machine).filter(it -> Math.abs(it) <= PLAUSIBLE_MILLIS_MAX);
+    return clocks.errorsOf(machine).filter(DateAudit::isPlausible);
   }
 
-  /** One clock alone, however wrong, gives no slack. */
-  private long slackMillis() {
+  static boolean isPlausible(long errorMillis) {
+    return Math.abs(errorMillis) <= PLAUSIBLE_MILLIS_MAX;
+  }
+
+  /** One clock alone, however wrong, gives no slack. {@code sign} is 1 for the fast ones. */
+  private long slackMillis(int sign) {
     long plausible =
-        cluster.machines().stream().flatMapToLong(this::plausibleErrorsOf).max().orElse(0);
-    long[] aheads =
         cluster.machines().stream()
-            .mapToLong(it -> Math.min(plausible, clocks.errorsOf(it).max().orElseThrow()))
+            .flatMapToLong(this::plausibleErrorsOf)
+            .map(it -> sign * it)
+            .max()
+            .orElse(0);
+    long[] errors =
+        cluster.machines().stream()
+            .mapToLong(it ->
+                Math.min(
+                    plausible, clocks.errorsOf(it).map(error -> sign * error).max().orElseThrow()))
             .sorted()
             .toArray();
-    return SLACK_MILLIS + Math.max(0, aheads[aheads.length - 2]);
+    return SLACK_MILLIS + Math.max(0, errors[errors.length - 2]);
   }
 }

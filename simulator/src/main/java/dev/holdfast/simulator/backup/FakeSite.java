@@ -35,7 +35,10 @@ public final class FakeSite implements Cluster.Backups {
     SLOW,
     /** Some requests fail. A write may take effect all the same, at once or seconds later. */
     FLAKY,
-    /** The node finds an empty place of its own, as at a mount point with no mount. */
+    /**
+     * The mount is missing. A node that has seen the backup notices that. One that restarts has
+     * not, as if its disk were new, and finds an empty place of its own.
+     */
     ELSEWHERE
   }
 
@@ -84,6 +87,7 @@ public final class FakeSite implements Cluster.Backups {
     private final NodeId node;
     private final MemoryBucket bucket;
     private final MemoryBucket elsewhere = new MemoryBucket();
+    private boolean knowsThePlace;
 
     Way(NodeId node, MemoryBucket bucket) {
       this.node = node;
@@ -106,7 +110,9 @@ public final class FakeSite implements Cluster.Backups {
 
     @Override
     public byte @Nullable [] get(String name, long offset, int length) throws IOException {
-      return reached().get(name, offset, length);
+      byte[] bytes = reached().get(name, offset, length);
+      knowsThePlace |= bytes != null && troubleOf(node) != Trouble.ELSEWHERE;
+      return bytes;
     }
 
     @Override
@@ -124,9 +130,16 @@ public final class FakeSite implements Cluster.Backups {
       reached().delete(names);
     }
 
+    @Override
+    public boolean mayBeAStandIn() {
+      return troubleOf(node) == Trouble.ELSEWHERE;
+    }
+
     private MemoryBucket reached() throws IOException {
       Trouble trouble = troubleOf(node);
-      if (trouble == Trouble.AWAY || (trouble == Trouble.FLAKY && dice.chance(0.1))) {
+      if (trouble == Trouble.AWAY
+          || (trouble == Trouble.ELSEWHERE && knowsThePlace)
+          || (trouble == Trouble.FLAKY && dice.chance(0.1))) {
         throw new IOException("the bucket is away");
       }
       return trouble == Trouble.ELSEWHERE ? elsewhere : bucket;

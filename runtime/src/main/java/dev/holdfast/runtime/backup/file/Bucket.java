@@ -35,6 +35,11 @@ public interface Bucket {
   /** Deletes up to a {@link #PAGE} of files, which need not exist. */
   void delete(List<String> names) throws IOException;
 
+  /** Whether this may be a mount point without its mount, so that its emptiness proves nothing. */
+  default boolean mayBeAStandIn() throws IOException {
+    return false;
+  }
+
   /** Lists, page by page, for as long as names come before {@code before}. */
   default List<String> listBetween(String folder, String after, String before) throws IOException {
     var names = new ArrayList<String>();

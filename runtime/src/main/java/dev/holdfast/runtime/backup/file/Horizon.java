@@ -27,11 +27,10 @@ public final class Horizon {
 
   /** Records the horizon. */
   public static void write(Bucket bucket, Compression compression, long millis) throws IOException {
-    write(NAME, bucket, compression, millis);
+    bucket.put(NAME, encode(NAME, compression, millis));
   }
 
-  static void write(String name, Bucket bucket, Compression compression, long millis)
-      throws IOException {
-    bucket.put(name, Sealed.seal(name, new Encoder().number(millis).toBytes(), compression));
+  static byte[] encode(String name, Compression compression, long millis) {
+    return Sealed.seal(name, new Encoder().number(millis).toBytes(), compression);
   }
 }

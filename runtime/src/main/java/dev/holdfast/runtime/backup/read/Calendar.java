@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -24,11 +23,8 @@ public final class Calendar {
   private static final int RUNS_AT_ONCE = 16;
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** In the last format of which this is true, the time stood still while it was ahead. */
-  private static final int LAST_FORMAT_THAT_STOOD = 12;
-
-  /** Three frontiers of a node are so close together only then. */
-  private static final long STANDSTILL_MILLIS = 25;
+  /** Up to this format, one fast clock could make the time leap, and leave no trace of that. */
+  private static final int LAST_FORMAT_THAT_LEAPT = 12;
 
   private final Archive archive;
   private final List<String> runs;
@@ -75,6 +71,8 @@ public final class Calendar {
       if (millis >= starts.get(i) && (starts.size() == 1 || reaches(millis))) {
         if (isLeaptOver(millis, inEraOf(millis, laterDate))) {
           isSkipped = true;
+        } else if (mayBeLeaptOver(millis)) {
+          throw refusal(dateMillis, "may have been", List.of(millis));
         } else {
           bearers.addFirst(millis);
           if (!isUndone && (starts.size() == 1 || !isSplit(millis))) {
@@ -94,10 +92,10 @@ public final class Calendar {
         return inEraOf(starts.getFirst(), dateMillis);
       }
     }
-    throw refusal(dateMillis, bearers);
+    throw refusal(dateMillis, "were", bearers);
   }
 
-  private NoSuchMomentException refusal(long dateMillis, List<Long> bearers) {
+  private NoSuchMomentException refusal(long dateMillis, String were, List<Long> bearers) {
     String way =
         bearers.isEmpty()
             ? "No moment bears that date. The writes of that time bear the date that the clocks"
@@ -107,8 +105,8 @@ public final class Calendar {
                     .map(it -> Instant.ofEpochMilli(nameOf(it)).toString())
                     .collect(Collectors.joining(", or for a later one "));
     return new NoSuchMomentException(
-        "the backup cannot tell which moment %s was, since the cluster's clocks were wrong. %s"
-            .formatted(Moments.textOf(dateMillis), way),
+        "the backup cannot tell which moment %s was, since the cluster's clocks %s wrong. %s"
+            .formatted(Moments.textOf(dateMillis), were, way),
         ShardChain.NONE);
   }
 
@@ -170,33 +168,28 @@ public final class Calendar {
   }
 
   /**
-   * A stretch with no files is an outage, unless the clocks have since shown a date before its end,
-   * or the time stood still after it.
+   * A stretch with no files is an outage, unless the clocks have since shown a date before its end.
    */
   private boolean isLeaptOver(long millis, long laterMillis) throws IOException {
-    Optional<LogName> next = fileFrom(millis).filter(it -> Eras.of(it.millis()) == Eras.of(millis));
-    if (next.isEmpty() || next.get().millis() - millis <= STEP_MILLIS) {
-      return false;
-    }
-    boolean isRefuted =
-        next.get().millis() - laterMillis > STEP_MILLIS
-            && (laterMillis >= millis || next.equals(fileFrom(laterMillis)));
-    return (isRefuted || standsStillFrom(next.get())) && !isWitnessed(millis);
+    Optional<LogName> next = fileAfterSilence(millis);
+    return next.isPresent()
+        && next.get().millis() - laterMillis > STEP_MILLIS
+        && (laterMillis >= millis || next.equals(fileFrom(laterMillis)))
+        && !isWitnessed(millis);
   }
 
-  private boolean standsStillFrom(LogName first) throws IOException {
-    var frontiers = new TreeSet<Long>();
-    for (LogName name : LogName.page(archive.bucket(), first.run(), first.millis(), null)) {
-      if (frontiers.size() == 3 || name.millis() - first.millis() > STANDSTILL_MILLIS) {
-        break;
-      }
-      headerOf(name)
-          .filter(it -> it.format() <= LAST_FORMAT_THAT_STOOD)
-          .map(LogFile.Header::frontierMillis)
-          .filter(it -> Math.abs(it - first.millis()) <= STANDSTILL_MILLIS)
-          .ifPresent(frontiers::add);
-    }
-    return frontiers.size() == 3;
+  /** In an old format, such a stretch may be a leap though nothing refutes it. */
+  private boolean mayBeLeaptOver(long millis) throws IOException {
+    Optional<LogName> next = fileAfterSilence(millis);
+    return next.isPresent()
+        && headerOf(next.get()).filter(it -> it.format() <= LAST_FORMAT_THAT_LEAPT).isPresent()
+        && !isWitnessed(millis);
+  }
+
+  private Optional<LogName> fileAfterSilence(long millis) throws IOException {
+    return fileFrom(millis)
+        .filter(
+            it -> Eras.of(it.millis()) == Eras.of(millis) && it.millis() - millis > STEP_MILLIS);
   }
 
   private long lastFrontierOf(List<LogName> files) throws IOException {

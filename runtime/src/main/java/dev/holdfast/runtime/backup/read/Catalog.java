@@ -8,7 +8,6 @@ import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Notice;
 import dev.holdfast.runtime.backup.file.Span;
-import dev.holdfast.runtime.backup.file.Stamps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +31,7 @@ public final class Catalog {
   private final Archive archive;
   private final List<? extends ShardChain> chains;
   private final Consumer<LogName> onNewFile;
+  private final OldClaims oldClaims;
   private final List<Flaw> flaws = new ArrayList<>();
   private final Map<LogName, LogFile.Header> headers = new LinkedHashMap<>();
   private final Map<String, RunReader> readers = new HashMap<>();
@@ -60,6 +60,7 @@ public final class Catalog {
   private Catalog(Archive archive, List<? extends ShardChain> chains, Consumer<LogName> onNewFile) {
     this.archive = archive;
     this.chains = chains;
+    oldClaims = new OldClaims(archive);
     this.onNewFile = onNewFile;
   }
 
@@ -218,30 +219,18 @@ public final class Catalog {
     return shards.stream().mapToLong(it -> chainOf(it).claimedThrough()).min().orElseThrow();
   }
 
-  /**
-   * Ends claims where the log shows that it went on. In format 11 and before, a deposed owner could
-   * vouch for its successor's time, and that successor's notice could be lost.
-   */
+  /** The same, but only as far as no later file can show that an owner had been deposed. */
+  long provenThrough(List<Integer> shards) {
+    return shards.stream()
+        .mapToLong(it -> oldClaims.provenThrough(chainOf(it)))
+        .min()
+        .orElseThrow();
+  }
+
+  /** See {@link OldClaims}. */
   void endOvertakenClaims(int shard) throws IOException {
-    ShardChain chain = chainOf(shard);
-    for (ShardChain.Stay stay : chain.unendedStays()) {
-      for (ShardChain.Piece next :
-          chain.piecesAfter(stay.claim.timeline(), stay.position, stay.position + 1)) {
-        try {
-          LogFile.Block block = next.block();
-          List<byte[]> entries =
-              block.open(block.fetch(archive.bucket()), archive.compression()).get(next.index());
-          entries.stream()
-              .skip(Math.max(0, stay.position + 1 - next.span().first()))
-              .mapToLong(entry -> Stamps.millisOf(entry, 0))
-              .filter(millis -> millis > 0)
-              .findFirst()
-              .ifPresent(millis -> chain.add(new Notice(shard, stay.claim.epoch() + 1, millis)));
-        } catch (DamagedFileException damage) {
-          flaws.add(new Flaw(0, String.valueOf(damage.getMessage())));
-        }
-      }
-    }
+    oldClaims.endOvertaken(
+        shard, chainOf(shard), it -> flaws.add(new Flaw(0, String.valueOf(it.getMessage()))));
   }
 
   /** Goes on as if a file had never been written. */
@@ -319,7 +308,7 @@ public final class Catalog {
   }
 
   private void add(LogName name, Found found) {
-    RunReader run = readers.computeIfAbsent(name.run(), _ -> new RunReader(this::chainOf));
+    RunReader run = readers.computeIfAbsent(name.run(), it -> new RunReader(it, this::chainOf));
     LogName before = lastRead.put(name.run(), name);
     if (!name.equals(before)) {
       onNewFile.accept(name);
@@ -338,6 +327,7 @@ public final class Catalog {
     } else {
       if (!isFollowing) {
         headers.put(name, found.file.header());
+        oldClaims.add(found.file);
       }
       run.add(found.file);
     }

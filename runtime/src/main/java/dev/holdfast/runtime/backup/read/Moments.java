@@ -37,19 +37,21 @@ public final class Moments {
   public Moment newest(long nowMillis) throws IOException {
     long reached = Reached.of(archive.bucket(), archive.compression());
     Search found = search(ENDLESS, new Calendar(archive).latest(nowMillis));
-    if (found.millis < reached) {
-      found
-          .catalog
-          .flaws()
-          .addFirst(
-              new Catalog.Flaw(
-                  reached, "it once reached " + textOf(reached) + ", and files are gone"));
+    List<Catalog.Flaw> flaws = found.catalog.flaws();
+    if (found.millis < reached && reached > Reached.NOTHING_YET) {
+      flaws.addFirst(
+          new Catalog.Flaw(reached, "it once reached " + textOf(reached) + ", and files are gone"));
+    } else if (reached == 0
+        && found.catalog.headers().values().stream()
+            .anyMatch(it -> it.format() >= Reached.FIRST_FORMAT)) {
+      flaws.addFirst(
+          new Catalog.Flaw(
+              ENDLESS, Reached.NAME + " is missing or damaged, so the newest files may be too"));
     }
     long claimed = found.catalog.claimedThrough(shards);
     // The last files of a run that has ended leave no flaw, but a hole in their shards' chains.
     boolean isCutShort =
-        found.millis < claimed
-            || found.catalog.flaws().stream().anyMatch(it -> found.millis < it.millis());
+        found.millis < claimed || flaws.stream().anyMatch(it -> found.millis < it.millis());
     if (found.millis < Horizon.of(archive.bucket(), archive.compression()) || isCutShort) {
       throw refusal(found, ENDLESS);
     }
@@ -104,7 +106,7 @@ public final class Moments {
       }
       long moment = catalog.newestUpTo(wantedMillis, shards);
       // The files that vouch for a moment come long after it if the bucket was away.
-      if (catalog.claimedThrough(shards) < wantedMillis
+      if (catalog.provenThrough(shards) < wantedMillis
           && near + ahead < ENDLESS
           && wantedMillis < ENDLESS
           && hasFilesAfter(near + ahead)) {

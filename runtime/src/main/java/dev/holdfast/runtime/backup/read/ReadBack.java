@@ -34,6 +34,8 @@ public final class ReadBack {
   private long fromMillis = Long.MAX_VALUE;
   private long momentMillis = ShardChain.NONE;
   private long beganMillis = Long.MAX_VALUE;
+  private long notedMillis;
+  private long newestFileMillis;
   private boolean hasLosses;
 
   /** A shard's base of that time is missing, or entries after it are. */
@@ -92,6 +94,10 @@ public final class ReadBack {
       }
       dropLostBases();
       momentMillis = known.newestUpTo(Long.MAX_VALUE, shards);
+      notedMillis = Reached.of(archive.bucket(), archive.compression());
+    }
+    // An idle cluster has no new files, and its later moments have no more writes.
+    if (isRecount || notedMillis < newestFileMillis) {
       noteReached();
     }
     return Optional.of(findingOf(known, nowMillis));
@@ -100,10 +106,15 @@ public final class ReadBack {
   private Catalog beginAt(long millis) throws IOException {
     census = new Census(archive.bucket());
     chains = Stream.generate(BriefChain::new).limit(shards.size()).toList();
-    catalog = Catalog.follow(archive, millis, chains, census::add);
+    catalog = Catalog.follow(archive, millis, chains, this::onNewFile);
     fromMillis = millis;
     momentMillis = ShardChain.NONE;
     return catalog;
+  }
+
+  private void onNewFile(LogName name) {
+    census.add(name);
+    newestFileMillis = Math.max(newestFileMillis, name.millis());
   }
 
   private Optional<Finding> beginAgain(long millis) {
@@ -150,10 +161,12 @@ public final class ReadBack {
         known.runsInUse());
   }
 
-  private void noteReached() throws IOException {
-    if (momentMillis > Reached.of(archive.bucket(), archive.compression())) {
+  /** A restore then misses any write that the lag has shown as safe. */
+  private void noteReached() {
+    if (momentMillis > notedMillis) {
       try {
         Reached.write(archive.bucket(), archive.compression(), momentMillis);
+        notedMillis = momentMillis;
       } catch (IOException _) {
         // The uploads report a place that takes no files. It can still be read back.
       }

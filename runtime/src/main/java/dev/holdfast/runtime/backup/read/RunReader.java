@@ -11,13 +11,15 @@ import java.util.function.LongSupplier;
 
 /** Follows the files of one run in their order, and tells each shard's chain what they say. */
 final class RunReader {
+  private final String run;
   private final IntFunction<ShardChain> chains;
   private final Map<Integer, ShardChain.Stay> standing = new HashMap<>();
   private final LongSupplier frontier = this::frontierMillis;
   private long frontierMillis = ShardChain.NONE;
   private boolean knowsAllClaims;
 
-  RunReader(IntFunction<ShardChain> chains) {
+  RunReader(String run, IntFunction<ShardChain> chains) {
+    this.run = run;
     this.chains = chains;
   }
 
@@ -61,7 +63,7 @@ final class RunReader {
 
   private void begin(Claim claim, long position) {
     end(claim.shard());
-    var stay = new ShardChain.Stay(claim, position, frontier);
+    var stay = new ShardChain.Stay(run, claim, position, frontier);
     standing.put(claim.shard(), stay);
     chains.apply(claim.shard()).add(stay);
   }

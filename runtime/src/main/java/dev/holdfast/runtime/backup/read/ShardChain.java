@@ -46,19 +46,25 @@ public sealed class ShardChain permits BriefChain {
 
   /** A claim at one position, for as long as that stood. */
   static final class Stay {
+    final String run;
     final Claim claim;
     final long position;
     private LongSupplier throughMillis;
     boolean isEnded;
 
-    Stay(Claim claim, long position, LongSupplier frontierMillis) {
+    Stay(String run, Claim claim, long position, LongSupplier frontierMillis) {
+      this.run = run;
       this.claim = claim;
       this.position = position;
       throughMillis = frontierMillis;
     }
 
+    long frontierMillis() {
+      return throughMillis.getAsLong();
+    }
+
     void end() {
-      long millis = throughMillis.getAsLong();
+      long millis = frontierMillis();
       throughMillis = () -> millis;
       isEnded = true;
     }
@@ -142,6 +148,15 @@ public sealed class ShardChain permits BriefChain {
         .toList();
   }
 
+  /** Whether the log has gone on from a stay's position under a later owner. */
+  boolean isOvertaken(Stay stay) {
+    return stays.stream()
+        .anyMatch(it ->
+            it.claim.timeline() == stay.claim.timeline()
+                && it.claim.epoch() > stay.claim.epoch()
+                && it.position > stay.position);
+  }
+
   /** Returns the newest moment up to {@code millis} that can be made, or {@link #NONE}. */
   long newestUpTo(long millis) {
     long newest = NONE;
@@ -200,7 +215,7 @@ public sealed class ShardChain permits BriefChain {
   }
 
   long validThrough(Stay stay) {
-    long through = stay.throughMillis.getAsLong();
+    long through = stay.frontierMillis();
     for (long since : sinceByEpoch.tailMap(stay.claim.epoch(), false).values()) {
       through = Math.min(through, since - 1);
     }

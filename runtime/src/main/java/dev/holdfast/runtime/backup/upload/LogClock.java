@@ -28,6 +28,7 @@ final class LogClock {
   private @Nullable BackupSettings settings;
   private long millis;
   private long era;
+  private long floorMillis;
 
   /** Of the date over the monotonic clock. */
   private long leadMillis;
@@ -86,6 +87,17 @@ final class LogClock {
     }
   }
 
+  /**
+   * Takes a time after a moment that the backup has, into which slow clocks would date new writes.
+   * Its era may be over, so it starts no course.
+   */
+  void stayFrom(long fromMillis) {
+    floorMillis = Math.max(floorMillis, fromMillis);
+    if (isRunning) {
+      hear(floorMillis);
+    }
+  }
+
   /** Takes a peer's wall clock, and its time, which has been {@linkplain #hear heard}. */
   void onReading(NodeId peer, long wallMillis, long theirs, boolean isTheirsSettled) {
     readings.add(peer, wallMillis);
@@ -101,6 +113,7 @@ final class LogClock {
   /** A shard is about to be served. A node that has heard no other clock must go by its own. */
   void beginWith(long stampMillis) {
     hear(stampMillis);
+    hear(floorMillis);
     if (settings != null && !isSettled) {
       if (!isRunning) {
         setCourse(1);

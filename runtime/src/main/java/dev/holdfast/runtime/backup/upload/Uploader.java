@@ -8,6 +8,7 @@ import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Notice;
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.upload.ShardUpload.Portion;
 import dev.holdfast.runtime.port.Clock;
@@ -291,18 +292,31 @@ final class Uploader {
     return clock.nanos() + period - TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
-  /** A node whose mount is missing must not begin a backup of its own, and break the others'. */
   private void readMarker(long nowNanos) {
-    Marker proposed = proposals.get();
-    boolean hasHeard = !isNew(nowNanos) || watch.peersHeard() >= node.peerCount();
-    boolean isElsewhere = watch.isReachedByAPeer();
-    boolean mayBegin = hasHeard && !isElsewhere;
+    var search =
+        new MarkerSearch(
+            site,
+            proposals.get(),
+            series == null,
+            !isNew(nowNanos) || watch.peersHeard() >= node.peerCount(),
+            watch.isReachedByAPeer(),
+            !shards.all().isEmpty(),
+            series != null
+                || watch.verdict().backup() != 0
+                || shards.all().stream().anyMatch(it -> it.ledger().backup() != 0));
     work(
-        () ->
-            mayBegin || Marker.of(site.bucket()).isPresent()
-                ? Optional.of(proposed.settleIn(site.bucket()))
-                : Optional.<Marker>empty(),
-        found -> found.ifPresentOrElse(this::onMarker, () -> onNoMarker(isElsewhere)));
+        search::run,
+        found -> {
+          switch (found) {
+            case MarkerSearch.Found(Marker marker, long reachedMillis) -> {
+              if (reachedMillis > Reached.NOTHING_YET) {
+                node.clock.stayFrom(reachedMillis + 1);
+              }
+              onMarker(marker);
+            }
+            case MarkerSearch.Absent(String why) -> onNoMarker(why);
+          }
+        });
   }
 
   /** Until then, its word would make peers think that it finds no backup. */
@@ -315,13 +329,12 @@ final class Uploader {
     return nowNanos - startedNanos < NEW_PERIODS * settings.periodNanos();
   }
 
-  private void onNoMarker(boolean isElsewhere) {
+  private void onNoMarker(String why) {
     isMarkerAbsent = true;
     isMarkerInDoubt = true;
     dueNanos = clock.nanos() + settings.periodNanos() / 5;
-    if (isElsewhere) {
-      onFailure(
-          "the place has no backup, though other nodes reach one. They must all see the same");
+    if (!why.isEmpty()) {
+      onFailure(why);
     }
   }
 
