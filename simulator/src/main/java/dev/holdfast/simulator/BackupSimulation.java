@@ -121,7 +121,7 @@ final class BackupSimulation {
     cluster = new Cluster(layout, scheduler, dice.fork(), story, application, (_, _) -> {});
     var oracle = new Oracle(cluster);
     cluster.admit(oracle);
-    site = new FakeSite(scheduler, dice.fork(), settings);
+    site = new FakeSite(cluster, dice.fork(), settings);
     cluster.backUpTo(site);
     clocks = new Clocks(cluster);
     audit = new RestoreAudit(cluster, oracle, clocks);
@@ -437,7 +437,7 @@ final class BackupSimulation {
     // The new site's clocks may be behind the backup's time.
     next.requireRestore(
         restored, dice.chance(0.5) ? cluster.wallMillis() : restored.dateMillis() - 600_000);
-    var nextSite = new FakeSite(time, dice.fork(), settings.withBacklog(NO_BOUND));
+    var nextSite = new FakeSite(next, dice.fork(), settings.withBacklog(NO_BOUND));
     next.backUpTo(nextSite);
     next.machines().forEach(Machine::start);
     var readers =

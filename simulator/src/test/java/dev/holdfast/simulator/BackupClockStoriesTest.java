@@ -152,26 +152,21 @@ class BackupClockStoriesTest extends BackupStory {
     assertThat(filesIn("log")).noneMatch(it -> it.contains("/001"));
   }
 
-  @Test
-  void slowClocksAfterAnOutageChangeNoMomentThatTheBackupHad() throws IOException {
-    restartWithASlowClockAndOneNodeMissing(Trouble.NONE);
-  }
-
-  @Test
-  @KnownBug("slow-clocks-after-an-outage-changed-old-moments")
-  void norDoTheyIfThePlaceIsAwayThen() throws IOException {
-    restartWithASlowClockAndOneNodeMissing(Trouble.AWAY);
-  }
-
   /** Two nodes cannot tell which of their clocks is right, and no shard's log has the idle time. */
-  private void restartWithASlowClockAndOneNodeMissing(Trouble atTheStart) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSlowClockAfterAnOutageChangesNoMomentThatTheBackupHad(boolean wasDownLonger)
+      throws IOException {
     start(Layout.ordinary(3), SETTINGS);
     write(seconds(1));
+    if (wasDownLonger) {
+      cluster.machines().getFirst().kill();
+    }
     scheduler.runFor(seconds(60));
     var idle = new Seen(cluster.wallMillis() - 20_000, live());
     cluster.machines().forEach(Machine::kill);
     setClocks(1, -DAY_MILLIS);
-    setAll(atTheStart);
+    setAll(Trouble.AWAY);
     cluster.machines().subList(0, 2).forEach(Machine::start);
     scheduler.runFor(seconds(3));
     write(seconds(1));

@@ -63,7 +63,7 @@ abstract class BackupStory {
     if (forgivesNoLoss) {
       cluster.admit(oracle);
     }
-    site = new FakeSite(scheduler, dice.fork(), settings);
+    site = new FakeSite(cluster, dice.fork(), settings);
     cluster.backUpTo(site);
     clocks = new Clocks(cluster);
     audit = new RestoreAudit(cluster, oracle, clocks);

@@ -46,18 +46,28 @@ public final class Uploads implements AutoCloseable {
   private volatile BackupStanding standing = new BackupStanding(0, 0, 0, 0, "");
   private volatile long lookedNanos = System.nanoTime();
 
-  /** Has a node that has not started yet upload into the folder named after its cluster. */
+  /**
+   * Has a node that has not started yet upload into the folder named after its cluster. It keeps
+   * two notes in {@code data}.
+   */
   public Uploads(
-      BackupTarget target, String cluster, Loop loop, Node node, Supplier<byte[]> schemas) {
+      BackupTarget target,
+      Path data,
+      String cluster,
+      Loop loop,
+      Node node,
+      Supplier<byte[]> schemas) {
     this.loop = loop;
     this.node = node;
     readers.allowCoreThreadTimeOut(true);
     location = target.location().resolve(cluster);
     bucket = target.location().open(cluster);
+    bucket.rememberIn(data);
     var site =
         new Site(
             cluster,
             bucket,
+            new TimeFile(data),
             new Zstandard(),
             threads,
             readers,
@@ -65,11 +75,6 @@ public final class Uploads implements AutoCloseable {
             schemas,
             BackupSettings.keeping(target.retention().toMillis()));
     loop.execute(() -> node.backUpTo(site));
-  }
-
-  /** Call it before the node starts, so that it takes no bare mount point for an emptied place. */
-  public void rememberPlaceIn(Path dataFolder) {
-    bucket.rememberIn(dataFolder);
   }
 
   /** Adds its gauges, and logs its troubles from now on. */

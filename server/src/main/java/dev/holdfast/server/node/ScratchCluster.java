@@ -206,7 +206,7 @@ final class ScratchCluster {
           node.join(
               appDefinition, coordinator.membership(newsFor(name, node)), Jars.ANY, _ -> true);
       node.data().raiseFormat(format);
-      real.backup().ifPresent(target -> uploadBeside(node, engine, target.retention()));
+      real.backup().ifPresent(target -> uploadBeside(name, node, engine, target.retention()));
       coordinator.advertise(name, node.servePeers(engine, ShardMonitor.silent(metrics)));
       engines.put(node, engine);
       InetSocketAddress address =
@@ -221,9 +221,16 @@ final class ScratchCluster {
   }
 
   /** Dated entries and messages take branches of their own. Nothing goes to the real place. */
-  private void uploadBeside(Assembly node, Engine engine, Duration retention) {
+  private void uploadBeside(NodeId name, Assembly node, Engine engine, Duration retention) {
     var target = new BackupTarget(new Location.Folder(folder), retention);
-    node.keep(new Uploads(target, "backup", node.loop(), engine.node(), () -> new byte[0]));
+    node.keep(
+        new Uploads(
+            target,
+            folder.resolve(name.name()),
+            "backup",
+            node.loop(),
+            engine.node(),
+            () -> new byte[0]));
   }
 
   private static Executor newsFor(NodeId name, Assembly node) {

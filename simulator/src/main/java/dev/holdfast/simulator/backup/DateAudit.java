@@ -25,7 +25,7 @@ public final class DateAudit {
   /**
    * A node goes by its own clock while that is so near to the majority's, in whole milliseconds.
    */
-  private static final long SLACK_MILLIS = 1_002;
+  static final long SLACK_MILLIS = 1_002;
 
   private final Cluster cluster;
   private final Oracle oracle;

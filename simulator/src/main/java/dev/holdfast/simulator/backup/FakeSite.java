@@ -3,9 +3,11 @@ package dev.holdfast.simulator.backup;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.Site;
+import dev.holdfast.runtime.backup.upload.TimeNote;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Scheduler;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A bucket for each generation of a cluster, and each node's unreliable way to it. */
@@ -26,6 +29,8 @@ public final class FakeSite implements Cluster.Backups {
   private final Dice dice;
   private final BackupSettings settings;
   private final SortedMap<Long, MemoryBucket> buckets = new TreeMap<>();
+  private final Function<NodeId, ReplicaId> diskOf;
+  private final Map<ReplicaId, Long> notes = new HashMap<>();
   private final Map<NodeId, Trouble> troubles = new HashMap<>();
 
   /** What is wrong with one node's way to the bucket. */
@@ -42,8 +47,9 @@ public final class FakeSite implements Cluster.Backups {
     ELSEWHERE
   }
 
-  public FakeSite(Scheduler scheduler, Dice dice, BackupSettings settings) {
-    this.scheduler = scheduler;
+  public FakeSite(Cluster cluster, Dice dice, BackupSettings settings) {
+    scheduler = cluster.scheduler();
+    diskOf = node -> cluster.machine(node).replica();
     this.dice = dice;
     this.settings = settings;
   }
@@ -71,6 +77,7 @@ public final class FakeSite implements Cluster.Backups {
     return new Site(
         "simulated",
         new Way(self.node(), bucket),
+        new Note(self.node()),
         MemoryBucket.PLAIN,
         threads,
         Runnable::run,
@@ -81,6 +88,24 @@ public final class FakeSite implements Cluster.Backups {
 
   private Trouble troubleOf(NodeId node) {
     return troubles.getOrDefault(node, Trouble.NONE);
+  }
+
+  private final class Note implements TimeNote {
+    private final NodeId node;
+
+    Note(NodeId node) {
+      this.node = node;
+    }
+
+    @Override
+    public long found() {
+      return notes.getOrDefault(diskOf.apply(node), 0L);
+    }
+
+    @Override
+    public void save(long millis) {
+      notes.merge(diskOf.apply(node), millis, Math::max);
+    }
   }
 
   private final class Way implements Bucket {

@@ -167,12 +167,15 @@ public final class RestoreAudit {
     return errorsFor(restored).getMin();
   }
 
-  /** A clock that is days off excuses nothing in a moment whose date is not. */
+  /** A clock that is days off excuses only a second in a moment whose date is not. */
   private LongSummaryStatistics errorsFor(Restored restored) {
     boolean isPlausible = DateAudit.isPlausible(restored.dateMillis() - cluster.wallMillis());
     return LongStream.concat(
             LongStream.of(0), cluster.machines().stream().flatMapToLong(clocks::errorsOf))
-        .filter(it -> !isPlausible || DateAudit.isPlausible(it))
+        .map(it ->
+            !isPlausible || DateAudit.isPlausible(it)
+                ? it
+                : Long.signum(it) * DateAudit.SLACK_MILLIS)
         .summaryStatistics();
   }
 

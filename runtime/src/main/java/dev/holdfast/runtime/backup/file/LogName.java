@@ -20,6 +20,9 @@ public record LogName(String run, long millis, long number, boolean isRoll) {
   /** Holds a folder for each run. */
   public static final String FOLDER = "log";
 
+  /** Comes before the marker's id in the run of a node that has its frontiers confirmed. */
+  public static final String CONFIRMED = ".c";
+
   /** A run that can upload at all writes a roll at least so often. */
   public static final long ROLL_MILLIS_MAX = 3_600_000;
 

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.backup.read;
 
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.LogFile;
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Notice;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.read.ShardChain.Piece;
@@ -34,7 +35,8 @@ final class OldClaims {
   }
 
   void add(LogFile file) {
-    if (file.header().format() <= LAST_FORMAT) {
+    if (file.header().format() <= LAST_FORMAT
+        && !file.name().run().endsWith(LogName.CONFIRMED + archive.marker().suffix())) {
       frontiersByRun
           .computeIfAbsent(file.name().run(), _ -> new TreeSet<>())
           .add(file.header().frontierMillis());

@@ -74,6 +74,7 @@ public final class ContinuousBackup {
   public void uploadTo(Site site, Store store, Supplier<Roster> roster) {
     members = () -> roster.get().members().keySet();
     clock.follow(() -> electorateOf(roster.get()), site.settings());
+    clock.stayFrom(site.note().found());
     // Each has a new id, or an emptied folder could get the one that it had before.
     Supplier<Marker> marker =
         () ->
@@ -132,7 +133,10 @@ public final class ContinuousBackup {
       switch (in.tag()) {
         case WORD -> onWord(from, in.number(), Word.read(in));
         case ANSWER -> onAnswer(from, in.number(), in.number());
-        case READING -> clock.onReading(from, in.number(), millis, in.flag());
+        case READING -> {
+          clock.onReading(from, in.number(), millis, in.flag());
+          clock.stayFrom(in.hasMore() ? in.number() : 0);
+        }
         default -> throw new MalformedException("unknown word on the backup");
       }
     }
@@ -285,7 +289,9 @@ public final class ContinuousBackup {
   private byte[] readingFrame() {
     var _ = clock.now();
     long wallMillis = Math.max(0, ports.clock().wallMillis());
-    return timeFrame(false).tag(READING).number(wallMillis).flag(clock.isSettled()).toBytes();
+    Encoder out = timeFrame(false).tag(READING).number(wallMillis).flag(clock.isSettled());
+    // A node of an earlier link version reads no further.
+    return (clock.floorMillis() > clock.last() ? out.number(clock.floorMillis()) : out).toBytes();
   }
 
   private byte[] wordFrame(boolean hasWrites, long cutMillis, Word word) {

@@ -44,6 +44,7 @@ final class FileSeries {
             + "-"
             + self.run()
             + (earlier == 0 ? "" : "." + earlier)
+            + LogName.CONFIRMED
             + backup.suffix();
   }
 

@@ -71,6 +71,10 @@ final class LogClock {
     return Eras.timeOf(era, readings.steadyMillis() + leadMillis);
   }
 
+  long floorMillis() {
+    return floorMillis;
+  }
+
   boolean isSettled() {
     return isSettled;
   }
@@ -87,10 +91,7 @@ final class LogClock {
     }
   }
 
-  /**
-   * Takes a time after a moment that the backup has, into which slow clocks would date new writes.
-   * Its era may be over, so it starts no course.
-   */
+  /** Takes a {@link TimeNote}. Its era may be over, so it starts no course. */
   void stayFrom(long fromMillis) {
     floorMillis = Math.max(floorMillis, fromMillis);
     if (isRunning) {

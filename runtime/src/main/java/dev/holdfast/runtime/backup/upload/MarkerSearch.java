@@ -8,14 +8,12 @@ import java.io.IOException;
  * Reads the place's marker, or makes one. A second backup costs the first its backlog, so a node
  * begins one only if nothing suggests that its mount is missing.
  *
- * @param isFirst whether this run of the node has found no marker yet
  * @param hasHeardPeers whether it has had the time to learn what they reach
  * @param hasShards without one, it cannot know whether the cluster has had a backup
  */
 record MarkerSearch(
     Site site,
     Marker proposed,
-    boolean isFirst,
     boolean hasHeardPeers,
     boolean isReachedByAPeer,
     boolean hasShards,
@@ -23,8 +21,7 @@ record MarkerSearch(
 
   sealed interface Outcome {}
 
-  /** See {@link Reached}. It is 0 if the node did not need it. */
-  record Found(Marker marker, long reachedMillis) implements Outcome {}
+  record Found(Marker marker) implements Outcome {}
 
   /** {@code why} is for an operator, and empty if the node only needs to know more. */
   record Absent(String why) implements Outcome {}
@@ -32,9 +29,7 @@ record MarkerSearch(
   /** It blocks. */
   Outcome run() throws IOException {
     if (Marker.of(site.bucket()).isPresent()) {
-      return new Found(
-          proposed.settleIn(site.bucket()),
-          isFirst ? Reached.of(site.bucket(), site.compression()) : 0);
+      return new Found(proposed.settleIn(site.bucket()));
     } else if (isReachedByAPeer) {
       return new Absent(
           "the place has no backup, though other nodes reach one. They must all see the same");
@@ -49,6 +44,6 @@ record MarkerSearch(
     }
     Marker begun = proposed.settleIn(site.bucket());
     Reached.begin(site.bucket(), site.compression());
-    return new Found(begun, 0);
+    return new Found(begun);
   }
 }

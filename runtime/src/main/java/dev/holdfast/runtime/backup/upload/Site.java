@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 public record Site(
     String cluster,
     Bucket bucket,
+    TimeNote note,
     Compression compression,
     Executor threads,
     Executor readers,

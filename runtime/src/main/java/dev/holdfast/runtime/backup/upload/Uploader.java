@@ -8,7 +8,6 @@ import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Notice;
-import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.upload.ShardUpload.Portion;
 import dev.holdfast.runtime.port.Clock;
@@ -297,7 +296,6 @@ final class Uploader {
         new MarkerSearch(
             site,
             proposals.get(),
-            series == null,
             !isNew(nowNanos) || watch.peersHeard() >= node.peerCount(),
             watch.isReachedByAPeer(),
             !shards.all().isEmpty(),
@@ -308,12 +306,7 @@ final class Uploader {
         search::run,
         found -> {
           switch (found) {
-            case MarkerSearch.Found(Marker marker, long reachedMillis) -> {
-              if (reachedMillis > Reached.NOTHING_YET) {
-                node.clock.stayFrom(reachedMillis + 1);
-              }
-              onMarker(marker);
-            }
+            case MarkerSearch.Found(Marker marker) -> onMarker(marker);
             case MarkerSearch.Absent(String why) -> onNoMarker(why);
           }
         });
@@ -409,6 +402,7 @@ final class Uploader {
         () -> {
           byte[] bytes =
               LogFile.encode(file.name(), file.header(), file.spans(), site.compression());
+          site.note().save(file.header().frontierMillis() + 1);
           site.bucket().put(file.name().toString(), bytes);
           return bytes.length;
         },
