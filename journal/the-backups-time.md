@@ -39,5 +39,6 @@ It probes twice for each roll, and does not list a week of files.
 
 ## What is left
 
+- After an outage it starts from [the time on the disks](bugs/slow-clocks-after-an-outage-changed-old-moments.md). If only two of three nodes are up and one is slow, it runs on from there, and so is behind by the outage until the third comes.
 - A node that opens a shard and has heard no other clock goes by its own. With few heard, it goes by the slowest. So two wrong clocks that start apart from all others act like a majority.
 - While most clocks are wrong by less than the time for which they have been, and until they are put right, a date gives the moment that they showed it. Nothing could know better.

@@ -13,10 +13,11 @@
 - A voter tells a new owner its time, so a slow clock seldom dates a write before a confirmed frontier.
 - For the backups that exist, a reader ends a claim at the stamp of the next entry, if the next epoch has left no notice.
 
-**What is left.** A new owner whose clock is behind, and which hears from no voter in time, can still date writes into moments that were whole without them. Those moments stay consistent, and had no write that was saved before them.
-In a backup of format 11, a deposed owner's claim is still believed if the later entries are in a gap, or were uploaded over ten minutes later.
+- A reader of those looks as far ahead as it takes to meet the next owner, where it used to stop after ten minutes. If a gap hides the next entry, it refuses the claim's last ten seconds and any pause before them (`OldClaims`). Runs whose frontiers are confirmed say so in their names.
 
-**Tests.** `BackupBacklogStoriesTest.anOwnerThatWasPaused…`, with the plant `unconfirmed-frontier`, and `FlawedBackupsTest`. `RestoreAudit` used to excuse every write of an owner that the backup did not know. Even so, 400 random seeds do not find this bug in the nodes of 2d95dd09: their clients seem always to give a deposed owner an entry that it cannot commit, which holds its frontier back. A check of idle shards too found nothing in 73 more, and was not kept.
+**What is left.** In a backup of format 11, a successor that never uploaded, and had no heir that did, has left no trace. The last moment is then whole, but older than its date.
+
+**Tests.** `BackupBacklogStoriesTest.anOwnerThatWasPaused…`, with the plant `unconfirmed-frontier`, and `FlawedBackupsTest`. `RestoreAudit` used to excuse every write of an owner that the backup did not know. Even so, 400 random seeds did not find this bug: their clients always gave a deposed owner an entry that it could not commit, which held its frontier back. Now a quarter of the seeds pause an idle owner while the others cannot reach the place (`Ambushes`), and read each shard by itself.
 
 **Cost.** Two small frames for each pair of nodes that share shards, at each cut, and up to 40 ms of lag. An idle shard without a majority now holds its node's frontier back, as a busy one did.
 

@@ -15,6 +15,8 @@ A second way, seen once: all nodes were killed, and one whose mount was missing 
 
 **Fix.** The node notes the folder's device and inode in its data folder (`KnownFolder`). Peers' word would not have helped when all machines boot without the mount. A restart used to be the way to begin afresh in a replaced folder. Now that is to make the cluster's folder in it.
 
-**What is left.** A node that has never seen the backup, such as one with a new disk, still begins its own in a bare mount point if no peer has reached the backup for five seconds.
+**A node with a new disk** has no such note, and still began its own if no peer had reached the backup for five seconds. So did every node after a rebuild, whose folder has another name.
+Now such a node begins a backup only if it owns a shard, and neither its shards nor its peers know of an earlier one (`MarkerSearch`). It leaves an emptied place to the nodes that have seen it. A note counts for any cluster's folder at that path.
+That costs a `mkdir` when a backup moves from S3 to a folder. A cluster's first backup at a path has nothing to go by, and takes the folder that it is given.
 
-**Tests.** `FolderBucketTest.norIsItAfterARestart…`, and `faults/outside/mended/a-restart-during-an-unmount-drops-the-backlog.py`, also with `--shared`.
+**Tests.** `FolderBucketTest.norIsItAfterARestart…`, and `faults/outside/mended/a-restart-during-an-unmount-drops-the-backlog.py`, also with `--shared` and `--new-disk`. `ReadBackStoriesTest.norDoesOneWithANewDisk…`, and the seeds of `simulate --backups`, which now unmount the place.

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The backup must catch up with no moment left out, though one node restarted while the share was unmounted everywhere.
 
-Each node has its own mount point, as on separate machines. With --shared they have one. With --control no node restarts. It needs root.
+Each node has its own mount point, as on separate machines. With --shared they have one. With --control no node restarts.
+With --new-disk the node has an empty disk, and so has never seen the backup. It needs root.
 See journal/bugs/a-restart-during-an-unmount-drops-the-backlog.md.
 """
 import os
@@ -33,8 +34,10 @@ def unmount() -> None:
         subprocess.run(["umount", "-l", point], check=True)
 
 
-def restart(name: str) -> None:
+def restart(name: str, wipes: bool = False) -> None:
     rig.stop(name, signal.SIGTERM)
+    if wipes:
+        rig.wipe(name)
     rig.nodes[name]["command"] = [f"--backup={points[name]}" if it.startswith("--backup=") else it for it in rig.nodes[name]["command"]]
     rig.restart(name)
     staged(rig.whole(), "the cluster is not whole")
@@ -52,7 +55,7 @@ with Rig(tills(), 21000, "--backup", share) as rig:
     moment, then = time.time(), dict(counts)
     time.sleep(0.1)
     if "--control" not in sys.argv:
-        restart("n1")
+        restart("n1", wipes="--new-disk" in sys.argv)
     ring_for(rig, 20, counts)
     print(lag(rig)[2], "\nIn the bare mount points:", [str(it.relative_to(top)) for it in top.glob("*/*/continuous-backup")])
     mount()

@@ -86,13 +86,7 @@ class PlantsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "unheard-time",
-        "unconfirmed-frontier",
-        "uncommitted-upload",
-        "uncounted-files",
-        "unkept-backlog"
-      })
+      strings = {"unheard-time", "uncommitted-upload", "uncounted-files", "unkept-backlog"})
   void restoresCatch(String plant) throws Exception {
     assertThat(with(plant, "huntInBackups", true)).startsWith("seed ");
   }

@@ -88,7 +88,6 @@ public final class RestoreAudit {
    * only one who had begun by then, by the slowest clock that there has been.
    */
   public boolean isFinal(Restored restored) {
-    if (Boolean.getBoolean("final")) return true;
     long slowestMillis = slowestFor(restored);
     return restored.positions().keySet().stream()
         .flatMapToLong(shard -> oracle.succeededAt(shard, restored.epochOf(shard)).stream())
