@@ -36,9 +36,12 @@ class Provider(BaseHTTPRequestHandler):
         answer = json.dumps({"status": {None: "refunded", "poor": "declined"}.get(buyer, "approved")}).encode()
         self.send_response(200 if call in self.answered else 503)
         self.send_header("Content-Length", str(len(answer)))
+        self.end_headers()
+        self.wfile.write(answer)
+
+    def handle(self) -> None:
         with contextlib.suppress(ConnectionError):  # Its node has been stopped.
-            self.end_headers()
-            self.wfile.write(answer)
+            super().handle()
 
     def log_message(self, format: str, *args: object) -> None:
         pass
