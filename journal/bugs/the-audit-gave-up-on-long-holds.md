@@ -13,4 +13,4 @@ At 500 holds a second it reported 54 with the outage and 53 without. Each was he
 
 **Cost.** Such a run lasts as long as its holds. With the default ten seconds, nothing changes.
 
-**Test.** `ListerTest`.
+**Test.** `ListerTest`. The run at 500 holds a second then passed, with 42 holds expired and refunded.
