@@ -10,6 +10,9 @@
 
 **What is left.** In one run about 11,000 still expired. To send those before all new calls would stop the sale for seven seconds after a long outage, by arithmetic, and was not built.
 
+**The 1,290 holds that expired in later runs were probably no loss.** The benchmark abandons two payments in a thousand, whose holds must expire, and that is as many.
+One audited sale at the full rate had `--abandoned 0`, 2,000 watchers, 20 cores and an outage of 2 s. None of its 460,000 holds expired. The slowest charge took 7.2 s, and the slowest verdict 9.8 s, so there is little to spare. The script, which needs 32 cores, was not run.
+
 **Cost.** The buyers' worst second in that run had a p99 of 3.4 s, against 0.9 s.
 
 **Tests.** `BacklogOrderTest.norDoesOneWhoseObjectIsSlowToTakeItsAnswers` and `TimedCallsTest.norMoreThanMemoryCanKeepUnderWay`. The two bounds on a backlog's memory have no test of their own. [A later change](../calls-in-time.md) saved a short outage's holds.

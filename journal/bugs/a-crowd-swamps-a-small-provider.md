@@ -24,7 +24,7 @@ Without the fix, the calls of none of these had ended ten minutes after the crow
 
 **Not built: a slow start.** Until its first answers are due, a provider of 20 a second and one of 20,000 have shown the same. A sale's opening needs 4,000 calls by then, so any start that is slow enough for the first refuses buyers of the second.
 
-Those figures are from before the changes below.
+Those figures are from before the changes below. On real nodes the last build had 510 paid and 186 expired.
 
 **What failed.** All but the first passed the unit tests of their time, and showed only when real nodes logged each refusal.
 

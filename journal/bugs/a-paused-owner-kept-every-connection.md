@@ -22,6 +22,9 @@ The test allows one in fifty, so it still fails.
 - A node can find that a limit has risen only by filling the service again. One that is short of connections does so twice a second, for as long as it vets a connection. By arithmetic that is a twentieth of the time, or a fifth if a denial takes 50 ms. A pause then is as bad as before.
 - So it is if the owner has under 16 connections, or has exactly all and was never denied, or if others have taken what it left.
 
+The outside case of a paused owner met this in two runs of three, on a machine so busy that the owner was short of connections. The successor had 4 or 5, and 66 of its 66 holds expired, and 7 of 46. In the third, none of 1,820 did.
+To take no call on trust would save at most those, and delay every takeover's first write by a dial. It was not built.
+
 **Cost.** At a service's limit, a node carries up to a sixteenth fewer calls, and opens and closes up to 16 more connections in each search.
 
 **Tests.** `CapacityTest.aNodeThatFillsAServiceLeavesRoomForItsSuccessor` failed without the fix. `roomIsLeftOnceHoweverOftenAServiceDeniesAndAgainIfASearchTakesIt` has the counts. `andDoesSoEvenWhileItSearchesForMore` is expected to fail.

@@ -16,6 +16,13 @@ Only 429, 5xx and connections that fail count. A call that is refused for its ow
 | 1,000 and 3,000 | 20,022, 0 | 20,165, 0 |
 | 20 and 1,000 | 496, 199 | 276, 0 |
 
+On real nodes, with 400 buyers a second and a provider of 100, in one run each on a busy machine:
+
+| the provider | not charged in time, before | after |
+|---|---|---|
+| answers the surplus with 429 | 5,924 of 7,500 | 6 of 2,360, and in another run 21 of 2,316 |
+| closes connections beyond 20 after 1.5 s | 7,317 of 7,976 | 32 of 1,668 |
+
 **Cost: a service that refuses over four attempts in seven at any load is taken for full.** At 70%, about nine buyers in ten get 429, though 96% of holds would have been paid. At 45% none does. That is better than the holds that were lost, so the fix stays.
 
 **What failed** (0a9d1887). To learn a service's own part of refusals as [its own time](a-slower-provider-gets-buyers-refused.md) is learned. The sale shrinks within two seconds, and at that rate the part is too noisy to be seen to stay the same: 1,043 of 3,000 were granted, and with slower averages 780 of 6,000.

@@ -15,6 +15,9 @@
 **Cause.** A kind that is down gets 50 attempts a second, and an attempt that hangs keeps its slot for ten seconds.
 With 1,024 slots or more, each of those holds was due by the end of the hang, so no attempt would have saved it. With 64, about 1,000 expired after the service was back.
 
+**Narrowed.** A kind whose attempts hang now spreads them over their time, so that about half of its slots are free when the service returns (`KindQueues.mustSpareSlots`).
+With 64 slots, 2,242 expire unattempted, and none of those was granted after the hang (`fewSlotsAreNotAllHangingWhenItIsOver`). 828 were open as it ended, and so few slots carry little more than the new calls.
+
 All are charged later, and Larkfield refunds them.
 
 **Test.** `HangingServiceTest.andWithoutThemToo` is expected to fail. Its neighbours pin what holds.

@@ -226,12 +226,12 @@ final class Attempts {
   void tick() {
     filed.removeIf(this::tryDeliver);
     lagAtTickNanos = transport.unreadNanos(destination);
-    slots.review(
-        (caller, calls) -> tell(caller, (SystemEvent) _ -> caller.consumer().putBack(calls)),
-        clock.nanos());
     if (clock.nanos() - reviewedAtNanos >= REVIEW_NANOS) {
       reviewedAtNanos = clock.nanos();
-      slots.purge();
+      slots.purge(this::tryExpire);
+      if (underWay.stream().anyMatch(it -> isOverdue(it.call) && !it.room.hasLeft())) {
+        transport.recall(destination);
+      }
       for (UnderWay attempt : underWay) {
         // Attempts that hang bring no answers, and must not keep the window from retries.
         if (reviewedAtNanos - attempt.startedAtNanos >= REVIEW_NANOS / 2) {
@@ -239,6 +239,9 @@ final class Attempts {
         }
       }
     }
+    slots.review(
+        (caller, calls) -> tell(caller, (SystemEvent) _ -> caller.consumer().putBack(calls)),
+        clock.nanos());
   }
 
   void onUnreadable(PendingCall call, @Nullable String why) {
@@ -300,16 +303,30 @@ final class Attempts {
     }
   }
 
+  private boolean isOverdue(PendingCall call) {
+    return ranAtMillis >= call.stored().deadlineMillis();
+  }
+
+  /** Ends a call that is not under way if its deadline has passed, and returns whether it did. */
+  private boolean tryExpire(PendingCall call) {
+    if (!isOverdue(call)) {
+      return false;
+    }
+    call.take();
+    call.settle();
+    byte[] kept = Trouble.of(call.entry()).answer();
+    AnswerBudget.Share room = answers.shareFor(call.caller().address(), transport);
+    byte[] result = kept.length > 0 ? kept : CallResults.EXPIRED;
+    tell(call.caller(), Answer.to(call, result, room, handoff).unasked());
+    return true;
+  }
+
   private void start(UnderWay attempt) {
-    Trouble trouble = Trouble.of(attempt.call.entry());
-    if (ranAtMillis >= attempt.call.stored().deadlineMillis()) {
+    if (tryExpire(attempt.call)) {
       slots.giveBack(attempt.slot);
-      attempt.call.settle();
-      byte[] result = trouble.answer().length > 0 ? trouble.answer() : CallResults.EXPIRED;
-      tell(attempt.recipient, Answer.to(attempt.call, result, attempt.room, handoff).unasked());
       return;
     }
-    int expectedBytes = trouble.expectedBytes();
+    int expectedBytes = Trouble.of(attempt.call.entry()).expectedBytes();
     if (!attempt.room.tryHold(expectedBytes)) {
       slots.giveBack(attempt.slot);
       attempt.call.settle();
@@ -319,7 +336,7 @@ final class Attempts {
     underWay.add(attempt);
     attempt.call.onSent();
     attempt.call.caller().addUnderWay(1);
-    attempt.slot.kind().onAttempt();
+    attempt.slot.kind().onAttempt(ranAtNanos);
     permits.take();
     StoredCall call = attempt.call.stored();
     transport.send(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** Calls that wait for an attempt. Their callers take turns. For the calls' thread only. */
 final class CallQueue {
@@ -128,8 +129,8 @@ final class CallQueue {
   }
 
   /** Forgets the calls that are no longer wanted, since no send budget counts their memory. */
-  void purge() {
-    callers.values().forEach(calls -> calls.removeIf(CallQueue::drops));
+  void purge(Predicate<PendingCall> ends) {
+    callers.values().forEach(calls -> calls.removeIf(call -> drops(call) || ends.test(call)));
     callers.values().removeIf(ArrayDeque::isEmpty);
   }
 }

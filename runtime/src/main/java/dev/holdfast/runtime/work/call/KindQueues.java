@@ -51,6 +51,8 @@ final class KindQueues {
   private final CallDebt debt;
   private int turn;
   private long failuresInARow;
+  private long failureNanos;
+  private long attemptedAtNanos;
   private long answeredAtNanos;
   private long reviewedAtNanos;
   private boolean unanswered;
@@ -94,7 +96,19 @@ final class KindQueues {
     return null;
   }
 
-  void onAttempt() {
+  /**
+   * Attempts that hang are spread over their time, and so keep about half of its slots. Otherwise a
+   * service that came back would get no call until they had timed out.
+   */
+  boolean mustSpareSlots(int slots, long nowNanos) {
+    return unanswered
+        && failuresInARow >= Math.min(FAILURES_UNTIL_DOWN, slots / 2)
+        && inFlight() > 0
+        && nowNanos - attemptedAtNanos < 2 * failureNanos / slots;
+  }
+
+  void onAttempt(long nowNanos) {
+    attemptedAtNanos = nowNanos;
     if (isDown()) {
       permitsWhileDown.take();
     }
@@ -120,6 +134,7 @@ final class KindQueues {
 
   void onFailure(long startedAtNanos, long nowNanos) {
     failuresInARow++;
+    failureNanos = nowNanos - startedAtNanos;
     hasFailedSinceReview |= startedAtNanos - reviewedAtNanos >= 0;
     unanswered = nowNanos - answeredAtNanos >= Pace.SILENCE_NANOS;
   }
@@ -164,12 +179,12 @@ final class KindQueues {
       reviewedAtNanos = nowNanos;
       hasFailedSinceReview = false;
       newCalls.takeStale(giveBack);
-      newCalls.purge();
+      newCalls.purge(_ -> false);
     }
   }
 
-  void purge() {
-    List.of(repeats, urgent, stale).forEach(CallQueue::purge);
+  void purge(Predicate<PendingCall> ends) {
+    List.of(newCalls, repeats, urgent, stale).forEach(queue -> queue.purge(ends));
   }
 
   boolean isAnswering(long nowNanos) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,8 +149,9 @@ final class Slots {
     hasCallersBehind = kinds.values().stream().anyMatch(kind -> kind.hasCallersBehind(nowNanos));
   }
 
-  void purge() {
-    kinds.values().forEach(KindQueues::purge);
+  /** Forgets the waiting calls that are no longer wanted, or that {@code ends} has ended. */
+  void purge(Predicate<PendingCall> ends) {
+    kinds.values().forEach(kind -> kind.purge(ends));
   }
 
   private Slot occupy(PendingCall call, KindQueues kind, CallQueue from) {
@@ -172,6 +174,9 @@ final class Slots {
 
   private boolean hasSlot(KindQueues kind, CallQueue queue, long nowNanos) {
     int slots = slotsOf(kind);
+    if (kind.mustSpareSlots(ofOneKind(), nowNanos)) {
+      return false;
+    }
     // Urgent repeats may take half of what the others must leave to new calls.
     int reserve = queue == kind.urgent ? slots / RESERVED_PART / 2 : slots / RESERVED_PART;
     int repeats = kind.inFlight() - kind.newCalls.inFlight();

@@ -238,6 +238,32 @@ class DeadlinesTest {
   }
 
   @Test
+  void aCallThatWaitsForASlotExpiresInTime() {
+    rig.capacity = 1;
+    rig.turn("x", _ -> charges.start(CallRequest.post("/hangs"), "memo"));
+    charge();
+
+    rig.passMillis(900);
+    assertThat(results).isEmpty();
+    rig.passMillis(1300);
+    assertThat(results).containsExactly("expired");
+    assertThat(rig.calls).hasSize(1);
+  }
+
+  @Test
+  void soDoesOneThatWaitsForAConnection() {
+    rig.writesCalls = false;
+    rig.onRecall = () -> rig.calls.removeFirst().done().accept(new Failed(Failure.RECALLED, ""));
+    charge();
+
+    rig.passMillis(900);
+    assertThat(results).isEmpty();
+    rig.passMillis(1300);
+    assertThat(results).containsExactly("expired");
+    assertThat(rig.calls).isEmpty();
+  }
+
+  @Test
   void aWaitThatWasPassedOnOutlastsAFurtherTakeover() {
     CallRequest request = CallRequest.post("/").withDeadline(Duration.ofMinutes(1));
     rig.turn("x", _ -> charges.start(request, "memo"));

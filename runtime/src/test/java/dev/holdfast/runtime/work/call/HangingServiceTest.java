@@ -23,6 +23,8 @@ class HangingServiceTest {
   /** The hang ends 28 s into the sale. */
   private static final int FIRST_TO_OUTLAST_IT = 1900;
 
+  private static final int FIRST_AFTER_IT = 2800;
+
   private static final int STEP_MILLIS = 10;
 
   private final List<Sent> sent = new ArrayList<>();
@@ -59,6 +61,14 @@ class HangingServiceTest {
     sellThroughAHang(slots);
 
     assertThat(expiredUnattempted).allMatch(hold -> hold < FIRST_TO_OUTLAST_IT);
+  }
+
+  /** They are too few to save the holds that were open as it ended. */
+  @Test
+  void fewSlotsAreNotAllHangingWhenItIsOver() {
+    sellThroughAHang(64);
+
+    assertThat(expiredUnattempted).allMatch(hold -> hold < FIRST_AFTER_IT);
   }
 
   @Test
