@@ -28,7 +28,7 @@ sealed interface Payments {
   String TIMEOUT = "payments.timeoutMillis";
 
   /** Returns the calls that it has started, for the hold's expiry to guard. */
-  List<Call> charge(Hold hold);
+  List<Call> charge(String holdId, Hold hold);
 
   /** Cancels an ended hold's charge, whichever of the two reaches the provider first. */
   void refund(Hold hold);
@@ -83,11 +83,11 @@ sealed interface Payments {
   record On(String show, Cell<Boolean> hasCharged, Calls<Charge> charges, Calls<Refund> refunds)
       implements Payments {
     @Override
-    public List<Call> charge(Hold hold) {
+    public List<Call> charge(String holdId, Hold hold) {
       if (hasCharged.get().isEmpty()) {
         hasCharged.set(true);
       }
-      var charge = new Charge(show, hold.id(), hold.buyer(), hold.seats(), hold.heldAt());
+      var charge = new Charge(show, holdId, hold.buyer(), hold.seats(), hold.heldAt());
       return List.of(charges.start("/charges", charge));
     }
 
@@ -105,7 +105,7 @@ sealed interface Payments {
    */
   record Off(Cell<Boolean> hasCharged) implements Payments {
     @Override
-    public List<Call> charge(Hold hold) {
+    public List<Call> charge(String holdId, Hold hold) {
       requireNobodyCharged();
       return List.of();
     }

@@ -10,21 +10,22 @@ import org.jspecify.annotations.Nullable;
  * A show's seats. Their states are stored in small pages, so that a change logs 64 bytes and yet
  * the largest show loads in one short scan. Questions are answered from a copy in memory, which is
  * safe because a turn that fails takes its instance with it. The copy has only the blocks of pages
- * in which something is stored, so a vast show with few seats taken is small.
+ * in which something is stored, so a vast show with few seats taken is small. Once a quarter of the
+ * blocks exist they become one, in which a seat is found with one access to memory.
  */
 final class Seats {
   private static final int PAGE_BYTES = 64;
   private static final int SEATS_PER_PAGE = PAGE_BYTES * SeatMap.SEATS_PER_BYTE;
 
-  /** So that the largest show has only 123 blocks, which stay in the processor's cache. */
-  private static final int PAGES_PER_BLOCK = 128;
-
-  private static final int BLOCK_BYTES = PAGES_PER_BLOCK * PAGE_BYTES;
-  private static final int SEATS_PER_BLOCK = PAGES_PER_BLOCK * SEATS_PER_PAGE;
+  // A block has two to the power of so many pages: at first, and once it is the only one.
+  private static final int SMALL_BLOCK_BITS = 7;
+  private static final int WHOLE_BITS = 16;
 
   private final OrderedMap<Integer, byte[]> pages; // a page that is absent is all free
   private final OrderedMap<Integer, Long> lastHeldAt; // by seat; stale while the seat is free
   private @Nullable SeatMap[] blocks = {};
+  private int blockBits = SMALL_BLOCK_BITS;
+  private int blocksMade;
   private int size;
   private int held;
   private int sold;
@@ -37,7 +38,7 @@ final class Seats {
   /** Builds the copy in memory, for a show of {@code size} seats. */
   void load(int size) {
     this.size = size;
-    blocks = new SeatMap[Math.ceilDiv(size, SEATS_PER_BLOCK)];
+    blocks = new SeatMap[Math.ceilDiv(pageCount(), 1 << blockBits)];
     for (Map.Entry<Integer, byte[]> stored : pages.entries()) {
       SeatMap block = blockOf(stored.getKey());
       tally(block, -1);
@@ -69,7 +70,7 @@ final class Seats {
       int number = seats[i] / SEATS_PER_PAGE;
       SeatMap block = blockOf(number);
       tally(block, -1);
-      block.set(seats[i] % SEATS_PER_BLOCK, state);
+      block.set(placeOf(seats[i]), state);
       tally(block, 1);
       // Friends sit together, and so share a page.
       if (i + 1 == seats.length || seats[i + 1] / SEATS_PER_PAGE != number) {
@@ -86,8 +87,8 @@ final class Seats {
   }
 
   SeatState state(int seat) {
-    SeatMap block = blocks[seat / SEATS_PER_BLOCK];
-    return block == null ? SeatState.FREE : block.get(seat % SEATS_PER_BLOCK);
+    SeatMap block = blocks[seat / SEATS_PER_PAGE >> blockBits];
+    return block == null ? SeatState.FREE : block.get(placeOf(seat));
   }
 
   /** Returns the {@code heldAt} of the hold that has the seat, unless it is free. */
@@ -105,11 +106,15 @@ final class Seats {
 
   /** Returns the whole map, as a {@link SeatMap} packs it. */
   byte[] packed() {
-    var packed = new byte[Math.ceilDiv(size, SeatMap.SEATS_PER_BYTE)];
+    return packed(Math.ceilDiv(size, SeatMap.SEATS_PER_BYTE));
+  }
+
+  private byte[] packed(int length) {
+    var packed = new byte[length];
     for (int i = 0; i < blocks.length; i++) {
       SeatMap block = blocks[i];
       if (block != null) {
-        block.copyTo(packed, i * BLOCK_BYTES);
+        block.copyTo(packed, (i << blockBits) * PAGE_BYTES);
       }
     }
     return packed;
@@ -120,17 +125,36 @@ final class Seats {
   }
 
   private SeatMap blockOf(int page) {
-    SeatMap block = blocks[page / PAGES_PER_BLOCK];
-    if (block == null) {
-      int pagesLeft = Math.ceilDiv(size, SEATS_PER_PAGE) - (page - page % PAGES_PER_BLOCK);
-      block = new SeatMap(new byte[Math.min(pagesLeft, PAGES_PER_BLOCK) * PAGE_BYTES]);
-      blocks[page / PAGES_PER_BLOCK] = block;
+    SeatMap block = blocks[page >> blockBits];
+    return block != null ? block : addBlock(page >> blockBits);
+  }
+
+  private SeatMap addBlock(int index) {
+    SeatMap block;
+    if (++blocksMade > blocks.length / 4) {
+      block = SeatMap.uncounted(packed(pageCount() * PAGE_BYTES));
+      blocks = new SeatMap[] {block};
+      blockBits = WHOLE_BITS;
+    } else {
+      int pagesLeft = pageCount() - (index << blockBits);
+      block = SeatMap.uncounted(new byte[Math.min(pagesLeft, 1 << blockBits) * PAGE_BYTES]);
+      blocks[index] = block;
     }
     return block;
   }
 
-  private static int offsetOf(int page) {
-    return page % PAGES_PER_BLOCK * PAGE_BYTES;
+  private int pageCount() {
+    return Math.ceilDiv(size, SEATS_PER_PAGE);
+  }
+
+  /** Returns where in its block a seat lies. */
+  private int placeOf(int seat) {
+    return seat & ((SEATS_PER_PAGE << blockBits) - 1);
+  }
+
+  /** The same for a page, in bytes. */
+  private int offsetOf(int page) {
+    return placeOf(page * SEATS_PER_PAGE) / SeatMap.SEATS_PER_BYTE;
   }
 
   private void tally(SeatMap block, int sign) {
