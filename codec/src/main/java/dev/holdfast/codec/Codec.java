@@ -123,7 +123,7 @@ public final class Codec<V> {
     if (mayReadBackChanged && hasMaps) {
       lookups = Lookups.metBy(() -> type.write(value, out, 0), format);
     } else {
-      type.write(value, out, 0);
+      Scalar.write(type, value, out, 0);
     }
     byte[] encoded = out.toBytes();
     if (encoded.length > usualBytes && encoded.length <= USUAL_BYTES_MAX) {
@@ -223,7 +223,7 @@ public final class Codec<V> {
 
   private static Object read(ValueType type, Decoder in) {
     try {
-      Object value = type.read(in, 0);
+      Object value = Scalar.read(type, in, 0);
       in.expectEnd();
       return value;
     } catch (ArithmeticException | DateTimeException e) {

@@ -45,7 +45,7 @@ record CompiledRecord(RecordCompiler.Writer writer, RecordCompiler.Reader reader
       if (value == null || (absent != null && absent.equals(value))) {
         return 0;
       }
-      type.write(value, out, depth);
+      Scalar.write(type, value, out, depth);
       return bit();
     }
 
@@ -60,7 +60,7 @@ record CompiledRecord(RecordCompiler.Writer writer, RecordCompiler.Reader reader
 
     @Override
     public @Nullable Object read(Decoder in, long present, int depth) {
-      return (present & bit()) == 0 ? absent : type.read(in, depth);
+      return (present & bit()) == 0 ? absent : Scalar.read(type, in, depth);
     }
 
     @Override

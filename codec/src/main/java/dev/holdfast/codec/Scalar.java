@@ -70,6 +70,33 @@ enum Scalar implements ValueType {
     };
   }
 
+  /** As {@link ValueType#write}, with no dispatch for the commonest types. */
+  static void write(ValueType type, Object value, Encoder out, int depth) {
+    if (type == STRING) {
+      out.text((String) value);
+    } else if (type == LONG) {
+      signed(out, (Long) value);
+    } else if (type == INTS) {
+      writeInts((int[]) value, out);
+    } else if (type == BYTES) {
+      out.bytes((byte[]) value);
+    } else if (type instanceof RecordType record) {
+      record.write(value, out, depth);
+    } else {
+      type.write(value, out, depth);
+    }
+  }
+
+  /** The same for {@link ValueType#read}. */
+  static Object read(ValueType type, Decoder in, int depth) {
+    if (type == STRING) {
+      return in.text();
+    } else if (type == INTS) {
+      return readInts(in);
+    }
+    return type instanceof RecordType record ? record.read(in, depth) : type.read(in, depth);
+  }
+
   @Override
   public String describe() {
     return javaClass.getSimpleName();
@@ -104,7 +131,9 @@ enum Scalar implements ValueType {
 
   private static int[] readInts(Decoder in) {
     var values = new int[in.length()];
-    Arrays.setAll(values, _ -> Math.toIntExact(signed(in)));
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Math.toIntExact(signed(in));
+    }
     return values;
   }
 

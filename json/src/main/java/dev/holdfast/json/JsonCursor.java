@@ -2,8 +2,6 @@ package dev.holdfast.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.Arrays;
-
 /**
  * Reads the simplest JSON: ASCII with no escapes, and whole numbers. At anything else it <em>gives
  * up</em>, without judging whether that is valid. From then on it finds nothing, and what it
@@ -14,6 +12,9 @@ final class JsonCursor {
   private static final int DIGITS_MAX = 18;
 
   private static final int END = -1;
+  private static final byte[] NULL = "null".getBytes(ISO_8859_1);
+  private static final byte[] TRUE = "true".getBytes(ISO_8859_1);
+  private static final byte[] FALSE = "false".getBytes(ISO_8859_1);
 
   private final byte[] json;
   private int position;
@@ -62,21 +63,29 @@ final class JsonCursor {
     return found;
   }
 
-  boolean takes(String word) {
-    return peek() == word.charAt(0) && takes(word.getBytes(ISO_8859_1), 0, word.length());
+  /** Passes {@code null}, if that comes next. */
+  boolean takesNull() {
+    return peek() == 'n' && takes(NULL, 0);
   }
 
-  /** Passes the bytes of {@code source} in a range, if they come next. */
-  boolean takes(byte[] source, int from, int to) {
-    int end = peek() == END ? Integer.MAX_VALUE : position + to - from;
-    boolean found = end <= json.length && Arrays.equals(json, position, end, source, from, to);
-    position = found ? end : position;
-    return found;
+  /** Passes all but the first bytes of {@code source}, if they come next. */
+  boolean takes(byte[] source, int skipped) {
+    if (peek() == END || source.length - skipped > json.length - position) {
+      return false;
+    }
+    int at = position;
+    for (int i = skipped; i < source.length; i++) {
+      if (json[at++] != source[i]) {
+        return false;
+      }
+    }
+    position = at;
+    return true;
   }
 
   boolean flag() {
-    boolean isTrue = takes("true");
-    require(isTrue || takes("false"));
+    boolean isTrue = takes(TRUE, 0);
+    require(isTrue || takes(FALSE, 0));
     return isTrue;
   }
 
@@ -103,10 +112,12 @@ final class JsonCursor {
     boolean negative = takes('-');
     int start = position;
     long value = 0;
-    for (; position < json.length && json[position] >= '0' && json[position] <= '9'; position++) {
-      value = value * 10 + (json[position] - '0');
+    int end = start;
+    for (; end < json.length && json[end] >= '0' && json[end] <= '9'; end++) {
+      value = value * 10 + (json[end] - '0');
     }
-    int digits = position - start;
+    position = end;
+    int digits = end - start;
     require(
         digits > 0 && digits <= DIGITS_MAX && (json[start] != '0' || (digits == 1 && !negative)));
     return negative ? -value : value;
@@ -114,6 +125,10 @@ final class JsonCursor {
 
   /** Passes white space, and returns the byte after it. */
   private int peek() {
+    return position < json.length && json[position] > ' ' ? json[position] : peekPastSpace();
+  }
+
+  private int peekPastSpace() {
     for (; position < json.length; position++) {
       byte next = json[position];
       if (next != ' ' && next != '\n' && next != '\r' && next != '\t') {

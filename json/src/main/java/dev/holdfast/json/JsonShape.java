@@ -24,7 +24,7 @@ public interface JsonShape {
   }
 
   default @Nullable Object readOrNull(JsonCursor in) {
-    return in.takes("null") ? null : read(in);
+    return in.takesNull() ? null : read(in);
   }
 
   static void writeAscii(String text, Encoder out) {
@@ -47,13 +47,9 @@ public interface JsonShape {
       @Override
       public void write(Object value, Encoder out) {
         var text = (String) value;
-        for (int i = 0; i < text.length(); i++) {
-          if (!JsonCursor.standsForItself(text.charAt(i))) {
-            out.raw(Json.document(jackson -> jackson.writeString(text)));
-            return;
-          }
+        if (!out.tryQuoted(text)) {
+          out.raw(Json.document(jackson -> jackson.writeString(text)));
         }
-        out.tag('"').ascii(text).tag('"');
       }
 
       @Override

@@ -47,6 +47,14 @@ final class PlainJson implements JsonShape {
       return new Field(prefix.getBytes(US_ASCII), shape, isPrimitive);
     }
 
+    /** The first two need no dispatch. */
+    @Nullable Object read(JsonCursor in) {
+      if (shape == Simple.TEXT) {
+        return in.text();
+      }
+      return shape instanceof Simple simple ? simple.read(in) : shape.read(in);
+    }
+
     @Override
     public long write(@Nullable Object value, Encoder out, int depth) {
       shape.writeOrNull(value, out.raw(prefix));
@@ -110,7 +118,7 @@ final class PlainJson implements JsonShape {
       in.require((given & 1L << index) == 0);
       given |= 1L << index;
       Field field = fields[index];
-      values[index] = field.isPrimitive ? field.shape.read(in) : field.shape.readOrNull(in);
+      values[index] = !field.isPrimitive && in.takesNull() ? null : field.read(in);
     }
     in.require((given & required) == required);
     return in.hasGivenUp() ? null : construct(values);
@@ -121,7 +129,7 @@ final class PlainJson implements JsonShape {
     int index = last;
     for (int left = fields.length; left > 0; left--) {
       index = index + 1 == fields.length ? 0 : index + 1;
-      if (in.takes(fields[index].prefix, 1, fields[index].prefix.length)) {
+      if (in.takes(fields[index].prefix, 1)) {
         return index;
       }
     }

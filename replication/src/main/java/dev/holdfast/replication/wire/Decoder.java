@@ -1,7 +1,6 @@
 package dev.holdfast.replication.wire;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -73,7 +72,9 @@ public final class Decoder {
 
   public byte[] raw(int length) {
     int start = skip(length);
-    return Arrays.copyOfRange(buffer, start, offset);
+    var copy = new byte[length];
+    System.arraycopy(buffer, start, copy, 0, length);
+    return copy;
   }
 
   /** Passes over some bytes, and returns where in the input they start. */

@@ -1,11 +1,24 @@
 package dev.holdfast.replication.wire;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 
 /** Writes the compact binary form that {@link Decoder} reads. */
 public final class Encoder {
   private static final byte[] EMPTY = {};
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, it -> 10 * it).limit(19).toArray();
+
+  // The decimal logarithm of two, as a fraction.
+  private static final int LOG_OF_TWO = 1233;
+  private static final int LOG_BITS = 12;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private byte[] buffer;
   private int size;
@@ -54,18 +67,17 @@ public final class Encoder {
 
   /** A number's decimal digits, in ASCII. It must not be negative. */
   public Encoder digits(long value) {
-    int count = 1;
-    for (long rest = value; rest >= 10; rest /= 10) {
-      count++;
-    }
+    int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * LOG_OF_TWO >>> LOG_BITS;
+    int count = fewest + ((value | 1) >= POWERS_OF_TEN[fewest] ? 1 : 0);
     reserve(count);
     byte[] into = buffer;
     int at = size + count;
     size = at;
     long rest = value;
     do {
-      into[--at] = (byte) ('0' + rest % 10);
-      rest /= 10;
+      long higher = rest / 10;
+      into[--at] = (byte) ('0' + rest - 10 * higher);
+      rest = higher;
     } while (rest != 0);
     return this;
   }
@@ -93,6 +105,20 @@ public final class Encoder {
     return raw(value, 0, value.length);
   }
 
+  /** The first bytes of two words, alone. Each word's highest byte comes first. */
+  public Encoder words(long first, long second, int length) {
+    if (buffer.length - size >= 2 * Long.BYTES) {
+      WORDS.set(buffer, size, first);
+      WORDS.set(buffer, size + Long.BYTES, second);
+      size += length;
+    } else {
+      for (int i = 0; i < length; i++) {
+        tag((int) Long.rotateLeft(i < Long.BYTES ? first : second, Byte.SIZE * (i + 1)));
+      }
+    }
+    return this;
+  }
+
   /** The characters alone, which must be ASCII. */
   @SuppressWarnings("deprecation") // It drops their high bytes, and so needs no array of its own.
   public Encoder ascii(String text) {
@@ -100,6 +126,28 @@ public final class Encoder {
     text.getBytes(0, text.length(), buffer, size);
     size += text.length();
     return this;
+  }
+
+  /**
+   * The characters in double quotes, if all are printable ASCII and none is such a quote or a
+   * backslash. Otherwise it writes nothing, and returns false.
+   */
+  public boolean tryQuoted(String text) {
+    int length = text.length();
+    reserve(length + 2);
+    byte[] into = buffer;
+    int at = size;
+    into[at++] = '"';
+    for (int i = 0; i < length; i++) {
+      char next = text.charAt(i);
+      if (next < ' ' || next > '~' || next == '"' || next == '\\') {
+        return false;
+      }
+      into[at + i] = (byte) next;
+    }
+    into[at + length] = '"';
+    size = at + length + 1;
+    return true;
   }
 
   /** What another has been given so far, alone. */
@@ -145,6 +193,16 @@ public final class Encoder {
 
   public int size() {
     return size;
+  }
+
+  /** Returns the array that begins with what has been written. A further write may replace it. */
+  public byte[] buffer() {
+    return buffer;
+  }
+
+  /** Begins anew in the same buffer, which spoils any result of {@link #toBytes}. */
+  public void clear() {
+    size = 0;
   }
 
   /** A full buffer needs no copy, since a further write would move to a larger one. */
