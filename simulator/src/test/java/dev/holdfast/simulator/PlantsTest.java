@@ -69,6 +69,11 @@ class PlantsTest {
   }
 
   @Test
+  void randomSeedsCatchASectionThatKeepsAKeysFirstValue() throws Exception {
+    assertThat(with("first-write-wins", "hunt", true)).startsWith("seed ");
+  }
+
+  @Test
   void buyersNoticeAKeyThatLeftMemoryBeforeTheStoreHadIt() throws Exception {
     assertThat(with("passed-too-soon", "huntIdempotency", false)).startsWith("seed ");
   }

@@ -57,6 +57,11 @@ public final class Changes {
     return 1 + Encoder.sizeOfBytes(keyLength);
   }
 
+  /** Returns how far into its change a key of this length lies. A value lies at the very end. */
+  public static int keyOffset(int keyLength) {
+    return 1 + Encoder.sizeOf(keyLength);
+  }
+
   /** Returns the whole key that {@code key} stands for in a section with this label. */
   public static byte[] qualify(byte[] label, byte[] key) {
     if (label.length == 0) {
@@ -110,6 +115,12 @@ public final class Changes {
     return this;
   }
 
+  /** Puts a key of up to sixteen bytes, which lie in two words with the first byte highest. */
+  public Changes put(long firstWord, long secondWord, int keyLength, byte[] value) {
+    out.tag(PUT).tag(keyLength).words(firstWord, secondWord, keyLength).bytes(value);
+    return this;
+  }
+
   public Changes delete(byte[] key) {
     return delete(key, 0, key.length);
   }
@@ -146,6 +157,16 @@ public final class Changes {
 
   public int sizeBytes() {
     return out.size();
+  }
+
+  /** See {@link Encoder#buffer}. */
+  public byte[] buffer() {
+    return out.buffer();
+  }
+
+  /** See {@link Encoder#clear}. */
+  public void clear() {
+    out.clear();
   }
 
   public byte[] toBytes() {

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.replication.wire.Wtf8;
@@ -9,6 +10,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A key in a shard's store, or the prefix of many. Immutable, and ordered as the store is. */
 public final class Key implements Comparable<Key> {
@@ -22,7 +24,8 @@ public final class Key implements Comparable<Key> {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private final byte[] bytes;
+  /** Null only if the words hold all of it. Most of a map's keys then take one object. */
+  private final byte @Nullable [] bytes;
 
   // The first sixteen bytes, padded with zeros, which are all of most keys. Comparing and hashing
   // use these, since a wide load from an array that was just filled waits for the memory.
@@ -32,19 +35,70 @@ public final class Key implements Comparable<Key> {
 
   /** Wraps {@code bytes}, which no one may change afterwards. */
   public Key(byte[] bytes) {
-    this(bytes, wordOf(bytes, 0), wordOf(bytes, Long.BYTES));
+    this(bytes, wordOf(bytes, 0), wordOf(bytes, Long.BYTES), bytes.length);
   }
 
-  private Key(byte[] bytes, long firstWord, long secondWord) {
+  private Key(byte @Nullable [] bytes, long firstWord, long secondWord, int length) {
     this.bytes = bytes;
     this.firstWord = firstWord;
     this.secondWord = secondWord;
-    length = bytes.length;
+    this.length = length;
   }
 
-  /** Returns the key's own array, which no one may change. */
+  /** Returns the key's bytes, which no one may change. A short key may have to make the array. */
   public byte[] bytes() {
-    return bytes;
+    return bytes != null ? bytes : withRoomFor(0);
+  }
+
+  /** Returns a new array that begins with this key. */
+  private byte[] withRoomFor(int more) {
+    var longer = new byte[length + more];
+    copyTo(0, longer, 0);
+    return longer;
+  }
+
+  /** Copies what follows the first bytes. It may clear up to sixteen bytes beyond the copy. */
+  void copyTo(int skipped, byte[] into, int at) {
+    int count = length - skipped;
+    if (length > WORDS_BYTES) {
+      System.arraycopy(bytes(), skipped, into, at, count);
+    } else if (into.length - at >= Long.BYTES) {
+      int last = Math.min(Long.BYTES, into.length - at - Long.BYTES);
+      WORDS.set(into, at, word(skipped));
+      WORDS.set(into, at + last, word(skipped + last));
+    } else {
+      for (int i = 0; i < count; i++) {
+        into[at + i] = (byte) (word(skipped + i) >>> (Long.SIZE - Byte.SIZE));
+      }
+    }
+  }
+
+  /** Returns whether what follows the first bytes is just what an array has in a range. */
+  boolean isAt(int skipped, byte[] source, int at, int count) {
+    if (count != length - skipped) {
+      return false;
+    } else if (length > WORDS_BYTES) {
+      return Arrays.equals(bytes(), skipped, length, source, at, at + count);
+    }
+    return (wordOf(source, at) & maskOf(count)) == word(skipped)
+        && (wordOf(source, at + Long.BYTES) & maskOf(count - Long.BYTES))
+            == word(skipped + Long.BYTES);
+  }
+
+  /** Returns how many bytes {@link #addTo} adds. */
+  int sizeOfChange(byte @Nullable [] value) {
+    return value == null ? Changes.sizeOfDelete(length) : Changes.sizeOfPut(length, value.length);
+  }
+
+  /** Adds a change that sets this key, or deletes it if {@code value} is null. */
+  public void addTo(Changes changes, byte @Nullable [] value) {
+    if (value == null) {
+      changes.delete(bytes());
+    } else if (length > WORDS_BYTES) {
+      changes.put(bytes(), value);
+    } else {
+      changes.put(firstWord, secondWord, length, value);
+    }
   }
 
   /** Returns the number of bytes. */
@@ -54,20 +108,20 @@ public final class Key implements Comparable<Key> {
 
   /** Appends one byte. */
   public Key tag(int tag) {
-    byte[] longer = Arrays.copyOf(bytes, bytes.length + 1);
-    longer[bytes.length] = (byte) tag;
-    return extendedTo(longer, (long) tag << (Long.SIZE - Byte.SIZE), 0);
+    byte[] longer = withRoomFor(1);
+    longer[length] = (byte) tag;
+    return extendedTo(longer, (long) tag << (Long.SIZE - Byte.SIZE), 0, 1);
   }
 
   /** Appends a name with its length, so that more can follow. */
   public Key name(String name) {
-    return new Key(new Encoder(bytes.length + 1 + name.length()).raw(bytes).text(name).toBytes());
+    return new Key(new Encoder(length + 1 + name.length()).raw(bytes()).text(name).toBytes());
   }
 
   /** Appends an object's address, so that more can follow. */
   public Key address(ObjectAddress address) {
-    var out = new Encoder(bytes.length + 2 + address.type().length() + address.id().length());
-    address.write(out.raw(bytes));
+    var out = new Encoder(length + 2 + address.type().length() + address.id().length());
+    address.write(out.raw(bytes()));
     return new Key(out.toBytes());
   }
 
@@ -75,7 +129,7 @@ public final class Key implements Comparable<Key> {
   @SuppressWarnings("deprecation") // It drops the high bytes of characters, which ASCII lacks.
   public Key text(String text) {
     if (text.length() <= TEXT_BYTES_MAX && isAscii(text)) {
-      byte[] longer = Arrays.copyOf(bytes, length + text.length());
+      byte[] longer = withRoomFor(text.length());
       text.getBytes(0, text.length(), longer, length);
       return new Key(longer);
     }
@@ -97,42 +151,29 @@ public final class Key implements Comparable<Key> {
 
   /** Appends a number that keeps its order: a byte for its sign and size, and then its digits. */
   public Key number(long value) {
-    byte[] longer = Arrays.copyOf(bytes, length + sizeOf(value));
-    putNumber(value, longer, length);
-    return new Key(
+    int size = sizeOf(value);
+    byte[] longer = null;
+    if (length + size > WORDS_BYTES) {
+      longer = withRoomFor(size);
+      putNumber(value, longer, length);
+    }
+    long head = value < 0 ? ZERO - size : ZERO + size - 1;
+    long digits = size == 1 ? 0 : value << (Long.SIZE - Byte.SIZE * (size - 1));
+    return extendedTo(
         longer,
-        firstWord | numberWord(value, -length),
-        secondWord | numberWord(value, Long.BYTES - length));
+        head << (Long.SIZE - Byte.SIZE) | digits >>> Byte.SIZE,
+        digits << (Long.SIZE - Byte.SIZE),
+        size);
   }
 
   /** Appends two numbers. */
   public Key numbers(long first, long second) {
-    byte[] longer = Arrays.copyOf(bytes, length + sizeOf(first) + sizeOf(second));
-    int at = putNumber(first, longer, length);
-    putNumber(second, longer, at);
-    return new Key(
-        longer,
-        firstWord | numberWord(first, -length) | numberWord(second, -at),
-        secondWord | numberWord(first, Long.BYTES - length) | numberWord(second, Long.BYTES - at));
+    return number(first).number(second);
   }
 
   /** Appends a number, and then another key. */
   public Key number(long value, Key rest) {
-    byte[] longer = Arrays.copyOf(bytes, length + sizeOf(value) + rest.length);
-    int at = putNumber(value, longer, length);
-    System.arraycopy(rest.bytes, 0, longer, at, rest.length);
-    return new Key(
-        longer,
-        firstWord | numberWord(value, -length) | rest.word(-at),
-        secondWord | numberWord(value, Long.BYTES - length) | rest.word(Long.BYTES - at));
-  }
-
-  /** Returns eight bytes of what {@link #putNumber} writes, with zeros on both sides of that. */
-  private static long numberWord(long value, int offset) {
-    int digits = sizeOf(value) - 1;
-    long head = value < 0 ? ZERO - 1 - digits : ZERO + digits;
-    return shifted(head, offset + Long.BYTES - 1)
-        | shifted(shifted(value, Long.BYTES - digits), offset - 1);
+    return number(value).then(rest);
   }
 
   /** Returns how many bytes {@link #number} appends. */
@@ -140,14 +181,12 @@ public final class Key implements Comparable<Key> {
     return 1 + (Long.SIZE + 7 - Long.numberOfLeadingZeros(number < 0 ? ~number : number)) / 8;
   }
 
-  /** Returns where the number ends. */
-  private static int putNumber(long value, byte[] into, int at) {
+  private static void putNumber(long value, byte[] into, int at) {
     int digits = sizeOf(value) - 1;
     into[at] = (byte) (value < 0 ? ZERO - 1 - digits : ZERO + digits);
     for (int i = 0; i < digits; i++) {
       into[at + digits - i] = (byte) (value >> (8 * i));
     }
-    return at + 1 + digits;
   }
 
   /** Appends bytes as they are. */
@@ -157,17 +196,21 @@ public final class Key implements Comparable<Key> {
 
   /** Appends another key. */
   public Key then(Key more) {
-    byte[] longer = Arrays.copyOf(bytes, length + more.length);
-    System.arraycopy(more.bytes, 0, longer, length, more.length);
-    return extendedTo(longer, more.firstWord, more.secondWord);
+    byte[] longer = null;
+    if (length + more.length > WORDS_BYTES) {
+      longer = withRoomFor(more.length);
+      more.copyTo(0, longer, length);
+    }
+    return extendedTo(longer, more.firstWord, more.secondWord, more.length);
   }
 
-  /** Wraps this key's bytes and more, of which the first sixteen are the two words. */
-  private Key extendedTo(byte[] longer, long first, long second) {
+  /** Returns this key with more bytes, of which the first sixteen are the two words. */
+  private Key extendedTo(byte @Nullable [] longer, long first, long second, int more) {
     return new Key(
         longer,
-        firstWord | wordAt(first, second, -length),
-        secondWord | wordAt(first, second, Long.BYTES - length));
+        firstWord | shifted(first, -length),
+        secondWord | wordAt(first, second, Long.BYTES - length),
+        length + more);
   }
 
   /** Returns a decoder of what follows {@code prefix} in this key. */
@@ -177,14 +220,16 @@ public final class Key implements Comparable<Key> {
 
   /** Returns what follows {@code prefix} in this key. */
   public byte[] bytesAfter(Key prefix) {
-    return Arrays.copyOfRange(bytes, prefix.length(), bytes.length);
+    var rest = new byte[length - prefix.length];
+    copyTo(prefix.length, rest, 0);
+    return rest;
   }
 
   /** Returns whether this key is {@code prefix}, or lies under it. */
   public boolean startsWith(Key prefix) {
     int compared = prefix.length;
     if (compared == 0 || compared > Long.BYTES) {
-      return compareToPrefix(prefix) == 0;
+      return compared == 0 || (firstWord == prefix.firstWord && compareToPrefix(prefix) == 0);
     }
     long difference = (firstWord ^ prefix.firstWord) >>> (Long.SIZE - Byte.SIZE * compared);
     return difference == 0 && length >= compared;
@@ -196,7 +241,7 @@ public final class Key implements Comparable<Key> {
   }
 
   Key first(int length) {
-    return new Key(Arrays.copyOf(bytes, length));
+    return new Key(Arrays.copyOf(bytes(), length));
   }
 
   /** As {@link #compareTo}, but all the keys under {@code prefix} are equal to it. */
@@ -213,7 +258,8 @@ public final class Key implements Comparable<Key> {
     if (compared <= WORDS_BYTES) {
       return length < compared ? -1 : 0;
     }
-    return Arrays.compareUnsigned(bytes, 0, Math.min(compared, length), prefix.bytes, 0, compared);
+    return Arrays.compareUnsigned(
+        bytes(), 0, Math.min(compared, length), prefix.bytes(), 0, compared);
   }
 
   /** Returns the eight bytes from {@code offset}, padded with zeros, as a number in their order. */
@@ -233,7 +279,7 @@ public final class Key implements Comparable<Key> {
   long word(int offset) {
     return offset <= Long.BYTES || length <= WORDS_BYTES
         ? wordAt(firstWord, secondWord, offset)
-        : wordOf(bytes, offset);
+        : wordOf(bytes(), offset);
   }
 
   /**
@@ -243,9 +289,14 @@ public final class Key implements Comparable<Key> {
   int fingerprint() {
     long mixed = firstWord + Long.rotateLeft(secondWord, 29);
     if (length > WORDS_BYTES) {
-      mixed += (long) WORDS.get(bytes, length - Long.BYTES);
+      mixed += (long) WORDS.get(bytes(), length - Long.BYTES);
     }
     return (int) (((mixed ^ (mixed >>> Integer.SIZE)) * KeyHash.ODD) >>> Integer.SIZE);
+  }
+
+  /** Returns one of 64 bits, so that a word can say which keys a short list surely lacks. */
+  long bit() {
+    return 1L << (fingerprint() >>> (Integer.SIZE - 6));
   }
 
   /** Returns eight bytes from two words that have zeros on both sides. */
@@ -301,11 +352,12 @@ public final class Key implements Comparable<Key> {
 
   /** Returns the least key above all that start with this one. */
   public Key end() {
-    int last = bytes.length - 1;
-    while (bytes[last] == (byte) 0xFF) {
+    byte[] own = bytes();
+    int last = length - 1;
+    while (own[last] == (byte) 0xFF) {
       last--;
     }
-    byte[] end = Arrays.copyOf(bytes, last + 1);
+    byte[] end = Arrays.copyOf(own, last + 1);
     end[last]++;
     return new Key(end);
   }
@@ -339,7 +391,7 @@ public final class Key implements Comparable<Key> {
     }
     return Math.min(length, other.length) <= WORDS_BYTES
         ? length - other.length
-        : Arrays.compareUnsigned(bytes, other.bytes);
+        : Arrays.compareUnsigned(bytes(), other.bytes());
   }
 
   @Override
@@ -347,7 +399,7 @@ public final class Key implements Comparable<Key> {
     return other instanceof Key key
         && ((firstWord ^ key.firstWord) | (secondWord ^ key.secondWord) | (length ^ key.length))
             == 0
-        && (length <= WORDS_BYTES || Arrays.equals(bytes, key.bytes));
+        && (length <= WORDS_BYTES || Arrays.equals(bytes(), key.bytes()));
   }
 
   @Override
@@ -357,6 +409,6 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public String toString() {
-    return HexFormat.of().formatHex(bytes);
+    return HexFormat.of().formatHex(bytes());
   }
 }

@@ -30,7 +30,7 @@ public final class KeyFilter {
           new Shape(3 << 20, 5, true),
           new Shape(6 << 20, 11, false));
 
-  private static final int CACHED_SEGMENTS = 2;
+  private static final int CACHED_SEGMENTS = 1;
 
   private Segment[] segments = {};
   private final List<long[]> nextPages = new ArrayList<>(0);
@@ -59,13 +59,14 @@ public final class KeyFilter {
       extraBits = shape.isRoomy ? -1 : 0;
     }
 
-    void add(long hash) {
+    /** Returns whether any of the bits was new. */
+    boolean add(long hash) {
       int word = wordOf(hash);
-      pages[word >>> PAGE_BITS][word & (PAGE_WORDS - 1)] |= bitsOf(hash);
-    }
-
-    boolean mayHave(long hash) {
-      return (~word(hash) & bitsOf(hash)) == 0;
+      long[] page = pages[word >>> PAGE_BITS];
+      long before = page[word & (PAGE_WORDS - 1)];
+      long after = before | fewBitsOf(hash) | (extraBitsOf(hash) & extraBits);
+      page[word & (PAGE_WORDS - 1)] = after;
+      return after != before;
     }
 
     long word(long hash) {
@@ -76,11 +77,14 @@ public final class KeyFilter {
     private int wordOf(long hash) {
       return (int) Math.unsignedMultiplyHigh(hash, words);
     }
+  }
 
-    private long bitsOf(long hash) {
-      long bits = 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
-      return bits | ((1L << (hash >>> 24) | 1L << (hash >>> 30)) & extraBits);
-    }
+  private static long fewBitsOf(long hash) {
+    return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+  }
+
+  private static long extraBitsOf(long hash) {
+    return 1L << (hash >>> 24) | 1L << (hash >>> 30);
   }
 
   /** Notes a key, by its hash. */
@@ -90,14 +94,15 @@ public final class KeyFilter {
     }
     Segment last = segments[segments.length - 1];
     // A few keys that are evicted again and again must not make it grow for ever.
-    room -= last.mayHave(hash) ? 0 : 1;
-    last.add(hash);
+    room -= last.add(hash) ? 1 : 0;
   }
 
   /** Returns false only if the key was never added. */
   public boolean mayHave(long hash) {
+    long few = fewBitsOf(hash);
+    long extra = extraBitsOf(hash);
     for (Segment segment : segments) {
-      if (segment.mayHave(hash)) {
+      if ((~segment.word(hash) & (few | (extra & segment.extraBits))) == 0) {
         return true;
       }
     }

@@ -145,6 +145,14 @@ public final class Layout {
   /** Is above every key of a shard. */
   public static final Key END = space(0xFF);
 
+  // Each write is tested against these, and the compiler takes no field of a key for a constant.
+  private static final int STATE_KIND = STATE.kind();
+  private static final int DIRECTORY_KIND = DIRECTORY.kind();
+  private static final int UNSENT_KIND = UNSENT.kind();
+  private static final int FIRST_REQUEST_KIND = REQUEST_KEYS.kind();
+  private static final int END_REQUEST_KIND = REQUEST_KEYS_END.kind();
+  private static final long MAPS_BYTES = MAPS.firstWord() >>> (Long.SIZE - 2 * Byte.SIZE);
+
   private Layout() {}
 
   /** Returns the key under which the store has what {@code object} calls {@code key}. */
@@ -211,7 +219,11 @@ public final class Layout {
   }
 
   static boolean isRequestKey(Key key) {
-    return key.kind() >= REQUEST_KEYS.kind() && key.kind() < REQUEST_KEYS_END.kind();
+    return key.kind() >= FIRST_REQUEST_KIND && key.kind() < END_REQUEST_KIND;
+  }
+
+  static boolean isInAMap(Key key) {
+    return key.firstWord() >>> (Long.SIZE - 2 * Byte.SIZE) == MAPS_BYTES;
   }
 
   static long generationOf(Key requestKey) {
@@ -220,18 +232,16 @@ public final class Layout {
 
   /** Returns whether the store has this key with its object's label after the first byte. */
   static boolean isLabelled(Key key) {
-    return key.kind() >= STATE.kind()
-        && key.kind() != DIRECTORY.kind()
-        && key.kind() != UNSENT.kind();
+    return key.kind() >= STATE_KIND && key.kind() != DIRECTORY_KIND && key.kind() != UNSENT_KIND;
   }
 
   static boolean isReadByTurns(Key key) {
-    return key.kind() != DIRECTORY.kind();
+    return key.kind() != DIRECTORY_KIND;
   }
 
   /** Returns the prefix of the table that one of an object's keys lies in. */
   static Key tableOf(Key key) {
-    if (key.startsWith(MAPS)) {
+    if (isInAMap(key)) {
       var in = new Decoder(key.bytes());
       in.skip(MAPS.length());
       in.skip(in.length());
@@ -246,7 +256,7 @@ public final class Layout {
   static int tableHashOf(Key key) {
     long word = key.firstWord();
     int nameLength = (int) (word >>> (Long.SIZE - 3 * Byte.SIZE)) & 0xFF;
-    int bytes = key.startsWith(MAPS) ? Math.min(Long.BYTES, 3 + nameLength) : 2;
+    int bytes = isInAMap(key) ? Math.min(Long.BYTES, 3 + nameLength) : 2;
     return (int) (((word >>> (Long.SIZE - Byte.SIZE * bytes)) * KeyHash.ODD) >>> Integer.SIZE);
   }
 

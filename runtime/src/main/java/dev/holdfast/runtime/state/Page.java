@@ -20,10 +20,15 @@ final class Page {
   /** See {@link Section}. */
   private static final int STAMP = 1;
 
-  /** The record's offset, and in 16 bits each the length of its key and that of its value. */
+  /**
+   * The record's offset, in 8 bits the room that is spare after it, and in 16 bits each the length
+   * of its key and that of its value.
+   */
   private static final int PLACE = 2;
 
   private static final int SLOT = 3;
+
+  private static final int SPARE_BYTES_MAX = 0xFF;
 
   /** The slot this many rows away lies in the next cache line. */
   private static final int NEAR_ROWS = 2;
@@ -170,21 +175,26 @@ final class Page {
     if (length < 0) {
       return length == NO_VALUE ? null : largeValues[row];
     }
-    int from = offset(row) + keyLength(row);
-    return Arrays.copyOfRange(records, from, from + length);
+    var value = new byte[length];
+    System.arraycopy(records, offset(row) + keyLength(row), value, 0, length);
+    return value;
   }
 
   long stamp(int row) {
     return slots[SLOT * row + STAMP];
   }
 
-  /** Adds a row at the place that {@link #find} gave. The page must not be full. */
-  void insert(int row, Key key, byte @Nullable [] value, long stamp) {
+  /**
+   * Adds a row at the place that {@link #find} gave. The page must not be full.
+   *
+   * @param spareBytes by how much its value may grow and stay in its place
+   */
+  void insert(int row, Key key, byte @Nullable [] value, long stamp, int spareBytes) {
     if (SLOT * count == slots.length) {
       slots = Arrays.copyOf(slots, SLOT * Math.min(ROWS_MAX, 2 * count + 2));
     }
     byte[] large = largeOf(value);
-    long place = append(key, value);
+    long place = append(key, value, spareBytes);
     long head = stem.headOf(key);
     int slot = SLOT * row;
     if (row < count) {
@@ -214,10 +224,11 @@ final class Page {
   void replace(int row, Key key, byte @Nullable [] value, long stamp) {
     int formerLength = valueLength(row);
     byte[] large = largeOf(value);
+    int spareBytes = Math.max(0, formerLength) + spare(row) - Math.max(0, lengthOf(value));
     long place =
-        lengthOf(value) <= Math.max(0, formerLength)
-            ? writeValue(offset(row), keyLength(row), value)
-            : append(key, value);
+        spareBytes >= 0
+            ? writeValue(offset(row), Math.min(spareBytes, SPARE_BYTES_MAX), keyLength(row), value)
+            : append(key, value, 0);
     slots[SLOT * row + STAMP] = stamp;
     slots[SLOT * row + PLACE] = place;
     if (largeValues.length > 0) {
@@ -226,6 +237,11 @@ final class Page {
       largeValues[row] = large;
     }
     valueCount += (value == null ? 0 : 1) - (formerLength == NO_VALUE ? 0 : 1);
+  }
+
+  /** Returns by how much a value is longer than a row's, or 0 unless both are packed. */
+  int growthOf(int row, byte @Nullable [] value) {
+    return valueLength(row) < 0 || lengthOf(value) < 0 ? 0 : lengthOf(value) - valueLength(row);
   }
 
   /** Returns an empty page to follow this one, with room for as much. */
@@ -279,7 +295,7 @@ final class Page {
     System.arraycopy(records, offset(row), toRecords, toOffset, length);
     toSlots[SLOT * toRow + HEAD] = slots[SLOT * row + HEAD];
     toSlots[SLOT * toRow + STAMP] = stamp(row);
-    toSlots[SLOT * toRow + PLACE] = placeOf(toOffset, keyLength(row), valueLength(row));
+    toSlots[SLOT * toRow + PLACE] = placeOf(toOffset, 0, keyLength(row), valueLength(row));
     return toOffset + length;
   }
 
@@ -295,24 +311,24 @@ final class Page {
   }
 
   /** Writes a record that no row has yet, and returns its place. */
-  private long append(Key key, byte @Nullable [] value) {
+  private long append(Key key, byte @Nullable [] value, int spareBytes) {
     int keyLength = key.length() - prefixLength;
-    int length = keyLength + Math.max(0, lengthOf(value));
+    int length = keyLength + Math.max(0, lengthOf(value)) + spareBytes;
     if (end + length > records.length) {
       repack(length);
     }
-    System.arraycopy(key.bytes(), prefixLength, records, end, keyLength);
-    long place = writeValue(end, keyLength, value);
+    key.copyTo(prefixLength, records, end);
+    long place = writeValue(end, spareBytes, keyLength, value);
     end += length;
     return place;
   }
 
-  private long writeValue(int offset, int keyLength, byte @Nullable [] value) {
+  private long writeValue(int offset, int spareBytes, int keyLength, byte @Nullable [] value) {
     int length = lengthOf(value);
     if (value != null && length > 0) {
       System.arraycopy(value, 0, records, offset + keyLength, length);
     }
-    return placeOf(offset, keyLength, length);
+    return placeOf(offset, spareBytes, keyLength, length);
   }
 
   /** Leaves out the records that were replaced, and makes room for more. */
@@ -354,7 +370,11 @@ final class Page {
   }
 
   private int offset(int row) {
-    return (int) (slots[SLOT * row + PLACE] >>> Integer.SIZE);
+    return (int) (slots[SLOT * row + PLACE] >>> (Integer.SIZE + Byte.SIZE));
+  }
+
+  private int spare(int row) {
+    return (int) (slots[SLOT * row + PLACE] >>> Integer.SIZE) & SPARE_BYTES_MAX;
   }
 
   private int keyLength(int row) {
@@ -365,8 +385,10 @@ final class Page {
     return (short) slots[SLOT * row + PLACE];
   }
 
-  private static long placeOf(long offset, long keyLength, int valueLength) {
-    return offset << Integer.SIZE | keyLength << Short.SIZE | (char) valueLength;
+  private static long placeOf(long offset, long spareBytes, long keyLength, int valueLength) {
+    return (offset << Byte.SIZE | spareBytes) << Integer.SIZE
+        | keyLength << Short.SIZE
+        | (char) valueLength;
   }
 
   private static int lengthOf(byte @Nullable [] value) {

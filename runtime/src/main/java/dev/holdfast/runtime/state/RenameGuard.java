@@ -104,21 +104,27 @@ public final class RenameGuard {
     if (unrecorded == null) {
       unrecorded = unrecordedIn(Catalog.read(state, life));
     }
-    var written = new ArrayList<StateName>(0);
     for (int i = 0; i < unrecorded.size(); i++) {
       if (state.hasWritesUnder(unrecorded.get(i).getKey())) {
-        written.add(unrecorded.get(i).getValue());
+        recordFirstWrites(unrecorded);
+        return;
       }
     }
-    if (written.isEmpty()) {
-      return;
+  }
+
+  private void recordFirstWrites(List<Map.Entry<Key, StateName>> candidates) {
+    var written = new ArrayList<StateName>();
+    for (Map.Entry<Key, StateName> name : candidates) {
+      if (state.hasWritesUnder(name.getKey())) {
+        written.add(name.getValue());
+      }
     }
     Catalog catalog = Catalog.read(state, life);
     // Otherwise each removal from an object that never held anything would leave a row for good.
     if (catalog.names().isEmpty() && !life.isFilledIn(state)) {
       return;
     }
-    unrecorded.removeIf(it -> written.contains(it.getValue()));
+    candidates.removeIf(it -> written.contains(it.getValue()));
     boolean changed = catalog.written.addAll(written);
     written.forEach(catalog.inherited::remove);
     for (StateName name : written) {
@@ -139,6 +145,9 @@ public final class RenameGuard {
    * that uses it has now vouched for it.
    */
   private static boolean catchUp(StateName name, Catalog catalog) {
+    if (catalog.lags.isEmpty()) {
+      return false;
+    }
     List<Lag> before = catalog.lags.stream().filter(lag -> lag.behind().equals(name)).toList();
     boolean isWhole = name.kind() != Kind.MAP;
     List<Lag> after =

@@ -80,7 +80,7 @@ final class RowLog {
     LONGS.set(open, openEnd, hash);
     INTS.set(open, openEnd + LENGTH_AT, bytes);
     CHARS.set(open, openEnd + KEY_LENGTH_AT, (char) keyLength);
-    System.arraycopy(key.bytes(), prefix.length(), open, openEnd + KEY_AT, keyLength);
+    key.copyTo(prefix.length(), open, openEnd + KEY_AT);
     setValue(open, openEnd, keyLength, value, stamp);
     openEnd += bytes;
     return address;
@@ -170,9 +170,7 @@ final class RowLog {
   }
 
   boolean hasKey(int record, Key key) {
-    int from = offsetOf(record) + KEY_AT;
-    int to = from + keyLength(record);
-    return Arrays.equals(chunkOf(record), from, to, key.bytes(), prefix.length(), key.length());
+    return key.isAt(prefix.length(), chunkOf(record), offsetOf(record) + KEY_AT, keyLength(record));
   }
 
   boolean hasValue(int record) {

@@ -96,6 +96,10 @@ public final class RowRing {
 
   /** Adds a record, which hides any earlier one of its key, and returns its position. */
   public long add(Key key, byte @Nullable [] value, long mark) {
+    return add(key, hash.of(key), value, mark);
+  }
+
+  long add(Key key, long hashed, byte @Nullable [] value, long mark) {
     int length = KEY_AT + key.length() + (value == null ? 0 : value.length);
     if (length > open.bytes.length - open.end) {
       addChunk(length);
@@ -105,11 +109,11 @@ public final class RowRing {
     byte[] bytes = chunk.bytes;
     int at = chunk.end;
     long position = (endChunk - 1) << OFFSET_BITS | at;
-    LONGS.set(bytes, at + HASH_AT, hash.of(key));
+    LONGS.set(bytes, at + HASH_AT, hashed);
     LONGS.set(bytes, at + MARK_AT, mark);
     INTS.set(bytes, at + KEY_LENGTH_AT, key.length());
     INTS.set(bytes, at + VALUE_LENGTH_AT, value == null ? NO_VALUE : value.length);
-    System.arraycopy(key.bytes(), 0, bytes, at + KEY_AT, key.length());
+    key.copyTo(0, bytes, at + KEY_AT);
     if (value != null) {
       System.arraycopy(value, 0, bytes, at + KEY_AT + key.length(), value.length);
     }
@@ -122,22 +126,25 @@ public final class RowRing {
 
   /** Returns the key's latest record, or {@link #NONE}. */
   public long find(Key key) {
-    if (highest.isBelow(key)) {
-      return NONE;
-    } else if (unindexed != NONE) {
+    return mayHave(key) ? find(key, hash.of(key)) : NONE;
+  }
+
+  boolean mayHave(Key key) {
+    return !highest.isBelow(key);
+  }
+
+  long find(Key key, long hashed) {
+    if (unindexed != NONE) {
       indexNewest();
     }
-    long hashed = hash.of(key);
     long bucket = buckets[bucketOf(hashed)];
     long record = (bucket & hintOf(hashed)) == 0 ? NONE : bucket >>> HINT_BITS;
     while (has(record)) {
       byte[] bytes = bytesOf(record);
       int at = offsetOf(record);
-      if ((long) LONGS.get(bytes, at + HASH_AT) == hashed) {
-        int end = at + KEY_AT + keyLength(record);
-        if (Arrays.equals(bytes, at + KEY_AT, end, key.bytes(), 0, key.length())) {
-          return record;
-        }
+      if ((long) LONGS.get(bytes, at + HASH_AT) == hashed
+          && key.isAt(0, bytes, at + KEY_AT, keyLength(record))) {
+        return record;
       }
       record = formerOf(record);
     }

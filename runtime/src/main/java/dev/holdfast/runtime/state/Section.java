@@ -3,14 +3,15 @@ package dev.holdfast.runtime.state;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Encoder;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed writes that an object has yet to give to the log. A later write of a key replaces
- * the earlier one, so a counter is logged once for each batch. The batch's lock guards it.
+ * The committed writes that an object has yet to give to the log. Small ones are encoded as their
+ * turn commits, while they are in the processor's cache. A later write of a key replaces the
+ * earlier one, so a counter is logged once for each batch. The batch's lock guards it.
  *
  * <p>A row in memory has a <em>stamp</em>: the number of the section that last wrote it, which
  * tells whether the store has the row.
@@ -20,50 +21,40 @@ final class Section {
   static final long STORED = 0;
 
   private static final int ROWS_KEPT_MAX = 2048;
-  private static final int SPARSE_UNTIL_SHRUNK = 64;
   private static final int ROWS_MIN = 8;
   private static final int SCRATCH_BYTES_PER_ROW = 64;
   private static final int SCRATCH_PART_OF_CACHE = 4;
-  private static final int PROBES_MAX = 8;
-  private static final Key[] NO_KEYS = {};
-  private static final byte[] @Nullable [] NO_VALUES = {};
-  private static final int[] NO_SLOTS = {};
+  private static final int PACKED_VALUE_BYTES_MAX = 512;
+
+  /** An object whose batches have fewer rows keeps no buffer between them. */
+  private static final int ROWS_UNTIL_BUFFERS_STAY = 64;
+
   private static final byte[] NO_LABEL = {};
 
   private final byte[] label;
 
   /** What comes before all the rows. */
-  private final ArrayList<LoggedRows> front = new ArrayList<>(0);
+  private @Nullable Changes front;
 
-  private Key[] keys = NO_KEYS;
-  private byte[] @Nullable [] values = NO_VALUES;
-
-  /**
-   * A hash table that is at most half full. A slot is a key's place plus {@link #base}. Keys that
-   * collide too often push each other out, and are then only logged more than once.
-   */
-  private int[] slots = NO_SLOTS;
-
-  /** Any lower slot is free, so a seal frees them all by raising this. */
-  private int base = 1;
+  private @Nullable EncodedRows packed;
 
   /**
-   * How many of the slots are in use. It follows the size of the sections, since one large section
-   * would otherwise spread all later ones over more memory than stays in the processor's cache.
+   * What comes last, and is encoded at the seal: rows that are large, have no label, or have
+   * changed their length. Any later write of such a key joins them.
    */
-  private int slotCount;
+  private @Nullable Map<Key, byte @Nullable []> loose;
 
-  /** How many sections in a row have used few of them. Growing again moves every key. */
-  private int sparseSections;
+  /** Has the {@link Key#bit} of each loose row. */
+  private long looseBits;
 
-  private int count;
-
+  private int rows;
   private long sealed;
   private int bytes;
 
-  /** The most rows that the arrays have held since they were made. */
+  /** The most rows that a section has had since the buffers were made. */
   private int mostRows;
 
+  private long bufferBytes;
   private int rowsKeptMax = ROWS_KEPT_MAX;
 
   Section(byte[] label) {
@@ -77,12 +68,12 @@ final class Section {
 
   /** Returns how many bytes it takes to begin a section of this object. */
   int headerBytes() {
-    return 1 + Encoder.sizeOf(label.length) + label.length;
+    return 1 + Encoder.sizeOfBytes(label.length);
   }
 
   /** Returns the most that a write adds. A key without a label interrupts the section. */
   long sizeOf(Key key, byte @Nullable [] value) {
-    return Changes.sizeOf(key.bytes(), value) + (Layout.isLabelled(key) ? 0 : 2 + headerBytes());
+    return key.sizeOfChange(value) + (Layout.isLabelled(key) ? 0 : 2 + headerBytes());
   }
 
   /** Returns the most that {@link #seal} would. */
@@ -92,8 +83,8 @@ final class Section {
 
   /** Returns about what the arrays take that are kept for the next batch, here and in outboxes. */
   long scratchBytes() {
-    int rows = Math.min(Math.max(mostRows, count + front.size()), rowsKeptMax);
-    return (long) SCRATCH_BYTES_PER_ROW * Math.max(0, rows - ROWS_MIN);
+    int most = Math.min(Math.max(mostRows, rows), rowsKeptMax);
+    return bufferBytes + (long) SCRATCH_BYTES_PER_ROW * Math.max(0, most - ROWS_MIN);
   }
 
   /** Has them take no more than a part of the object's cache, from the next seal on. */
@@ -108,135 +99,108 @@ final class Section {
   }
 
   void put(Key key, byte @Nullable [] value) {
-    reserve();
-    int slot = slotOf(key);
-    int place = slots[slot] - base;
-    bytes += (int) sizeOf(key, value);
-    if (place >= 0) {
-      bytes -= (int) sizeOf(key, values[place]);
-      values[place] = value;
-    } else {
-      slots[slot] = base + count;
-      add(key, value);
+    if (Layout.isLabelled(key)
+        && (value == null || value.length <= PACKED_VALUE_BYTES_MAX)
+        && (loose == null || (looseBits & key.bit()) == 0 || !loose.containsKey(key))) {
+      packed = packed == null ? new EncodedRows() : packed;
+      int added = packed.tryPut(key, value);
+      if (added != EncodedRows.REFUSED) {
+        rows += added > 0 ? 1 : 0;
+        bytes += added;
+        return;
+      }
     }
+    putLoose(key, value);
+  }
+
+  private void putLoose(Key key, byte @Nullable [] value) {
+    loose = loose == null ? new LinkedHashMap<>(2) : loose;
+    looseBits |= key.bit();
+    int before = loose.size();
+    byte[] earlier = loose.put(key, value);
+    bytes += (int) (sizeOf(key, value) - (loose.size() == before ? sizeOf(key, earlier) : 0));
+    rows += loose.size() - before;
   }
 
   /** Adds writes that any {@link #put} since the last range deletion is to come after. */
-  void log(List<LoggedRows> writes, int writesBytes) {
-    for (int i = 0; i < writes.size(); i++) {
-      front.add(writes.get(i));
+  void log(List<LoggedRows> writes, int bytesMax) {
+    if (!writes.isEmpty()) {
+      front = front == null ? new Changes(bytesMax) : front;
+      int before = front.sizeBytes();
+      for (int i = 0; i < writes.size(); i++) {
+        writes.get(i).addTo(front);
+      }
+      int added = front.sizeBytes() - before;
+      Invariant.check(added <= bytesMax, "logged rows are larger than their turn said");
+      rows += writes.size();
+      bytes += added;
     }
-    bytes += writesBytes;
   }
 
-  /** No later write may take the place of one that precedes this, so those are encoded now. */
+  /** No later write may take the place of one that precedes this, so those go to the front. */
   void clear(Key prefix) {
     byte[] end = prefix.end().bytes();
-    Changes earlier = encodeRows(new Changes(), label, true).deleteRange(prefix.bytes(), end);
-    front.add(changes -> changes.add(earlier));
-    forgetRows();
+    front = front == null ? new Changes() : front;
+    if (!moveRowsTo(front, true)) {
+      front.section(label);
+    }
+    front.deleteRange(prefix.bytes(), end);
     bytes += (int) sizeOf(prefix, end);
   }
 
   /** Returns the writes as encoded {@link Changes}, or null if there are none, and begins anew. */
   byte @Nullable [] seal() {
-    if (bytes == 0) {
-      dropLargeArrays();
-      return null;
-    }
-    var changes = new Changes(sizeBytes());
-    if (!front.isEmpty()) {
-      changes.section(label);
-      for (int i = 0; i < front.size(); i++) {
-        front.get(i).addTo(changes);
+    byte[] encoded = null;
+    if (bytes > 0) {
+      var changes = new Changes(sizeBytes());
+      boolean hasFront = front != null && front.sizeBytes() > 0;
+      if (front != null && hasFront) {
+        changes.section(label).add(front);
+        front.clear();
       }
+      var _ = moveRowsTo(changes, hasFront);
+      encoded = changes.toBytes();
+      Invariant.check(encoded.length <= sizeBytes(), "a section is larger than its turns said");
+      bytes = 0;
+      sealed++;
     }
-    byte[] encoded = encodeRows(changes, front.isEmpty() ? null : label, false).toBytes();
-    Invariant.check(encoded.length <= sizeBytes(), "a section is larger than its turns said");
-    forgetRows();
-    front.clear();
-    dropLargeArrays();
-    bytes = 0;
-    sealed++;
+    mostRows = Math.max(mostRows, rows);
+    rows = 0;
+    weighBuffers();
     return encoded;
   }
 
-  private void forgetRows() {
-    mostRows = Math.max(mostRows, count + front.size());
-    Arrays.fill(keys, 0, count, null);
-    Arrays.fill(values, 0, count, null);
-    base += count;
-    sparseSections = 8 * count < slotCount ? sparseSections + 1 : 0;
-    if (sparseSections == SPARSE_UNTIL_SHRUNK) {
-      sparseSections = 0;
-      slotCount /= 2;
-    }
-    count = 0;
-  }
-
-  /** It must be empty. */
-  private void dropLargeArrays() {
-    if (mostRows > rowsKeptMax || base > Integer.MAX_VALUE / 2) {
-      front.trimToSize();
-      keys = NO_KEYS;
-      values = NO_VALUES;
-      slots = NO_SLOTS;
-      base = 1;
-      slotCount = 0;
-      mostRows = 0;
+  private void weighBuffers() {
+    bufferBytes =
+        (front == null ? 0 : front.buffer().length) + (packed == null ? 0 : packed.weightBytes());
+    mostRows = mostRows > rowsKeptMax ? 0 : mostRows;
+    if (mostRows < ROWS_UNTIL_BUFFERS_STAY
+        || bufferBytes > (long) SCRATCH_BYTES_PER_ROW * rowsKeptMax) {
+      front = null;
+      packed = null;
+      bufferBytes = 0;
     }
   }
 
-  private void add(Key key, byte @Nullable [] value) {
-    keys[count] = key;
-    values[count++] = value;
-  }
-
-  private void reserve() {
-    if (count == keys.length) {
-      keys = Arrays.copyOf(keys, Math.max(ROWS_MIN, 2 * count));
-      values = Arrays.copyOf(values, keys.length);
+  /** Returns whether the changes are now under the object's label, given whether they were. */
+  private boolean moveRowsTo(Changes changes, boolean wereLabelled) {
+    byte[] present = wereLabelled ? label : null;
+    if (packed != null && !packed.isEmpty()) {
+      packed.moveTo(wereLabelled ? changes : changes.section(label));
+      present = label;
     }
-    if (2 * count >= slotCount) {
-      slotCount = Math.max(2 * ROWS_MIN, 2 * slotCount);
-      slots = slotCount > slots.length ? new int[slotCount] : slots;
-      base += count;
-      for (int place = 0; place < count; place++) {
-        slots[slotOf(keys[place])] = base + place;
+    if (loose != null) {
+      for (Map.Entry<Key, byte @Nullable []> row : loose.entrySet()) {
+        byte[] needed = Layout.isLabelled(row.getKey()) ? label : NO_LABEL;
+        if (needed != present) {
+          present = needed;
+          changes.section(needed);
+        }
+        row.getKey().addTo(changes, row.getValue());
       }
+      loose = null;
+      looseBits = 0;
     }
-  }
-
-  /** Returns the key's slot, or else one that is now free for it. */
-  private int slotOf(Key key) {
-    int mask = slotCount - 1;
-    int slot = key.fingerprint() >>> Integer.numberOfLeadingZeros(mask);
-    for (int left = PROBES_MAX; left > 0; left--, slot = (slot + 1) & mask) {
-      if (slots[slot] < base || keys[slots[slot] - base].equals(key)) {
-        return slot;
-      }
-    }
-    slot = (slot - 1) & mask;
-    slots[slot] = 0;
-    return slot;
-  }
-
-  private Changes encodeRows(Changes changes, byte @Nullable [] labelSoFar, boolean endsLabelled) {
-    byte[] present = labelSoFar;
-    for (int i = 0; i < count; i++) {
-      Key key = keys[i];
-      byte[] value = values[i];
-      byte[] needed = Layout.isLabelled(key) ? label : NO_LABEL;
-      if (needed != present) {
-        present = needed;
-        changes.section(needed);
-      }
-      if (value == null) {
-        changes.delete(key.bytes());
-      } else {
-        changes.put(key.bytes(), value);
-      }
-    }
-    return endsLabelled && present != label ? changes.section(label) : changes;
+    return present == label;
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class SortedRows implements RowSet {
   private static final long[] NO_HEADS = {};
   private static final int RECENT_PAGES = 256;
+  private static final int SPARE_BYTES_MAX = 16;
 
   private final Key prefix;
 
@@ -22,6 +23,12 @@ final class SortedRows implements RowSet {
   private int nextToEvict;
   private int nextToClean;
   private int scatteredPuts;
+
+  /**
+   * How much rows have lately grown, as an order does when it is paid. New rows leave room for
+   * that, or each page would be repacked. It falls by one with each page.
+   */
+  private int spareBytes;
 
   SortedRows(Stem table) {
     prefix = table.shared();
@@ -63,6 +70,7 @@ final class SortedRows implements RowSet {
     }
     if (row < 0 && page.count() == Page.ROWS_MAX) {
       split(index, key, ~row);
+      spareBytes = Math.max(0, spareBytes - 1);
       clean(applied);
       put(key, value, stamp, applied);
       return;
@@ -71,8 +79,10 @@ final class SortedRows implements RowSet {
     page.wasUsed |= stamp != Section.STORED;
     long before = page.weightBytes();
     if (row < 0) {
-      page.insert(~row, key, value, stamp);
+      page.insert(~row, key, value, stamp, value == null ? 0 : spareBytes);
     } else {
+      int growth = page.growthOf(row, value);
+      spareBytes = growth > SPARE_BYTES_MAX ? spareBytes : Math.max(spareBytes, growth);
       page.replace(row, key, value, stamp);
     }
     weightBytes += page.weightBytes() - before;
@@ -213,15 +223,27 @@ final class SortedRows implements RowSet {
   }
 
   private int pageOf(Key key) {
-    long head = pageCount == 1 ? 0 : stem.headOf(key);
-    int first = 0;
     int last = pageCount - 1;
-    if (last > RECENT_PAGES && head > heads[last - RECENT_PAGES]) {
-      first = last - RECENT_PAGES;
-    }
+    long head = last == 0 ? 0 : stem.headOf(key);
     // The newest rows are the busiest, and most tables grow at their end.
-    for (int index = last; first < last; index = (first + last + 1) >>> 1) {
-      if (head == heads[index] ? key.isBelow(pages[index].low) : head < heads[index]) {
+    if (last == 0 || head > heads[last]) {
+      return last;
+    }
+    int first = last > RECENT_PAGES && head > heads[last - RECENT_PAGES] ? last - RECENT_PAGES : 0;
+    // Nobody can predict these comparisons, so they only choose a number, and take no branch.
+    for (int left = last - first + 1; left > 1; left -= left >>> 1) {
+      int middle = first + (left >>> 1);
+      first = heads[middle] < head ? middle : first;
+    }
+    return first < last && heads[first + 1] == head ? pageAmongEqualHeads(key, head, first) : first;
+  }
+
+  private int pageAmongEqualHeads(Key key, long head, int lower) {
+    int first = lower;
+    int last = pageCount - 1;
+    while (first < last) {
+      int index = (first + last + 1) >>> 1;
+      if (head < heads[index] || key.isBelow(pages[index].low)) {
         last = index - 1;
       } else {
         first = index;

@@ -29,7 +29,7 @@ final class Table {
   private static final int PUTS_PER_READ = 16;
 
   private static final int KEPT_BYTES_PER_BUSY_ROW = 256;
-  private static final int EMPTY_BYTES = 176;
+  private static final int EMPTY_BYTES = 256;
   private static final int BOUNDS_BYTES = 144;
   private static final int READ_AHEAD_BYTES = 512;
 
@@ -44,6 +44,9 @@ final class Table {
 
   /** Whether a row with a value has ever been left to the store. */
   boolean hasEvicted;
+
+  /** What the store had when its passing writes were last looked at, to see which may leave. */
+  long checkedAtApplied;
 
   /** The stamp of its latest write. */
   long lastWrite;
@@ -70,6 +73,10 @@ final class Table {
   private int puts;
   private boolean needsOrder;
   private long weighedBytes;
+
+  // A request's key is looked for in the ring and the filter, and is then added to both.
+  private @Nullable Key lastHashed;
+  private long lastHash;
 
   private record Bounds(Stem stem, Key end) {
     Bounds(Key prefix) {
@@ -118,7 +125,7 @@ final class Table {
   byte @Nullable [] get(Key key) {
     byte[] value = RowSet.UNKNOWN;
     if (passing != null) {
-      long record = passing.find(key);
+      long record = passing.mayHave(key) ? passing.find(key, hashOf(key)) : RowRing.NONE;
       if (record != RowRing.NONE) {
         return passing.value(record);
       }
@@ -126,6 +133,20 @@ final class Table {
       value = deferred.get(key);
     }
     return value == RowSet.UNKNOWN ? rows.get(key) : value;
+  }
+
+  /** Returns whether its filter knows that the store lacks a key. */
+  boolean rulesOut(Key key) {
+    return filter != null && filter.rulesOut(hashOf(key));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long hashOf(Key key) {
+    if (key != lastHashed) {
+      lastHash = hash.of(key);
+      lastHashed = key;
+    }
+    return lastHash;
   }
 
   /** Loads what {@link #get} and the filter would for some of its keys. */
@@ -221,10 +242,10 @@ final class Table {
           passingFrom = key;
         }
         if (filter != null && value != null) {
-          filter.add(key); // A new key has just been looked for, so its word is at hand.
+          filter.add(hashOf(key)); // A new key has just been looked for, so its word is at hand.
         }
         // Any rows must be stored by the time that the first chunk leaves.
-        passing.keepUntil(passing.add(key, value, stamp), lastWrite);
+        passing.keepUntil(passing.add(key, hashOf(key), value, stamp), lastWrite);
       }
       return reweigh();
     }

@@ -49,12 +49,8 @@ final class TableFilter {
     }
   }
 
-  boolean rulesOut(Key key) {
-    if (givenUp || !isComplete()) {
-      return false;
-    }
-    long hashed = hash.of(key);
-    return !evicted.mayHave(hashed) && !inherited.mayHave(hashed);
+  boolean rulesOut(long hashed) {
+    return !givenUp && isComplete() && !evicted.mayHave(hashed) && !inherited.mayHave(hashed);
   }
 
   /** Loads what {@link #rulesOut} would for keys with these hashes. */

@@ -156,7 +156,7 @@ final class Tables {
   }
 
   private byte @Nullable [] getUnknown(Table table, Key key) {
-    if ((table.filter != null && table.filter.rulesOut(key)) || known.contains(key)) {
+    if (table.rulesOut(key) || known.contains(key)) {
       table.misses++;
       return null;
     }
@@ -265,7 +265,10 @@ final class Tables {
       if (table.filter == null && table.misses >= MISSES_UNTIL_FILTER && Layout.isRequestKey(key)) {
         addFilter(table, known.containsAll(table.prefix, table.end) ? null : table.prefix);
       }
-      dropPassed(table, false);
+      if (table.checkedAtApplied != applied) {
+        dropPassed(table, false);
+        table.checkedAtApplied = applied;
+      }
     }
     put(table, key, value, stamp);
   }

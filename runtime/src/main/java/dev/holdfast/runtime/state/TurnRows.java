@@ -21,7 +21,7 @@ final class TurnRows {
   private byte[] @Nullable [] values = NO_VALUES;
   private int count;
 
-  /** Has the {@link #bitOf} each key in the list, so that few searches are needed. */
+  /** Has the {@link Key#bit} of each key in the list, so that few searches are needed. */
   private long bits;
 
   /** Once there is one, the list is empty. */
@@ -52,7 +52,7 @@ final class TurnRows {
       values = Arrays.copyOf(values, Math.max(8, 2 * place));
       keys = Arrays.copyOf(keys, values.length);
     }
-    bits |= bitOf(key);
+    bits |= key.bit();
     byte[] earlier = place == count ? RowSet.UNKNOWN : values[place];
     keys[place] = key;
     values[place] = value;
@@ -137,14 +137,10 @@ final class TurnRows {
   }
 
   private int placeOf(Key key) {
-    int place = (bits & bitOf(key)) == 0 ? count : 0;
+    int place = (bits & key.bit()) == 0 ? count : 0;
     while (place < count && !keys[place].equals(key)) {
       place++;
     }
     return place;
-  }
-
-  private static long bitOf(Key key) {
-    return 1L << (key.fingerprint() >>> (Integer.SIZE - 6));
   }
 }

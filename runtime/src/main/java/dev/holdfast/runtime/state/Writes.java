@@ -90,7 +90,7 @@ final class Writes {
 
   /** See {@link ObjectState#entryLikelyReadAgain}. */
   @Nullable Key firstKeptEntry() {
-    return rows.firstListed(key -> key.startsWith(Layout.MAPS) && tables.keepsManyWritesAt(key));
+    return rows.firstListed(key -> Layout.isInAMap(key) && tables.keepsManyWritesAt(key));
   }
 
   boolean hasPutUnder(Key prefix) {

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.replication.log.Changes;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,29 @@ class KeyTest {
           .isEqualTo(Integer.signum(Arrays.compareUnsigned(one.bytes(), other.bytes())));
       assertThat(Integer.signum(one.compareToPrefix(other)))
           .isEqualTo(Integer.signum(Arrays.compareUnsigned(start, other.bytes())));
+    }
+  }
+
+  @Test
+  void aKeyIsCopiedComparedAndLoggedAsItsBytesAreWhateverRoomThereIs() {
+    var random = new Random(1);
+    for (int i = 0; i < 100_000; i++) {
+      Key key = extend(extend(PREFIX, random), random);
+      int skipped = random.nextInt(key.length() + 1);
+      byte[] rest = Arrays.copyOfRange(key.bytes(), skipped, key.length());
+      var copy = new byte[1 + rest.length + random.nextInt(20)];
+      key.copyTo(skipped, copy, 1);
+      Arrays.fill(copy, 1 + rest.length, copy.length, (byte) 7);
+      var changes = new Changes(random.nextInt(40));
+      key.addTo(changes, rest);
+
+      assertThat(Arrays.copyOfRange(copy, 1, 1 + rest.length)).isEqualTo(rest);
+      assertThat(changes.toBytes()).isEqualTo(new Changes().put(key.bytes(), rest).toBytes());
+      assertThat(key.isAt(skipped, copy, 1, rest.length)).isTrue();
+      if (rest.length > 0) {
+        copy[1 + random.nextInt(rest.length)]++;
+        assertThat(key.isAt(skipped, copy, 1, rest.length)).isFalse();
+      }
     }
   }
 

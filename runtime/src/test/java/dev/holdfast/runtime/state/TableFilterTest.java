@@ -17,13 +17,13 @@ class TableFilterTest {
   void inheritedKeysAreWeighedWhileTheyAreReadAndNothingIsRuledOutUntilAllAre() {
     missAmong(10_000, 1);
     assertThat(filter.weightBytes()).isPositive();
-    assertThat(filter.rulesOut(NEW_KEY)).isFalse();
+    assertThat(rulesOut(NEW_KEY)).isFalse();
 
     missAmong(10_000, 1_000);
-    assertThat(filter.rulesOut(NEW_KEY)).isTrue();
-    assertThat(LongStream.range(0, 10_000).mapToObj(PREFIX::number)).noneMatch(filter::rulesOut);
+    assertThat(rulesOut(NEW_KEY)).isTrue();
+    assertThat(LongStream.range(0, 10_000).mapToObj(PREFIX::number)).noneMatch(this::rulesOut);
     filter.add(NEW_KEY);
-    assertThat(filter.rulesOut(NEW_KEY)).isFalse();
+    assertThat(rulesOut(NEW_KEY)).isFalse();
   }
 
   @Test
@@ -32,7 +32,11 @@ class TableFilterTest {
     filter.add(PREFIX.number(-2));
 
     assertThat(filter.weightBytes()).isZero();
-    assertThat(filter.rulesOut(NEW_KEY)).isFalse();
+    assertThat(rulesOut(NEW_KEY)).isFalse();
+  }
+
+  private boolean rulesOut(Key key) {
+    return filter.rulesOut(new KeyHash(1).of(key));
   }
 
   private void missAmong(long storedKeys, int misses) {
