@@ -17,8 +17,8 @@ final class Lookahead {
   static final int DEPTHS = 5;
 
   private static final int EVENTS_MIN = 3;
-  private static final int EVENTS_MAX = 16;
-  private static final int PARTS_PER_EVENT_MAX = 5;
+  private static final int EVENTS_MAX = 32;
+  private static final int PARTS_PER_EVENT_MAX = 6;
 
   private final Mailbox mailbox;
   private final ObjectState state;

@@ -28,6 +28,10 @@ public final class Parts {
     for (int i = 0; i < count; i++) {
       sum += added[i] instanceof String ? 1 : 0;
     }
+    // An array's end lies in another cache line, and is known only now.
+    for (int i = 0; i < count; i++) {
+      sum += added[i] instanceof byte[] bytes && bytes.length > 0 ? bytes[bytes.length - 1] : 0;
+    }
     count = 0;
     return sum;
   }

@@ -99,8 +99,7 @@ public final class KeyDates {
    *
    * @param generation the present one, as read after the search for the key
    */
-  @Nullable Response admit(ObjectRequest request, long generation) {
-    OptionalLong date = dateOf(request);
+  @Nullable Response admit(OptionalLong date, long generation) {
     Dates known = dates;
     return date.isEmpty() || (known.generation >= generation && known.admits(date.getAsLong()))
         ? null

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.serving.request;
 import dev.holdfast.runtime.object.turn.Parts;
 import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.state.Key;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 public final class KeyedRequest {
   private final ObjectRequest request;
   private final String key;
+  private final boolean isTooLong;
   private @Nullable Key row;
   private @Nullable KeyUse use;
+  private @Nullable OptionalLong date;
 
   /** Works nothing out yet. */
   public KeyedRequest(ObjectRequest request, String key) {
     this.request = request;
     this.key = key;
+    isTooLong = key.length() > ObjectRequest.KEY_LENGTH_MAX;
   }
 
   ObjectRequest request() {
@@ -40,7 +44,7 @@ public final class KeyedRequest {
   }
 
   void listParts(Parts parts) {
-    parts.add(key).add(row).add(use);
+    parts.add(row).add(use).add(row == null ? key : null);
   }
 
   /** Lists the parts of its parts. */
@@ -50,6 +54,19 @@ public final class KeyedRequest {
     if (knownRow != null && knownUse != null) {
       knownUse.listParts(parts.add(knownRow.bytes()));
     }
+  }
+
+  boolean isTooLong() {
+    return isTooLong;
+  }
+
+  OptionalLong date() {
+    OptionalLong known = date;
+    if (known == null) {
+      known = KeyDates.dateOf(request);
+      date = known;
+    }
+    return known;
   }
 
   KeyUse use() {

@@ -83,6 +83,7 @@ public final class RequestEvent implements InvocationEvent {
       if (keyed != null) {
         var _ = keys.rowOf(keyed);
         var _ = keyed.use();
+        var _ = keyed.date();
       }
     }
   }
@@ -92,7 +93,10 @@ public final class RequestEvent implements InvocationEvent {
     if (depth == 0) {
       parts.add(request).add(done).add(keyed).add(match);
     } else if (depth == 1) {
-      parts.add(request.body()).add(request.target());
+      parts
+          .add(request.body())
+          .add(done.origin())
+          .add(match == null ? request.target() : match.parts());
       if (keyed != null) {
         keyed.listParts(parts);
       }
@@ -184,7 +188,7 @@ public final class RequestEvent implements InvocationEvent {
       turn.emit(() -> metrics.count(RuntimeMetrics.Count.REPLAYED_REQUESTS));
     }
     Response response =
-        kept != null ? kept : LateRepeats.has(request) ? Problems.KEY_EXPIRED : keys.admit(request);
+        kept != null ? kept : LateRepeats.has(request) ? Problems.KEY_EXPIRED : keys.admit(keyed);
     if (response != null) {
       turn.emit(new Answer(response, done));
     }

@@ -6,7 +6,6 @@ import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.object.turn.ObjectHost;
 import dev.holdfast.runtime.object.turn.Turn;
-import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.port.Response;
 import dev.holdfast.runtime.state.Head;
 import dev.holdfast.runtime.state.Key;
@@ -121,9 +120,7 @@ public final class RequestKeys {
    * long.
    */
   @Nullable Key rowOf(KeyedRequest request) {
-    return request.key().length() > ObjectRequest.KEY_LENGTH_MAX
-        ? null
-        : request.rowUnder(generation.livePrefixes.getFirst());
+    return request.isTooLong() ? null : request.rowUnder(generation.livePrefixes.getFirst());
   }
 
   /** Within a turn: returns the answer that the request's key stands for, if it has one. */
@@ -152,8 +149,8 @@ public final class RequestKeys {
   }
 
   /** Once {@link #find} has found nothing: returns null if the key may run, or else its refusal. */
-  @Nullable Response admit(ObjectRequest request) {
-    return dates.admit(request, generation.number);
+  @Nullable Response admit(KeyedRequest request) {
+    return dates.admit(request.date(), generation.number);
   }
 
   /** Within a turn: keeps its answer, in the same entry as its changes. */
