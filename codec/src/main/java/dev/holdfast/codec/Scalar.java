@@ -71,6 +71,7 @@ enum Scalar implements ValueType {
   }
 
   /** As {@link ValueType#write}, with no dispatch for the commonest types. */
+  @SuppressWarnings("IfChainToSwitch") // The compiler folds these tests for a constant type.
   static void write(ValueType type, Object value, Encoder out, int depth) {
     if (type == STRING) {
       out.text((String) value);

@@ -87,7 +87,7 @@ final class Seats {
   }
 
   SeatState state(int seat) {
-    SeatMap block = blocks[seat / SEATS_PER_PAGE >> blockBits];
+    SeatMap block = blocks[(seat / SEATS_PER_PAGE) >> blockBits];
     return block == null ? SeatState.FREE : block.get(placeOf(seat));
   }
 

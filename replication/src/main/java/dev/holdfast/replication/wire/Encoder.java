@@ -67,7 +67,7 @@ public final class Encoder {
 
   /** A number's decimal digits, in ASCII. It must not be negative. */
   public Encoder digits(long value) {
-    int fewest = (Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * LOG_OF_TWO >>> LOG_BITS;
+    int fewest = ((Long.SIZE - Long.numberOfLeadingZeros(value | 1)) * LOG_OF_TWO) >>> LOG_BITS;
     int count = fewest + ((value | 1) >= POWERS_OF_TEN[fewest] ? 1 : 0);
     reserve(count);
     byte[] into = buffer;

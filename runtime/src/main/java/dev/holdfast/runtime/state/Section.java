@@ -73,7 +73,7 @@ final class Section {
 
   /** Returns the most that a write adds. A key without a label interrupts the section. */
   long sizeOf(Key key, byte @Nullable [] value) {
-    return key.sizeOfChange(value) + (Layout.isLabelled(key) ? 0 : 2 + headerBytes());
+    return (long) key.sizeOfChange(value) + (Layout.isLabelled(key) ? 0 : 2 + headerBytes());
   }
 
   /** Returns the most that {@link #seal} would. */

@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +65,7 @@ class SectionTest {
     };
   }
 
-  private void write(Random random, Key key, TreeMap<Key, String> model) {
+  private void write(Random random, Key key, SortedMap<Key, String> model) {
     Key whole = Layout.isLabelled(key) ? Layout.qualify(X, key) : key;
     var value = new byte[random.nextInt(50) == 0 ? 600 : 2 + random.nextInt(20) / 19];
     random.nextBytes(value);
