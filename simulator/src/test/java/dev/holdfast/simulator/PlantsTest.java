@@ -63,9 +63,10 @@ class PlantsTest {
     assertThat(with("shared-doubt", "huntLateExpiry", true)).startsWith("seed ");
   }
 
-  @Test
-  void randomSeedsCatchAYoungTimerThatOnlyItsOwnerHas() throws Exception {
-    assertThat(with("young-unlogged", "huntLateExpiry", true)).startsWith("seed ");
+  @ParameterizedTest
+  @ValueSource(strings = {"young-unlogged", "timer-without-place"})
+  void randomSeedsCatchAYoungTimerThatOnlyItsOwnerHas(String plant) throws Exception {
+    assertThat(with(plant, "huntLateExpiry", true)).startsWith("seed ");
   }
 
   @Test

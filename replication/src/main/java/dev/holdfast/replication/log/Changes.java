@@ -110,9 +110,22 @@ public final class Changes {
   /** Puts a key and a value that lie within larger arrays. */
   public Changes put(
       byte[] keys, int keyStart, int keyLength, byte[] values, int valueStart, int valueLength) {
-    out.tag(PUT).number(keyLength).raw(keys, keyStart, keyLength);
+    beginPut(keyLength).raw(keys, keyStart, keyLength);
     out.number(valueLength).raw(values, valueStart, valueLength);
     return this;
+  }
+
+  /**
+   * Begins to put a key that lies in no array. The caller must write all of it to the result, and
+   * then the value's length and the value.
+   */
+  public Encoder beginPut(int keyLength) {
+    return out.tag(PUT).number(keyLength);
+  }
+
+  /** Begins to delete a key, all of which the caller must write to the result. */
+  public Encoder beginDelete(int keyLength) {
+    return out.tag(DELETE).number(keyLength);
   }
 
   /** Puts a key of up to sixteen bytes, which lie in two words with the first byte highest. */
@@ -127,7 +140,7 @@ public final class Changes {
 
   /** Deletes a key that lies within a larger array. */
   public Changes delete(byte[] keys, int keyStart, int keyLength) {
-    out.tag(DELETE).number(keyLength).raw(keys, keyStart, keyLength);
+    beginDelete(keyLength).raw(keys, keyStart, keyLength);
     return this;
   }
 

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.queue;
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.state.HighWater;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
 import dev.holdfast.runtime.state.Rows;
@@ -73,6 +74,12 @@ public final class Index {
   /** It has had no row since the object was loaded. */
   private boolean isUnused = true;
 
+  /**
+   * Of all the keys that it has had since the object was loaded. Null if it had any then, or is not
+   * asked.
+   */
+  private @Nullable HighWater highest;
+
   /** A key and its value. */
   public record Row(Key key, byte[] value) {}
 
@@ -105,6 +112,9 @@ public final class Index {
 
   /** Adds a row under a key that has none. */
   public void add(Key key, byte[] value) {
+    if (highest != null) {
+      highest.raiseTo(key);
+    }
     grow(key);
     replace(key, value);
   }
@@ -194,6 +204,16 @@ public final class Index {
     return first;
   }
 
+  /** Before it has any row: prepares for {@link #hasNeverHad}. */
+  void watchKeys() {
+    highest = new HighWater();
+  }
+
+  /** Returns true only if neither the store nor the object's tables can know of a key. */
+  boolean hasNeverHad(Key key) {
+    return highest != null && highest.isBelow(key);
+  }
+
   Key prefix() {
     return prefix;
   }
@@ -232,8 +252,9 @@ public final class Index {
     if (unlisted == null) {
       unlisted = new UnlistedRows(state, prefix, number.ownership());
     }
-    grow(number.toKey());
-    unlisted.add(number, row, valueLength);
+    Key key = number.toKey();
+    grow(key);
+    unlisted.add(number, key, row, valueLength);
   }
 
   void removeUnlisted(ItemNumber number) {
@@ -293,6 +314,7 @@ public final class Index {
 
   void load(Decoder in) {
     isUnused = false;
+    highest = null;
     size = in.number();
     cursor = new Key(in.bytes());
     commit();

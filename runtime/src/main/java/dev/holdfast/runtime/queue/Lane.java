@@ -141,6 +141,9 @@ public final class Lane {
     if (table == null) {
       int tag = FIRST_TABLE_TAG + kind.ordinal() * TABLES.length + which.ordinal();
       table = new Index(this, 1 << which.ordinal(), Layout.WORK.tag(tag).number(id));
+      if (kind == Kind.TIMERS && which == Table.ENTRIES) {
+        table.watchKeys();
+      }
       encodedBytesMax += NUMBER_BYTES_MAX + 1 + Index.FLOOR_BYTES_MAX;
       tables[which.ordinal()] = table;
     }

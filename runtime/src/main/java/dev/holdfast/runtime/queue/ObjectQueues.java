@@ -136,6 +136,11 @@ public final class ObjectQueues implements InternalEventSource {
     return shard.latestNumber();
   }
 
+  /** Returns a number that no client can guess. */
+  public long hashSeed() {
+    return shard.hashSeed();
+  }
+
   /** E5: returns the number up to which outcomes may have gone to an earlier activation. */
   public ItemNumber abandonedThrough() {
     return shard.abandonedThrough(turn.address());

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.queue;
 
 import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.wire.Decoder;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.object.turn.Sink;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.Scratch;
@@ -38,10 +39,16 @@ public final class Outbox<T extends Outbox.Item> {
 
   /** What is stored of an item. It never changes, and any thread may encode it. */
   public interface Row {
-    byte[] encode();
+    /** Writes it, and returns {@code out}. */
+    Encoder write(Encoder out);
 
-    /** Returns the length of what {@link #encode} does. */
+    /** Returns the length of what {@link #write} does. */
     int encodedBytes();
+
+    /** Returns what {@link #write} does. */
+    default byte[] encode() {
+      return write(new Encoder(encodedBytes())).toBytes();
+    }
   }
 
   /** An item in memory. */
@@ -191,13 +198,13 @@ public final class Outbox<T extends Outbox.Item> {
   }
 
   /**
-   * As a turn ends: gives {@code sender} the items that it added, while they may go and fit, and
-   * tells {@code onKept} of the rest.
+   * As a turn ends: gives {@code sender} the items that it added, while they fit and it says that
+   * it has sent them, and tells {@code onKept} of the rest.
    */
-  public void sendAddedWhile(Predicate<T> mayGo, Consumer<T> sender, Consumer<T> onKept) {
+  public void sendAddedWhile(Predicate<T> sender, Consumer<T> onKept) {
     int next = 0;
-    while (next < added.size() && hasRoomForNew() && mayGo.test(added.get(next))) {
-      sender.accept(added.get(next++));
+    while (next < added.size() && hasRoomForNew() && sender.test(added.get(next))) {
+      next++;
     }
     while (next < added.size()) {
       onKept.accept(added.get(next++));

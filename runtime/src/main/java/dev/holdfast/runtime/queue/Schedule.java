@@ -89,7 +89,13 @@ public final class Schedule {
     }
 
     byte[] encode() {
-      var out = new Encoder(32 + detail.length).choice(state);
+      int bytes =
+          1
+              + Encoder.sizeOfBytes(blocker.length())
+              + Encoder.sizeOf(dueMillis)
+              + Encoder.sizeOf(failures)
+              + Encoder.sizeOfBytes(detail.length);
+      var out = new Encoder(bytes).choice(state);
       out.bytes(blocker.bytes()).number(dueMillis).number(failures).bytes(detail);
       return (setForMillis == 0 ? out : out.number(setForMillis)).toBytes();
     }

@@ -191,6 +191,10 @@ public final class ShardQueues implements InternalEventSource.Keeper {
     return new ItemNumber(ownership, givenUpAt.getOrDefault(object, 0L));
   }
 
+  long hashSeed() {
+    return seed;
+  }
+
   RandomGenerator newRandom() {
     return new SplittableRandom(seed + randoms.incrementAndGet());
   }

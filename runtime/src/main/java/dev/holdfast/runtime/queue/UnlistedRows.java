@@ -1,6 +1,8 @@
 package dev.holdfast.runtime.queue;
 
+import dev.holdfast.replication.Invariant;
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.LoggedRows;
 import dev.holdfast.runtime.state.ObjectState;
@@ -37,18 +39,20 @@ final class UnlistedRows {
     long stamp;
   }
 
-  private record Added(Key prefix, long ownership, long count, Outbox.Row row)
+  private record Added(Key prefix, Key number, Outbox.Row row, int valueLength)
       implements LoggedRows {
     @Override
     public void addTo(Changes section) {
-      section.put(prefix.numbers(ownership, count).bytes(), row.encode());
+      Encoder out = prefix.writeTo(section.beginPut(prefix.length() + number.length()));
+      int end = number.writeTo(out).number(valueLength).size() + valueLength;
+      Invariant.check(row.write(out).size() == end, "a row is not as long as it said");
     }
   }
 
-  private record Deleted(Key prefix, long ownership, long count) implements LoggedRows {
+  private record Deleted(Key prefix, Key number) implements LoggedRows {
     @Override
     public void addTo(Changes section) {
-      section.delete(prefix.numbers(ownership, count).bytes());
+      number.writeTo(prefix.writeTo(section.beginDelete(prefix.length() + number.length())));
     }
   }
 
@@ -58,12 +62,12 @@ final class UnlistedRows {
     this.ownership = ownership;
   }
 
-  /** Logs the row of a new item. */
-  void add(ItemNumber number, Outbox.Row row, int valueLength) {
+  /** Logs the row of a new item, whose number makes this key. */
+  void add(ItemNumber number, Key key, Outbox.Row row, int valueLength) {
     latest = number.count();
     state.log(
-        new Added(prefix, ownership, latest, row),
-        Changes.sizeOfPut(keyLength(latest), valueLength));
+        new Added(prefix, key, row, valueLength),
+        Changes.sizeOfPut(prefix.length() + key.length(), valueLength));
   }
 
   /** Deletes a row that was {@linkplain #add added} here. */
@@ -74,9 +78,8 @@ final class UnlistedRows {
         ended.counts = Arrays.copyOf(ended.counts, Math.max(2, 2 * ended.size));
       }
       ended.counts[ended.size++] = number.count();
-      state.log(
-          new Deleted(prefix, ownership, number.count()),
-          Changes.sizeOfDelete(keyLength(number.count())));
+      Key key = number.toKey();
+      state.log(new Deleted(prefix, key), Changes.sizeOfDelete(prefix.length() + key.length()));
     } else {
       state.write(keyOf(number.count()), null);
     }
@@ -112,10 +115,6 @@ final class UnlistedRows {
       ended = free;
     }
     return ended.size < ENDED_MAX;
-  }
-
-  private int keyLength(long count) {
-    return prefix.length() + Key.sizeOf(ownership) + Key.sizeOf(count);
   }
 
   private Key keyOf(long count) {

@@ -2,7 +2,6 @@ package dev.holdfast.runtime.queue;
 
 import static dev.holdfast.runtime.state.RowRing.NONE;
 
-import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.state.Key;
 import dev.holdfast.runtime.state.ObjectState;
@@ -99,7 +98,8 @@ public final class YoungEntries implements YoungRows {
         && count < room
         && (count == 0 || dueMillis >= lastListByMillis)
         && (ring.isEmpty() || ring.weightBytes() < bytesMax())
-        && state.mayLogTimer(entries.keyOf(name), !entries.isEmpty());
+        && state.mayLogTimers()
+        && (entries.hasNeverHad(name) || state.isBlank(entries.keyOf(name), !entries.isEmpty()));
   }
 
   /** Leaves any timer of this name to the schedule. */
@@ -296,25 +296,8 @@ public final class YoungEntries implements YoungRows {
 
   /** Logs a timer's two rows, or their deletions if it has no value. */
   private void log(Key name, long dueMillis, byte @Nullable [] value) {
-    Key byName = entries.prefix();
-    Key byTime = waiting.prefix();
-    int entryLength = byName.length() + name.length();
-    int placeLength = byTime.length() + Key.sizeOf(dueMillis) + name.length();
-    if (value == null) {
-      state.log(
-          section ->
-              section
-                  .delete(byName.then(name).bytes())
-                  .delete(byTime.number(dueMillis, name).bytes()),
-          Changes.sizeOfDelete(entryLength) + Changes.sizeOfDelete(placeLength));
-    } else {
-      state.log(
-          section ->
-              section
-                  .put(byName.then(name).bytes(), value)
-                  .put(byTime.number(dueMillis, name).bytes(), Schedule.NOTHING),
-          Changes.sizeOfPut(entryLength, value.length) + Changes.sizeOfPut(placeLength, 0));
-    }
+    var rows = new TimerRows(entries.prefix(), waiting.prefix(), name, dueMillis, value);
+    state.log(rows, rows.sizeBytes());
   }
 
   private void end(long record) {

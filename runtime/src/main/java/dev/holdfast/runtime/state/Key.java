@@ -101,6 +101,11 @@ public final class Key implements Comparable<Key> {
     }
   }
 
+  /** Writes the bytes alone, and returns {@code out}. */
+  public Encoder writeTo(Encoder out) {
+    return length > WORDS_BYTES ? out.raw(bytes()) : out.words(firstWord, secondWord, length);
+  }
+
   /** Returns the number of bytes. */
   public int length() {
     return length;

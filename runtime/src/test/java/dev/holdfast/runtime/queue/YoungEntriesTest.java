@@ -70,6 +70,25 @@ class YoungEntriesTest {
   }
 
   @Test
+  void risingNamesNeedNoReadOfTheStoreThoughItHasOlderTimers() {
+    start(0);
+    cancelMany();
+    rig.turn("x", it -> it.timers.set("old", Duration.ofHours(1)));
+    rig.passMillis(9_000);
+    cancelMany();
+    var read = new ArrayList<Key>();
+    rig.store.beforeGet = read::add;
+    for (int n = 0; n < 20; n++) {
+      String name = "hold" + n;
+      rig.turn("x", it -> it.timers.set(name, MINUTE));
+      rig.turn("x", it -> it.timers.cancel(name));
+      rig.passMillis(20);
+    }
+
+    assertThat(read).noneMatch(key -> key.startsWith(Layout.WORK));
+  }
+
+  @Test
   void anObjectThatHasOnlyYoungTimersIsListedUntilTheLastHasGone() {
     start(200_000);
     cancelMany();

@@ -182,8 +182,7 @@ final class CallLane implements QueueConsumer {
       // An outage's time-outs go on firing after it. As new calls, theirs would double the load.
       boolean joinsBacklog =
           isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
-      outbox.sendAddedWhile(
-          joinsBacklog ? _ -> false : _ -> true, this::handOverNew, this::onJoinedBacklog);
+      outbox.sendAddedWhile(joinsBacklog ? _ -> false : this::handOverNew, this::onJoinedBacklog);
     }
   }
 
@@ -451,13 +450,14 @@ final class CallLane implements QueueConsumer {
   }
 
   /** An answer usually reads the entry that its call's turn has made, and cancels its time-out. */
-  private void handOverNew(PendingCall call) {
+  private boolean handOverNew(PendingCall call) {
     call.expect(turn.state().entryLikelyReadAgain(), turn.state().newestTimerHash());
     outbox.handOver(call);
     if (!caller.isGone()) {
       queues.queueSet().onUndo(call::settle);
       call.owe(queues.timeOutMillis(), queues.nanos());
     }
+    return true;
   }
 
   private void handOverReady(ItemNumber number, byte[] value) {

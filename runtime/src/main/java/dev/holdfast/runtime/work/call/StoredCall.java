@@ -61,7 +61,9 @@ public record StoredCall(
 
   @Override
   public int encodedBytes() {
-    return content.options != null || trace != null ? encode().length : plainBytes();
+    return content.options != null || trace != null
+        ? write(new Encoder(64 + sizeBytes())).size()
+        : plainBytes();
   }
 
   /** A path is ASCII. */
@@ -77,14 +79,13 @@ public record StoredCall(
   }
 
   @Override
-  public byte[] encode() {
-    var out = new Encoder(content.options == null ? plainBytes() : 64 + sizeBytes());
+  public Encoder write(Encoder out) {
     out.number(life).number(series).number(count).number(madeAtMillis);
     if (content.options != null) {
       content.options.write(out.text(HAS_OPTIONS));
     }
     out.text(path).bytes(content.body).bytes(content.request).number(content.answerSchema);
-    return Trace.write(trace, out).toBytes();
+    return Trace.write(trace, out);
   }
 
   /** Returns the size of the parts that the author chose. */

@@ -25,7 +25,10 @@ final class FlightSizes {
   }
 
   void onAccepted(ObjectAddress receiver) {
-    reduced.computeIfPresent(receiver, (_, size) -> size < MESSAGES_MAX ? size + 1 / size : null);
+    // Even an empty map would hash the receiver, whose name has left the caches.
+    if (!reduced.isEmpty()) {
+      reduced.computeIfPresent(receiver, (_, size) -> size < MESSAGES_MAX ? size + 1 / size : null);
+    }
   }
 
   void onPartlyTaken(ObjectAddress receiver) {

@@ -14,9 +14,7 @@ import dev.holdfast.runtime.queue.Schedule;
 import dev.holdfast.runtime.queue.SendBudget;
 import dev.holdfast.runtime.queue.SystemEvent;
 import dev.holdfast.runtime.routing.Envelope;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +50,7 @@ final class MessageLane implements QueueConsumer {
   private final Outbox<Outgoing> outbox;
   private final ReceiverQueues aside;
   private final LoopBrake brake;
-  private final Map<ObjectAddress, Flight> flights = new HashMap<>();
+  private final Flights flights;
   private final FlightSizes sizes = new FlightSizes();
 
   /** The weight of the messages that are set aside and handed over. */
@@ -70,6 +68,7 @@ final class MessageLane implements QueueConsumer {
     outbox =
         new Outbox<>(queues, lane, sendBudget, shard.dispatcher().open(queues, this::finishAll));
     aside = new ReceiverQueues(turn, lane, outbox);
+    flights = new Flights(queues.hashSeed());
     brake = new LoopBrake(queues, shard);
   }
 
@@ -85,8 +84,7 @@ final class MessageLane implements QueueConsumer {
           ItemNumber number = queues.nextNumber();
           var message =
               new Envelope(turn.address(), to, number, kind, handler, payload, turn.trace());
-          lane.outbox.add(
-              new Outgoing(message, ItemNumber.NONE, false, false), new Outgoing.Row(message));
+          lane.outbox.add(new Outgoing(message, null, false, false), new Outgoing.Row(message));
           lane.brake.onSent(message, lane.lane.items());
           return number;
         });
@@ -121,10 +119,7 @@ final class MessageLane implements QueueConsumer {
   @Override
   public void beforeCommit() {
     if (outbox.hasAdded()) {
-      outbox.sendAddedWhile(
-          added -> mayJoinFlight(added.envelope()),
-          added -> handOver(added.envelope(), false),
-          _ -> {});
+      outbox.sendAddedWhile(added -> tryJoinFlight(added.envelope()), _ -> {});
     }
     long heavyItems = backlog.countIfHeavy(lane.items());
     if (heavyItems != reportedItems && !queues.isClosed()) {
@@ -135,21 +130,24 @@ final class MessageLane implements QueueConsumer {
 
   private void route(ItemNumber number, byte[] row) {
     Envelope message = Outgoing.decode(turn.address(), number, row);
-    if (mayJoinFlight(message)) {
-      handOver(message, false);
-    } else {
-      Flight flight = flightTo(message.receiver());
-      aside.add(message, !flight.isEmpty());
-      setFlight(message.receiver(), flight, flight.closed());
+    if (!tryJoinFlight(message)) {
+      Flights.Place place = flights.of(message.receiver());
+      aside.add(message, !place.flight().isEmpty());
+      setFlight(place, place.flight().closed());
     }
   }
 
   /** E8, for the oldest ready message: it may pass none that is set aside. */
-  private boolean mayJoinFlight(Envelope message) {
-    Flight flight = flightTo(message.receiver());
-    return flight.isEmpty()
-        ? !aside.has(message.receiver())
-        : flight.takesMore(flightMax(message.receiver()));
+  private boolean tryJoinFlight(Envelope message) {
+    Flights.Place place = flights.of(message.receiver());
+    boolean joins =
+        place.flight().isEmpty()
+            ? !aside.has(message.receiver())
+            : place.flight().takesMore(flightMax(message.receiver()));
+    if (joins) {
+      handOver(message, place, false);
+    }
+    return joins;
   }
 
   private void sendAside() {
@@ -174,7 +172,7 @@ final class MessageLane implements QueueConsumer {
 
   /** A receiver that is behind would otherwise idle for a round trip after each flight. */
   private void topUp(ObjectAddress receiver) {
-    Flight flight = flightTo(receiver);
+    Flight flight = flights.of(receiver).flight();
     int size = flightMax(receiver);
     // A flight that never landed would keep its room from other receivers.
     if (!flight.isEmpty() && flight.runsLow(size) && !sendBudget.isCrowded()) {
@@ -185,25 +183,24 @@ final class MessageLane implements QueueConsumer {
   /** Adds a queue's next messages to its flight, and returns whether any could go. */
   private boolean send(ObjectAddress receiver, ReceiverQueues.Page page) {
     List<Envelope> messages = page.messages();
+    Flights.Place place = flights.of(receiver);
     int sent = 0;
     // E8: what an earlier activation had in flight is ready again, and may be older than these.
     while (sent < messages.size()
         && hasRoomAside()
         && !outbox.mayHaveReadyBefore(messages.get(sent).number())) {
-      handOver(messages.get(sent++), true);
+      handOver(messages.get(sent++), place, true);
     }
     if (sent < messages.size() || page.hasMore()) {
-      Flight flight = flightTo(receiver);
-      setFlight(receiver, flight, flight.closed());
+      setFlight(place, place.flight().closed());
     }
     return sent > 0;
   }
 
-  private void handOver(Envelope message, boolean isAside) {
-    Flight flight = flightTo(message.receiver());
-    var attempt =
-        new Outgoing(message, flight.last(), isAside, !isAside && canWait(message, flight));
-    setFlight(message.receiver(), flight, flight.with(attempt));
+  private void handOver(Envelope message, Flights.Place place, boolean isAside) {
+    Flight flight = place.flight();
+    var attempt = new Outgoing(message, place, isAside, !isAside && canWait(message, flight));
+    setFlight(place, flight.with(attempt));
     outbox.handOver(attempt);
     if (isAside) {
       addAsideBytes(attempt.weightBytes());
@@ -220,9 +217,9 @@ final class MessageLane implements QueueConsumer {
   /** The checks have a short loop of their own, in which the messages' cache misses overlap. */
   private void finishAll(List<MessageDispatcher.Finished> outcomes) {
     for (MessageDispatcher.Finished outcome : outcomes) {
-      Envelope message = outcome.attempt().envelope();
+      Outgoing attempt = outcome.attempt();
       Invariant.check(
-          outcome.attempt().isHandedOver() && !flightTo(message.receiver()).isEmpty(),
+          attempt.isHandedOver() && !attempt.place().flight().isEmpty(),
           "a message that is not in flight has an outcome");
     }
     outcomes.forEach(it -> finish(it.attempt(), it.isAccepted()));
@@ -236,7 +233,8 @@ final class MessageLane implements QueueConsumer {
 
   private void finish(Outgoing attempt, boolean isAccepted) {
     Envelope message = attempt.envelope();
-    ObjectAddress receiver = message.receiver();
+    Flights.Place place = attempt.place();
+    ObjectAddress receiver = place.receiver();
     if (isAccepted) {
       outbox.remove(attempt, attempt.isAside() ? Index.START.address(receiver) : Index.START);
       brake.onAccepted(message);
@@ -249,9 +247,9 @@ final class MessageLane implements QueueConsumer {
     if (attempt.isAside()) {
       addAsideBytes(-attempt.weightBytes());
     }
-    Flight before = flightTo(receiver);
+    Flight before = place.flight();
     Flight flight = isAccepted ? before.afterAccepting(attempt) : before.afterFailing(attempt);
-    setFlight(receiver, before, flight);
+    setFlight(place, flight);
     if (flight.isEmpty()) {
       if (flight.hasSuccess() && flight.hasFailure()) {
         sizes.onPartlyTaken(receiver);
@@ -275,20 +273,9 @@ final class MessageLane implements QueueConsumer {
     asideBytes += change;
   }
 
-  private Flight flightTo(ObjectAddress receiver) {
-    return flights.getOrDefault(receiver, Flight.NONE);
-  }
-
-  private void setFlight(ObjectAddress receiver, Flight before, Flight flight) {
-    queues.queueSet().onUndo(() -> putFlight(receiver, before));
-    putFlight(receiver, flight);
-  }
-
-  private void putFlight(ObjectAddress receiver, Flight flight) {
-    if (flight.isEmpty()) {
-      flights.remove(receiver);
-    } else {
-      flights.put(receiver, flight);
-    }
+  private void setFlight(Flights.Place place, Flight flight) {
+    Flight before = place.flight();
+    queues.queueSet().onUndo(() -> flights.set(place, before));
+    flights.set(place, flight);
   }
 }

@@ -7,6 +7,8 @@ import dev.holdfast.runtime.port.Trace;
 import dev.holdfast.runtime.queue.ItemNumber;
 import dev.holdfast.runtime.queue.Outbox;
 import dev.holdfast.runtime.routing.Envelope;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A message that has not been accepted yet, while it is in its sender's memory. */
 public final class Outgoing extends Outbox.Item {
@@ -14,13 +16,16 @@ public final class Outgoing extends Outbox.Item {
   private static final int OVERHEAD_BYTES = 384;
 
   private final Envelope envelope;
+  private final Flights.@Nullable Place place;
   private final ItemNumber predecessor;
   private final boolean canWait;
 
-  Outgoing(Envelope envelope, ItemNumber predecessor, boolean isAside, boolean canWait) {
+  /** Without a {@code place}, it is not to be handed over. */
+  Outgoing(Envelope envelope, Flights.@Nullable Place place, boolean isAside, boolean canWait) {
     super(envelope.number(), OVERHEAD_BYTES + envelope.payload().length, isAside, false);
     this.envelope = envelope;
-    this.predecessor = predecessor;
+    this.place = place;
+    predecessor = place == null ? ItemNumber.NONE : place.flight().last();
     this.canWait = canWait;
   }
 
@@ -39,24 +44,23 @@ public final class Outgoing extends Outbox.Item {
 
   /** Returns a message's row, whose key has the sender and the number. */
   public static byte[] encode(Envelope message) {
-    var out = new Encoder(64 + message.payload().length);
-    message.receiver().write(out);
-    out.choice(message.kind()).text(message.handler()).bytes(message.payload());
-    return Trace.write(message.trace(), out).toBytes();
+    return new Row(message).encode();
   }
 
   /** A message's row, before it is encoded. */
   record Row(Envelope message) implements Outbox.Row {
     @Override
-    public byte[] encode() {
-      return Outgoing.encode(message);
+    public Encoder write(Encoder out) {
+      message.receiver().write(out);
+      out.choice(message.kind()).text(message.handler()).bytes(message.payload());
+      return Trace.write(message.trace(), out);
     }
 
     /** Names are ASCII. */
     @Override
     public int encodedBytes() {
       return message.trace() != null
-          ? encode().length
+          ? write(new Encoder()).size()
           : Encoder.sizeOfBytes(message.receiver().type().length())
               + Encoder.sizeOfBytes(message.receiver().id().length())
               + 1
@@ -67,6 +71,11 @@ public final class Outgoing extends Outbox.Item {
 
   Envelope envelope() {
     return envelope;
+  }
+
+  /** For the sender's worker: returns the place of the flight that it has joined. */
+  Flights.Place place() {
+    return Objects.requireNonNull(place);
   }
 
   /** Returns the last earlier message to the same receiver that may still be open. */

@@ -28,6 +28,10 @@ public sealed interface Guards {
       if (calls.size() > CALLS_MAX) {
         throw new IllegalArgumentException("a timer may name at most " + CALLS_MAX + " calls");
       }
+      if (calls.size() == 1) {
+        ItemNumber only = queues.numberOf(calls.getFirst());
+        return new Named(only == null ? List.of() : List.of(only));
+      }
       var numbers = new ArrayList<ItemNumber>(calls.size());
       for (Call call : calls) {
         ItemNumber number = queues.numberOf(call);
@@ -93,7 +97,9 @@ public sealed interface Guards {
       }
       case Named(List<ItemNumber> calls) -> {
         out.number(calls.size() + 1L);
-        calls.forEach(call -> out.number(call.ownership()).number(call.count()));
+        for (int i = 0; i < calls.size(); i++) {
+          calls.get(i).encode(out);
+        }
       }
     }
     return out.toBytes();
