@@ -13,6 +13,7 @@ import dev.holdfast.server.backup.BackupTarget;
 import dev.holdfast.server.bucket.Location;
 import dev.holdfast.server.node.NativeLibraries;
 import dev.holdfast.server.node.NodeConfig;
+import dev.holdfast.host.thread.CoreWatch;
 import dev.holdfast.server.node.NodeServer;
 import dev.holdfast.server.process.HeapBudget;
 import dev.holdfast.server.process.MemoryKeeper;
@@ -225,6 +226,7 @@ final class NodeCommand implements Callable<Integer> {
     MemoryKeeper.start();
     NativeHeap.keepTrim();
     NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
+    CoreWatch.start();
     application.watchSecrets(config.settings(), node::changeSettings);
     node.awaitStopped();
     return 0;

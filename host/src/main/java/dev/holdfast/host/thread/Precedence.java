@@ -5,8 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides which threads get a core first, on Linux, where the JVM ignores {@link
@@ -22,9 +20,7 @@ public final class Precedence {
   /** Stands for the id of a thread, where there is none to be had. */
   public static final int UNKNOWN = -1;
 
-  private static final Logger log = LoggerFactory.getLogger(Precedence.class);
   private static final Path THREAD_SELF = Path.of("/proc/thread-self");
-  private static final Path THREADS = Path.of("/proc/self/task");
 
   private static final String COMPILERS = "C[12] Compiler.*";
 
@@ -51,7 +47,7 @@ public final class Precedence {
 
   public static int currentThreadId() {
     try {
-      return idOf(Files.readSymbolicLink(THREAD_SELF));
+      return Threads.idOf(Files.readSymbolicLink(THREAD_SELF));
     } catch (IOException | UnsupportedOperationException notLinux) {
       return UNKNOWN;
     }
@@ -61,7 +57,7 @@ public final class Precedence {
   public static void carryRequests() {
     if (YIELDS.get() == null) { // A rehearsal's loops must not cut in on the real node's.
       Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
-      Kernel.setCores(Kernel.THIS_THREAD, quietOf(allowedCores(), INTERRUPTED));
+      Placement.setHome(Kernel.THIS_THREAD, quietOf(Placement.allowedCores(), INTERRUPTED));
     }
   }
 
@@ -94,7 +90,7 @@ public final class Precedence {
    * keep out of that. Warming up then takes no core from the nodes that serve on the same machine.
    */
   public static void warmUpApart() {
-    if (isRoomy(allowedCores())) {
+    if (isRoomy(Placement.allowedCores())) {
       corner(Kernel.THIS_THREAD);
       forThreadsNamed(COMPILERS, Precedence::corner);
     }
@@ -146,35 +142,10 @@ public final class Precedence {
 
   private static void corner(int threadId) {
     Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
-    Kernel.setCores(threadId, cornerOf(allowedCores()));
-  }
-
-  /** Those of the process's first thread, which keeps what it was started with. */
-  private static BitSet allowedCores() {
-    return Kernel.coresOf((int) ProcessHandle.current().pid());
+    Placement.setHome(threadId, cornerOf(Placement.allowedCores()));
   }
 
   private static void forThreadsNamed(String pattern, IntConsumer action) {
-    try (var threads = Files.newDirectoryStream(THREADS)) {
-      for (Path thread : threads) {
-        if (nameOf(thread).strip().matches(pattern)) {
-          action.accept(idOf(thread));
-        }
-      }
-    } catch (IOException notLinux) {
-      log.debug("Cannot list this process's threads", notLinux);
-    }
-  }
-
-  private static int idOf(Path thread) {
-    return Integer.parseInt(thread.getFileName().toString());
-  }
-
-  private static String nameOf(Path thread) {
-    try {
-      return Files.readString(thread.resolve("comm"));
-    } catch (IOException ended) {
-      return "";
-    }
+    Threads.ids().stream().filter(id -> Threads.nameOf(id).matches(pattern)).forEach(action::accept);
   }
 }
