@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a large host's threads off {@linkplain FullCores cores that are full}, and lets a hot thread
- * that never rests keep its core. That core is then full, so other nodes on the machine leave it
- * too. Only Linux tells. See journal/a-starved-sale.md.
+ * Keeps a large host's threads off {@linkplain FullCores cores that are full}, and lets a hot
+ * thread that never rests keep its core. That core is then full, so other nodes on the machine
+ * leave it too. Only Linux tells. See journal/a-starved-sale.md.
  */
 public final class CoreWatch {
   private static final Logger log = LoggerFactory.getLogger(CoreWatch.class);
@@ -38,7 +38,9 @@ public final class CoreWatch {
     }
   }
 
-  /** Runs {@code work} on the calling thread, which is the only one that a crowd's requests have. */
+  /**
+   * Runs {@code work} on the calling thread, which is the only one that a crowd's requests have.
+   */
   public static void whileHot(Runnable work) {
     int id = Precedence.currentThreadId();
     Threads.timesOf(id).ifPresent(times -> hot.put(id, times));
@@ -80,7 +82,9 @@ public final class CoreWatch {
       double ran = (now.ranNanos() - then.ranNanos()) / elapsedNanos;
       double waited = (now.waitedNanos() - then.waitedNanos()) / elapsedNanos;
       if (keepsCore(ran, waited, mostIdle)) {
-        Threads.lastCoreOf(id).filter(core -> !kept.containsValue(core)).ifPresent(core -> kept.put(id, core));
+        Threads.lastCoreOf(id)
+            .filter(core -> !kept.containsValue(core))
+            .ifPresent(core -> kept.put(id, core));
       }
     });
     return kept;

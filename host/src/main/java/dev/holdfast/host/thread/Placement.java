@@ -34,7 +34,9 @@ final class Placement {
     }
   }
 
-  /** Moves every thread off the {@code full} cores and the kept ones, but for those who keep them. */
+  /**
+   * Moves every thread off the {@code full} cores and the kept ones, but for those who keep them.
+   */
   static synchronized void arrange(BitSet full, Map<Integer, Integer> coresByKeeper) {
     var wanted = (BitSet) full.clone();
     coresByKeeper.values().forEach(wanted::set);

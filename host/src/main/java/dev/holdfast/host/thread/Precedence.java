@@ -146,6 +146,8 @@ public final class Precedence {
   }
 
   private static void forThreadsNamed(String pattern, IntConsumer action) {
-    Threads.ids().stream().filter(id -> Threads.nameOf(id).matches(pattern)).forEach(action::accept);
+    Threads.ids().stream()
+        .filter(id -> Threads.nameOf(id).matches(pattern))
+        .forEach(action::accept);
   }
 }

@@ -49,7 +49,8 @@ public final class Threads {
 
   private static Optional<String> read(int id, String file) {
     try {
-      return Optional.of(Files.readString(ALL.resolve(id + "/" + file))).filter(it -> !it.isEmpty());
+      return Optional.of(Files.readString(ALL.resolve(id + "/" + file)))
+          .filter(it -> !it.isEmpty());
     } catch (IOException ended) {
       return Optional.empty();
     }
