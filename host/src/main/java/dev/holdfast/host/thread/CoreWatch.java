@@ -74,13 +74,13 @@ public final class CoreWatch {
     }
   }
 
-  private static Map<Integer, Integer> coresToKeep(double elapsedNanos, double mostIdle) {
+  private static Map<Integer, Integer> coresToKeep(long elapsedNanos, double mostIdle) {
     var kept = new HashMap<Integer, Integer>();
     hot.forEach((id, then) -> {
       Threads.Times now = Threads.timesOf(id).orElse(then);
       hot.replace(id, now);
-      double ran = (now.ranNanos() - then.ranNanos()) / elapsedNanos;
-      double waited = (now.waitedNanos() - then.waitedNanos()) / elapsedNanos;
+      double ran = (double) (now.ranNanos() - then.ranNanos()) / elapsedNanos;
+      double waited = (double) (now.waitedNanos() - then.waitedNanos()) / elapsedNanos;
       if (keepsCore(ran, waited, mostIdle)) {
         Threads.lastCoreOf(id)
             .filter(core -> !kept.containsValue(core))
