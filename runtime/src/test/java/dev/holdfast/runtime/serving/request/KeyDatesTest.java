@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Random;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,6 +128,32 @@ class KeyDatesTest {
 
       assertThat(rig.store.count(Layout.KEY_DATES)).isEqualTo(rig.format - 7);
     }
+  }
+
+  /** Expected to fail. */
+  @Test
+  void aRepeatOfAKeyFromBeforeThatIsRefusedToo() {
+    rig.format = 7;
+    ObjectRequest change = datedAheadBy(0);
+    rig.a.send(change);
+    pass(180);
+    rig.format = 8;
+    rig.a.send(datedAheadBy(0));
+    rig.wallOffsetMillis -= 3 * HOUR;
+
+    assertThat(rig.a.send(change).body).as("the known bug is gone").isEqualTo("3");
+    Assumptions.abort("known bug: journal/bugs/one-slow-clock-ran-a-repeat-twice.md");
+  }
+
+  @Test
+  void clocksThatAreFastAtAShardsFirstDatedKeySpoilNoEarlierDate() {
+    rig.a.send(increment.withKey("plain", true));
+    pass(180);
+    rig.wallOffsetMillis += 24 * HOUR;
+    rig.a.send(datedAheadBy(0));
+    rig.wallOffsetMillis -= 24 * HOUR;
+
+    assertThat(rig.a.send(datedAheadBy(0)).body).isEqualTo("3");
   }
 
   private ObjectRequest datedAheadBy(long millis) {
