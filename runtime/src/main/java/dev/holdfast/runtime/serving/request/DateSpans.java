@@ -24,6 +24,10 @@ final class DateSpans {
     this.spans = spans;
   }
 
+  static DateSpans through(long last) {
+    return new DateSpans(List.of(new Span(0, last)));
+  }
+
   static DateSpans read(Decoder in) {
     var spans = new ArrayList<Span>();
     long last = 0;

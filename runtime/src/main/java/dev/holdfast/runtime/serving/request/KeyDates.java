@@ -111,11 +111,15 @@ public final class KeyDates {
     long nowMillis = host.ports().clock().clusterMillis();
     long lifeMillis = TimeUnit.NANOSECONDS.toMillis(host.limits().keyLifeNanos());
     Dates known = dates;
+    if (known.equals(Dates.NONE) && generation > 0 && host.ports().format().getAsInt() >= FIRST_FORMAT) {
+      // Keys of any earlier date may have come, and been forgotten, before dates were stored.
+      known = new Dates(generation, DateSpans.NONE, DateSpans.NONE, DateSpans.through(nowMillis - lifeMillis));
+    }
     while (known.generation < generation) {
       DateSpans dropped = known.dropped.with(known.former).coarsenedBefore(nowMillis - lifeMillis);
       known = new Dates(known.generation + 1, DateSpans.NONE, known.present, dropped);
     }
-    dates = known;
+    dates = host.ports().format().getAsInt() < FIRST_FORMAT && dates.equals(Dates.NONE) ? dates : known;
     if (known.dropped.has(date)) {
       return Problems.KEY_FORGOTTEN;
     }
