@@ -7,6 +7,10 @@ It costs such a request about 25 bytes on the link, and the refusals that the cl
 
 Two cases cannot be mended. A key with no time is promised only its hour, since telling it from a new one would take keeping it for ever. And of keys that an earlier release has forgotten, no date was stored.
 
+We tried to mend the second (fa9c942e): a shard that has had keys, and has no record of dates, refuses every date that is an hour older than its first record. That refused the repeat.
+But a shard that only had plain keys looks the same. With clocks a day fast at its first dated key, it then refused every client's change for a day, and no operator could end that. Clocks that are already back at that moment defeat it anyway.
+So it was not taken. `KeyDatesTest` has both cases, and `aRepeatOfAKeyFromBeforeThatIsRefusedToo` is expected to fail.
+
 **Found by** a review of [how nodes judge a key's age](../a-keys-age.md). Each went by its own clock, so a slow one admitted a repeat whose key had been forgotten. It also ended honest changes in `OutcomeUnknown`.
 
 **Fix.** Once a second, `ClockPoll` asks four linked peers in turn for their time, and all of them while any disagrees. Keys are judged, and `Holdfast-Time` is given, by the median. Timers still go by their owner's own clock.
