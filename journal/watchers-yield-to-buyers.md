@@ -1,6 +1,6 @@
 # Watchers yield to buyers while a node is short of CPU
 
-**Decision.** While a node's loop spends a tenth of its time waiting for a core (`CoreShortage`), a watcher that has just had news waits four intervals for more. A crowd is then pushed to every 2 s.
+**Decision.** While a node's loop spends a fifth of its time waiting for a core (`CoreShortage`), a watcher that has just had news waits four intervals for more. A crowd is then pushed to every 2 s.
 That takes about 1.5 cores off a starved sale: 1.1 in the nodes, and 0.5 in the watchers' own processes.
 
 ## The problem
@@ -23,7 +23,8 @@ The cores are clear, and the answers are too noisy to rank. Four seconds save li
 
 ## The rule
 
-- **The sign is the loop's wait for a core,** from Linux's `schedstat`, averaged over 2 s. In a calm sale it is about 1%, and with a third taken 55%. So no threshold needs tuning, and one bad moment delays nobody.
+- **The sign is the loop's wait for a core,** from Linux's `schedstat`, averaged over 2 s. In a calm sale it is about 1%, and with a third taken 55%. One bad moment delays nobody.
+  The threshold was a tenth at first. But in a sale of half the size on 20 cores the loops waited 12%, while buyers had a median of 4.8 ms, and its watchers were slowed for nothing: their p99 was 1,204 ms.
 - **Only a watcher that has had news waits longer.** One that had none keeps its usual turns, which cost no system call. So heartbeats, pings and closes come as before, and the longest interval stays below a heartbeat's 2.5 s.
 - **The cohorts stay as they are,** and only their gaps grow. More cohorts would mean more encodings.
 

@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 
 /**
  * Tells whether a node is short of CPU: its loop, which every request passes, has lately spent a
- * tenth of its time waiting for a core. Only Linux tells. Any thread that may block may ask. See
+ * fifth of its time waiting for a core. Only Linux tells. Any thread that may block may ask. See
  * journal/watchers-yield-to-buyers.md.
  */
 public final class CoreShortage implements BooleanSupplier {
-  private static final double WAITING_SHARE_MIN = 0.1;
+  private static final double WAITING_SHARE_MIN = 0.2;
 
   /** So that one bad moment of a calm node delays no watcher. */
   private static final double AVERAGED_NANOS = 2e9;

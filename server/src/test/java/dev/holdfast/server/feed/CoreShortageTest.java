@@ -26,8 +26,13 @@ class CoreShortageTest {
   }
 
   @Test
-  void aStarvedNodeIsShortWithinASecondAndUntilSoonAfterItsRelief() {
-    assertThat(isEverShort(1_000, 0.5)).isTrue();
+  void norIsABusyOneThatCopes() {
+    assertThat(isEverShort(60_000, 0.15)).isFalse();
+  }
+
+  @Test
+  void aStarvedNodeIsShortWithinTwoSecondsAndUntilSoonAfterItsRelief() {
+    assertThat(isEverShort(2_000, 0.5)).isTrue();
     isEverShort(60_000, 0.5);
     isEverShort(5_000, 0);
     assertThat(shortage.getAsBoolean()).isFalse();
