@@ -154,11 +154,14 @@ final class Line {
     return waiting.isEmpty() && nowNanos - neededAtNanos >= limits.burstNanos();
   }
 
-  /** Passes on all that wait. */
-  void release() {
-    while (!waiting.isEmpty()) {
-      pass(waiting.remove());
-    }
+  /** Begins again with a new owner. Each of its answers earns two credits until it sets a limit. */
+  void restart(long newPatientUntilNanos, long nowNanos) {
+    credits = Math.max(0, TRIALS_MAX - underWay);
+    sheds = false;
+    answersUntilDoubling = 0;
+    patientUntilNanos = newPatientUntilNanos;
+    neededAtNanos = nowNanos;
+    heardAtNanos = nowNanos - limits.burstNanos();
   }
 
   /** An owner that says nothing is not overloaded, nor one that has only just begun again. */

@@ -112,14 +112,14 @@ final class Lines {
   }
 
   /**
-   * Credits lapse with their owner, which may have been paused and not overloaded at all.
+   * Credits lapse with their owner, which may have been paused and not overloaded at all. The lines
+   * stay, or a cold owner would be sent every node's crowd before it could set a limit.
    *
    * @param patientUntilNanos until when the new owner, which may be cold, need not gain ground
    */
-  void onNewOwner(long patientUntilNanos) {
+  void onNewOwner(long patientUntilNanos, long nowNanos) {
     this.patientUntilNanos = patientUntilNanos;
-    lines.values().forEach(Line::release);
-    lines.clear();
+    lines.values().forEach(line -> line.restart(patientUntilNanos, nowNanos));
   }
 
   /** An object with a full outbox still has time for reads, and for finishing what it has begun. */

@@ -256,7 +256,8 @@ final class Route implements Lines.Way {
         oldest != null
             && nowNanos - oldest.startedAtNanos < OUTAGE_NANOS
             && nowNanos - forwarder.wokeAtNanos() >= OUTAGE_NANOS;
-    lines.onNewOwner(nowNanos + (isTakeover ? deadlineNanos : 0));
+    lines.onNewOwner(nowNanos + (isTakeover ? deadlineNanos : 0), nowNanos);
+    drainSoon();
   }
 
   /**

@@ -78,6 +78,25 @@ class CreditsTest {
   }
 
   @Test
+  void aNewOwnerIsSentNoMoreOfTheLinesThanItAnswers() {
+    for (int millis = 0; millis < 1000; millis++) {
+      crowd.step(DUE_PER_MILLI, 1, 0);
+    }
+    int sentToTheLastOwner = crowd.queuedAtOwner();
+    assertThat(crowd.unserved()).isGreaterThan(2 * sentToTheLastOwner);
+
+    crowd.giveNewOwnerItsTime();
+    for (int millis = 0; millis < 100; millis++) {
+      crowd.step(0, 1, 5);
+    }
+    assertThat(crowd.queuedAtOwner()).isLessThanOrEqualTo(sentToTheLastOwner + 500);
+
+    play(0, _ -> 30);
+    assertThat(crowd.firstRefusalMillis).isNegative();
+    assertThat(crowd.unserved()).isZero();
+  }
+
+  @Test
   void aNewOwnerRefusesNothingThoughItCannotSeeItsQueueDrain() {
     crowd.connections = POOL;
     crowd.giveNewOwnerItsTime();

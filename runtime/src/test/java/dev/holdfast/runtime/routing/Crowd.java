@@ -91,7 +91,7 @@ final class Crowd {
 
   /** As after a takeover that kept buyers waiting. */
   void giveNewOwnerItsTime() {
-    entries.forEach(it -> it.lines.onNewOwner(nanos() + Limits.DEFAULTS.deadlineNanos()));
+    entries.forEach(it -> it.lines.onNewOwner(nanos() + Limits.DEFAULTS.deadlineNanos(), nanos()));
   }
 
   /** So many buyers come, time passes, and the object then ends at most so many turns. */

@@ -136,12 +136,16 @@ class LinesTest implements Lines.Way {
   }
 
   @Test
-  void aNewOwnerIsSentAllThatWaitedForTheLast() {
-    lines.onLate(HOT, 16, now);
+  void aNewOwnerIsSentAllThatWaitedForTheLastButOnlyAsItAnswers() {
+    lines.onLate(HOT, 4, now);
     pass(500);
-    lines.onNewOwner(now);
+    lines.onNewOwner(now, now);
 
-    assertThat(sent).hasSize(500);
+    assertThat(play(1, 0, 500)).isEqualTo(12);
+    assertThat(play(1, 0, 500)).isEqualTo(24);
+    play(4, 0, 500);
+    assertThat(waiting).isZero();
+    assertThat(endedHere).isEmpty();
   }
 
   @Override
