@@ -22,10 +22,10 @@ final class BuyersPart implements Part {
   private long callsMissing = Long.MAX_VALUE;
   private long deadlineMicros;
 
-  BuyersPart(Setup setup, Team team) {
+  BuyersPart(Setup setup, Team team, int lagSample) {
     this.team = team;
     this.buyers = new Buyers(setup);
-    this.auditor = new Auditor(setup);
+    this.auditor = new Auditor(setup, lagSample);
     this.epochs = new EpochWatch(setup);
   }
 

@@ -46,13 +46,16 @@ public final class Child {
     }
   }
 
-  /** Starts all of a worker's children, and hands them the worker's own flags. */
-  static List<Process> startAll(Plan plan, InetSocketAddress hub, List<String> flags)
-      throws IOException {
+  /**
+   * Starts those of a worker's children that play these parts, and hands them the worker's own
+   * flags.
+   */
+  static List<Process> startAll(
+      Plan plan, List<Role> parts, InetSocketAddress hub, List<String> flags) throws IOException {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     long heapMbMax = Math.min((memory >> 20) * 6 / 10, HEAP_MB_MAX);
-    var roles = Role.allFor(plan);
+    var roles = Role.allFor(plan).stream().filter(parts::contains).toList();
     var children = new ArrayList<Process>();
     for (int i = 0; i < roles.size(); i++) {
       var role = roles.get(i);
@@ -107,7 +110,7 @@ public final class Child {
     return switch (role) {
       case BUYERS -> {
         if (rehearse) Rehearsal.run(setup);
-        yield new BuyersPart(setup, team);
+        yield new BuyersPart(setup, team, workload.run.lagSample);
       }
       case PROVIDER -> {
         var options = workload.run;

@@ -121,6 +121,24 @@ final class RunOptions {
       description = "Where worker 0 listens for the others' reports.")
   @Nullable InetSocketAddress first;
 
+  @Option(
+      names = "--parts",
+      paramLabel = "buyers|provider|watchers",
+      split = ",",
+      description = "Start only these of this worker's processes. Other machines start the rest.")
+  List<Role> parts = List.of(Role.values());
+
+  /**
+   * Among hundreds of nodes, timing every message of every watcher keeps the audit for minutes. It
+   * is off because a sample can miss the worst lag. No check depends on it. See
+   * journal/the-best-host.md.
+   */
+  @Option(
+      names = "--lag-sample",
+      paramLabel = "N",
+      description = "Time the watchers' lag on one in so many of their messages.")
+  int lagSample = 1;
+
   /**
    * Shows how the cluster does on a shared host's bad day; it took 49% of the cores' time when
    * measured. It is off because it needs CAP_SYS_NICE, and slows the whole machine. Turn it on to

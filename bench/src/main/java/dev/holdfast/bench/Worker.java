@@ -38,6 +38,7 @@ final class Worker {
 
   int run() throws IOException, InterruptedException {
     workload.target.adoptTrust();
+    if (!options.parts.contains(Role.BUYERS)) return runApart();
     return options.worker == 0 ? runFirst() : runOther();
   }
 
@@ -104,8 +105,26 @@ final class Worker {
     }
   }
 
+  /** The worker's own place in the team goes with its buyers. */
+  private int runApart() throws IOException {
+    var target = workload.target;
+    int nodes =
+        target.urls == null ? target.nodesExpected(workload.defaultNodes()) : target.urls.size();
+    var children = startChildren(workload.checkedPlan(nodes), options.hubAddress());
+    try {
+      for (var child : children) {
+        if (child.waitFor() != 0) throw new IOException(BROKEN_OFF);
+      }
+      return 0;
+    } catch (InterruptedException e) {
+      throw new IOException(BROKEN_OFF, e);
+    } finally {
+      children.forEach(Process::destroyForcibly);
+    }
+  }
+
   private List<Process> startChildren(Plan plan, InetSocketAddress hub) throws IOException {
-    var children = Child.startAll(plan, hub, flags);
+    var children = Child.startAll(plan, options.parts, hub, flags);
     var worker = Thread.currentThread();
     // One that fails before it has reached the hub would otherwise be waited for without end.
     for (var child : children) {

@@ -108,6 +108,20 @@ class BenchIT {
   }
 
   @Test
+  void aWorkersProviderAndWatchersMayRunApartFromItsBuyers() throws Exception {
+    var flags =
+        "rush --rate 200 --seats 600 --watchers 5 --duration 2s --first 127.0.0.1:"
+            + (basePort + PORTS - 1);
+    var apart = start(flags + " --parts provider,watchers", "second.log");
+    var result = run(flags + " --parts buyers");
+    assertThat(apart.waitFor()).isZero();
+    assertThat(result.at("/counts/holds paid").asInt()).isPositive();
+    assertThat(result.at("/measured/hot/holdToWatcherMs/count").asLong()).isPositive();
+    assertThat(result.path("counts").propertyNames())
+        .anyMatch(it -> it.startsWith("holds expired in "));
+  }
+
+  @Test
   void holdsAloneAreRight() throws Exception {
     var result = run("holds --rate 300 --warmup 1s --duration 2s");
     assertThat(result.at("/counts/holds held").asInt()).isGreaterThan(600);

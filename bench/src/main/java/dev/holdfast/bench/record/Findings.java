@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +26,7 @@ public final class Findings {
   public static final String UNAUDITED = "objects never read for the audit";
 
   private static final int EXAMPLES_PER_CHECK_MAX = 4;
+  private static final int OBJECTS_NAMED_MAX = 50;
   private static final int EXPLANATION_CHARS_MAX = 1000;
 
   /** Something that the contract forbids. */
@@ -103,6 +106,22 @@ public final class Findings {
 
   public Map<Check, Long> wrongCounts() {
     return wrongCounts;
+  }
+
+  /** The counts of each kind for the objects that have most, which begin their explanations. */
+  public Map<String, Long> wrongCountsByObject() {
+    var all = new HashMap<String, Long>();
+    for (var wrong : wrongs) {
+      int end = wrong.explanation().indexOf(": ");
+      if (end > 0)
+        all.merge(wrong.explanation().substring(0, end + 2) + wrong.check().label(), 1L, Long::sum);
+    }
+    var most = new LinkedHashMap<String, Long>();
+    all.entrySet().stream()
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(OBJECTS_NAMED_MAX)
+        .forEachOrdered(it -> most.put(it.getKey(), it.getValue()));
+    return most;
   }
 
   /** The first few of each kind. */
