@@ -8,6 +8,9 @@ public interface OwnershipListener {
   /** How many requests that were taken on are unanswered, and would be repeated after a fence. */
   int requestsInHand();
 
+  /** How many requests have been taken on in this ownership, those in hand included. */
+  long requestsTaken();
+
   /** Nothing came of a pause, and the ownership goes on. */
   void resumed();
 

@@ -286,6 +286,13 @@ public final class Replicator {
     host.probation().setStarved(starved);
   }
 
+  /**
+   * This node can now have so much of its cores, from 0 to 1. Busy shards go where that is most.
+   */
+  public void setCpuShare(double share) {
+    host.supply().set(share);
+  }
+
   /** These nodes, and no others, are short of disk. None of them is given a new copy. */
   public void giveNoCopiesTo(Set<NodeId> nodes) {
     host.setShortOfDisk(nodes);

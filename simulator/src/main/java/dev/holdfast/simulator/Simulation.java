@@ -11,6 +11,7 @@ import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.faults.Deploys;
 import dev.holdfast.simulator.faults.Storm;
+import dev.holdfast.simulator.faults.Thefts;
 import dev.holdfast.simulator.users.BoxOffice;
 import dev.holdfast.simulator.users.Crowd;
 import dev.holdfast.simulator.users.Guest;
@@ -49,6 +50,7 @@ final class Simulation {
   private final Reckoning reckoning;
   private final boolean hasOnlookers;
   private final Optional<Deploys> deploys;
+  private final Optional<Thefts> thefts;
   private final List<BoxOffice> onSale = new ArrayList<>();
 
   private Simulation(long seed, Options options) {
@@ -63,6 +65,8 @@ final class Simulation {
         seed % 5 == 2
             ? Optional.of(new Deploys(world.cluster, world::load, new Dice(~seed)))
             : Optional.empty();
+    thefts =
+        seed % 7 < 3 ? Optional.of(new Thefts(world.cluster, new Dice(-seed))) : Optional.empty();
   }
 
   static Outcome run(long seed, Options options) {
@@ -100,9 +104,11 @@ final class Simulation {
     world.internet.setStraggling(dice.pick(List.of(0.0, 0.02, 0.2)));
     storm.begin();
     deploys.ifPresent(Deploys::begin);
+    thefts.ifPresent(Thefts::begin);
     world.scheduler.runFor(dice.between(seconds(4), seconds(12)));
     storm.end();
     deploys.ifPresent(Deploys::end);
+    thefts.ifPresent(Thefts::end);
     world.internet.setStraggling(0);
     world.clocks.agree();
 

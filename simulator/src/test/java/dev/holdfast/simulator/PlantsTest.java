@@ -108,6 +108,11 @@ class PlantsTest {
   }
 
   @Test
+  void seedsCatchATakeoverThatDoesNotRankItsHosts() throws Exception {
+    assertThat(with("unranked-takeover", "huntWorseHost", true)).contains("the best host");
+  }
+
+  @Test
   void aPlantThatNoLongerAppliesSaysSo() {
     var stale = new Plant("stale", "@@ pom.xml\n- no such text\n+ anything\n");
 
@@ -166,6 +171,17 @@ class PlantsTest {
   static String pausedOwner(boolean omniscient) throws IOException {
     try {
       new BackupBacklogStoriesTest().anOwnerThatWasPausedVouchesForNoneOfThatTime();
+      return "not caught";
+    } catch (AssertionError broken) {
+      return broken.getMessage();
+    }
+  }
+
+  @SuppressWarnings("JUnitMethodInvoked")
+  static String huntWorseHost(boolean omniscient) {
+    try {
+      BestHostStoriesTest.seeds()
+          .forEach(seed -> new BestHostStoriesTest().theShowGoesToItsBestHostAndStays(seed));
       return "not caught";
     } catch (AssertionError broken) {
       return broken.getMessage();

@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
  */
 public final class Probation {
   /** The longest term, in first terms. A node that does well for so long starts afresh. */
-  private static final int TERMS_MAX = 16;
+  static final int TERMS_MAX = 16;
 
   private static final int REMEMBERED_TERMS = 4;
 
@@ -71,11 +71,25 @@ public final class Probation {
 
   public void setStarved(boolean starved) {
     if (isStarved) {
-      // A node that has shed shards looks well only until it has them again.
-      recoversAt = clock.getAsLong() + TERMS_MAX * firstTermNanos;
+      onRetreat();
     }
     isStarved = starved;
     postponeShedding(); // The same crowd may have starved the heirs, whose word is yet to come.
+  }
+
+  /** A node that has shed shards looks well only until it has them again. */
+  public void onRetreat() {
+    recoversAt = clock.getAsLong() + TERMS_MAX * firstTermNanos;
+  }
+
+  /** Whether this node is warming up, stopping or short of disk, whatever CPU it gets. */
+  public boolean isLastResort() {
+    return isUnready || isShortOfDisk;
+  }
+
+  /** Whether this node is serving a term for a stall, or for having been taken for dead. */
+  public boolean hasLapsed() {
+    return endTimes.getOrDefault(self, 0L) > clock.getAsLong();
   }
 
   /** Whether this node is starved, and it is time that it handed another shard over. */
@@ -109,7 +123,7 @@ public final class Probation {
   }
 
   public long nanosLeft(NodeId node) {
-    boolean isUnfit = isUnready || isShortOfDisk || isStarved || clock.getAsLong() < recoversAt;
+    boolean isUnfit = isLastResort() || isStarved || clock.getAsLong() < recoversAt;
     long leastNanos = isUnfit && node.equals(self) ? firstTermNanos / WORDS_PER_TERM : 0;
     return Math.max(leastNanos, endTimes.getOrDefault(node, 0L) - clock.getAsLong());
   }

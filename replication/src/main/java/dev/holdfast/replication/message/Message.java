@@ -68,6 +68,14 @@ public sealed interface Message {
   /** The sender has lost the owner, and would report this in a takeover. */
   record PreVote(ShardMetadata record, LogPoint end, Trust trust) implements WithRecord {}
 
+  /**
+   * The percentage of its cores that the sender could give a busy shard. A follower keeps telling
+   * its owner, and tells the other voters before each {@link PreVote}.
+   */
+  record Offer(int shard, long epoch, int percent) implements AboutShard {
+    public static final int LINK_VERSION = 17;
+  }
+
   /** Whoever holds the epoch asks the receiver to claim the next. */
   record TimeoutNow(ShardMetadata record) implements WithRecord {}
 

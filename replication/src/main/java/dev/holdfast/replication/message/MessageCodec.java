@@ -23,6 +23,7 @@ import dev.holdfast.replication.message.Message.Load;
 import dev.holdfast.replication.message.Message.MetadataUpdate;
 import dev.holdfast.replication.message.Message.Move;
 import dev.holdfast.replication.message.Message.Note;
+import dev.holdfast.replication.message.Message.Offer;
 import dev.holdfast.replication.message.Message.OnProbation;
 import dev.holdfast.replication.message.Message.PreVote;
 import dev.holdfast.replication.message.Message.Promise;
@@ -72,6 +73,7 @@ public final class MessageCodec {
   private static final int NOTE = 24;
   private static final int PART_QUERY = 25;
   private static final int PART_MISSING = 26;
+  private static final int OFFER = 27;
 
   private static final Trust[] TRUSTS = Trust.values();
 
@@ -156,6 +158,7 @@ public final class MessageCodec {
           progress.write(out);
         }
       }
+      case Offer m -> writeSubject(m, out.tag(OFFER)).number(m.percent());
       case Lagging m -> writeSubject(m, out.tag(LAGGING));
       case AppendRejected m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
@@ -252,6 +255,7 @@ public final class MessageCodec {
               in.choice(CopyStatus.Stage.values()));
       case READ_NOTE -> new ReadNote(in.count(), in.number());
       case NOTE -> new Note(in.count(), in.number(), in.flag() ? Progress.read(in) : null);
+      case OFFER -> new Offer(in.count(), in.number(), in.count());
       case LAGGING -> new Lagging(in.count(), in.number());
       case GAP -> new AppendRejected(in.count(), in.number());
       case SNAPSHOT_PART, PART_QUERY ->

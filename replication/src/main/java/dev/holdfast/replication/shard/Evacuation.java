@@ -4,7 +4,6 @@ import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.cluster.Member;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.ReplicaId;
-import java.util.Comparator;
 import java.util.function.Predicate;
 
 /**
@@ -15,16 +14,17 @@ import java.util.function.Predicate;
  * <p>The pause begins before the balancer has proposed anything, since by then the owner would have
  * taken on seconds of work. It is short unless a move follows, and bounded even then.
  *
- * <p>An owner that is starved of CPU hands a busy shard to a steady voter of at least its own size.
- * It also sheds quiet shards, one at a time, until it has time to spare. See
+ * <p>An owner that keeps a crowd waiting hands the shard to a voter that would give it clearly more
+ * ({@link Ranking}), once staying has cost about as much as moving does. One that is starved also
+ * sheds quiet shards, one at a time, until it has time to spare. See
  * journal/hosts-with-no-time-to-spare.md.
  */
 final class Evacuation {
   /** A tenth of a second's work or more, so a pause in vain adds to waits that are long anyway. */
   private static final int SWAMPING_REQUESTS_PER_CORE = 256;
 
-  /** A starved node's busiest shards have this many in hand, and free the most by leaving. */
-  private static final int BUSY_REQUESTS = 32;
+  /** A move costs a shard about what it does in this time, for its successor is cold. */
+  private static final double MOVE_NANOS = 600_000_000;
 
   /** An owner whose queue takes longer to grow is answering much of its crowd, and goes on. */
   private static final long SWAMPING_NANOS_MAX = 200_000_000;
@@ -42,16 +42,23 @@ final class Evacuation {
   private final Replica replica;
   private final Host host;
   private final Owner owner;
+  private final Ranking ranking;
   private Step step = Step.READY;
   private long calmAt;
   private long pausedAt;
   private long logEndAtLastTick;
+  private long tickedAt;
+
+  /** The work that the best voter would have done beyond this owner's, while a crowd waited. */
+  private double regretNanos;
 
   Evacuation(Replica replica, Owner owner) {
     this.replica = replica;
     this.host = replica.host;
     this.owner = owner;
+    ranking = replica.ranking;
     calmAt = host.now();
+    tickedAt = calmAt;
   }
 
   boolean isPausing() {
@@ -63,14 +70,17 @@ final class Evacuation {
   }
 
   void onWake() {
+    regretNanos = 0;
+    tickedAt = host.now();
     calmAt = host.now();
   }
 
   void tick() {
     // The balancer would propose it too, but hears of a new voter late in a large fleet.
     if (step != Step.READY) {
-      handOverToBestOf(this::isLarger);
+      handOverToBestOf(ranking::isStepUp);
     }
+    leaveForBetterHost();
     if (host.probation.isStarved()) {
       leaveStarvedHost();
     }
@@ -78,7 +88,7 @@ final class Evacuation {
     switch (step) {
       case READY -> {
         if (isSwamped()
-            && host.roster().available().stream().map(Member::node).anyMatch(this::isLarger)) {
+            && host.roster().available().stream().map(Member::node).anyMatch(ranking::isStepUp)) {
           step = Step.PAUSING;
           pausedAt = host.now();
           replica.report(ReplicaEvent.Kind.EVACUATING);
@@ -98,10 +108,40 @@ final class Evacuation {
     }
   }
 
+  /** A far better voter gets the shard within a second, and one a little better after many. */
+  private void leaveForBetterHost() {
+    double share = ranking.presentShare();
+    double gain = owner.isBehind() ? bestGainOver(share) : 1;
+    double regretted = (gain - Ranking.GAIN_MIN) * (host.now() - tickedAt);
+    regretNanos = Math.clamp(regretNanos + regretted, 0, MOVE_NANOS);
+    tickedAt = host.now();
+    if (regretNanos >= MOVE_NANOS) {
+      retreatTo(node -> ranking.hasOffered(node) && isClearlyBetter(node, share));
+    }
+  }
+
+  private double bestGainOver(double share) {
+    return replica.record().voters().stream()
+        .map(ReplicaId::node)
+        .filter(node -> !host.isSelf(node) && ranking.hasOffered(node))
+        .mapToDouble(node -> ranking.gainOf(node, share))
+        .reduce(1, Math::max);
+  }
+
+  private boolean isClearlyBetter(NodeId node, double share) {
+    return ranking.gainOf(node, share) > Ranking.GAIN_MIN;
+  }
+
+  private void retreatTo(Predicate<NodeId> isBetter) {
+    if (handOverToBestOf(isBetter)) {
+      ranking.onRetreat();
+    }
+  }
+
   private void leaveStarvedHost() {
     int own = host.capacityOf(host.self.node());
-    if (owner.requestsInHand() >= BUSY_REQUESTS) {
-      handOverToBestOf(node -> isSteady(node) && host.capacityOf(node) >= own);
+    if (owner.requestsInHand() >= Backlog.CROWD_MIN) {
+      retreatTo(node -> isClearlyBetter(node, ranking.usualShare()));
     } else if (isQuiet()
         && host.probation.shouldShed()
         && handOverToBestOf(
@@ -126,12 +166,12 @@ final class Evacuation {
     return replica.record().voters().stream()
         .map(ReplicaId::node)
         .filter(isBetter)
-        .sorted(Comparator.comparing(this::isSteady).thenComparingInt(host::capacityOf).reversed())
+        .sorted(ranking.bestFirst())
         .anyMatch(owner::handOver);
   }
 
   private long pauseNanosMax() {
-    boolean hasWayOut = replica.record().members().stream().anyMatch(this::isLarger);
+    boolean hasWayOut = replica.record().members().stream().anyMatch(ranking::isStepUp);
     return (hasWayOut ? PAUSE_SILENCES_MAX : 1) * host.settings.silenceNanos();
   }
 
@@ -147,9 +187,5 @@ final class Evacuation {
 
   private boolean isSteady(NodeId node) {
     return !host.probation.includes(node);
-  }
-
-  private boolean isLarger(NodeId node) {
-    return host.capacityOf(node) > host.capacityOf(host.self.node());
   }
 }

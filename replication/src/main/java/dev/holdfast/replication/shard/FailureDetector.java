@@ -7,8 +7,12 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ShardMetadata;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
+import dev.holdfast.replication.recovery.Trust;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +45,15 @@ final class FailureDetector {
   /** An owner that keeps stalling may go unheard for this many silences, by a node no better. */
   private static final int STALL_TIMEOUT = 5;
 
+  /** A far better host takes a busy shard even if it must first fetch so many entries. */
+  private static final int FETCHED_ENTRIES_MAX = 256;
+
   private final Replica replica;
   private final Host host;
   private final SortedMap<NodeId, HeardDoubt> doubts = new TreeMap<>();
+
+  /** Each belongs to the doubt that follows it on its link. */
+  private final Map<NodeId, Integer> newOffers = new HashMap<>();
 
   private final long beganAt;
 
@@ -57,7 +67,11 @@ final class FailureDetector {
   private long eligibleSince = NEVER;
   private boolean claiming;
 
-  private record HeardDoubt(Report report, long at) {}
+  /** What went with this node's last doubt, so that all voters rank by the same numbers. */
+  private int ownOffer;
+
+  /** The offer is 0 if there was none. */
+  private record HeardDoubt(Report report, int offer, long at) {}
 
   FailureDetector(Replica replica) {
     this.replica = replica;
@@ -117,9 +131,14 @@ final class FailureDetector {
     }
   }
 
+  void onOffer(NodeId from, int percent) {
+    newOffers.put(from, percent);
+  }
+
   void onDoubt(Peer from, Message.PreVote doubt) {
     var report = new Report(from.replica(), doubt.end(), doubt.trust());
-    doubts.put(from.node(), new HeardDoubt(report, host.now()));
+    int offer = Objects.requireNonNullElse(newOffers.remove(from.node()), 0);
+    doubts.put(from.node(), new HeardDoubt(report, offer, host.now()));
     if (doubting) {
       if (!host.campaigns.isActive(this) && isDueToRepeat()) {
         sendDoubt();
@@ -258,6 +277,8 @@ final class FailureDetector {
     if (!standsBack()) {
       Report own = ownReport();
       ShardMetadata record = replica.record();
+      ownOffer = replica.ranking.ownOffer();
+      record.electors().forEach(elector -> replica.ranking.send(elector, ownOffer));
       host.sendToOthers(record.electors(), new Message.PreVote(record, own.end(), own.trust()));
     }
   }
@@ -281,13 +302,14 @@ final class FailureDetector {
       return;
     }
     eligibleSince = Math.min(eligibleSince, host.now());
-    long extraNanos = behind ? BEHIND_TIMEOUT * host.settings.deferenceNanos() : 0;
-    if (host.hasPassed(deferenceNanos(record, own, reports) + extraNanos, eligibleSince)) {
+    boolean isFavourite = favourite(record, reports).equals(own);
+    long extraNanos = behind && !isFavourite ? BEHIND_TIMEOUT * host.settings.deferenceNanos() : 0;
+    if (host.hasPassed(deferenceNanos(record, isFavourite) + extraNanos, eligibleSince)) {
       claim();
     }
   }
 
-  private long deferenceNanos(ShardMetadata record, Report own, List<Report> reports) {
+  private long deferenceNanos(ShardMetadata record, boolean isFavourite) {
     long deference = host.settings.deferenceNanos();
     if (record.epoch() == 0) {
       NodeId first = record.voters().getFirst().node();
@@ -297,17 +319,43 @@ final class FailureDetector {
     if (host.isLeaving()) {
       return 2 * deference;
     }
-    return favourite(record, reports).equals(own) ? 0 : deference;
+    return isFavourite ? 0 : deference;
   }
 
-  /** The voter with the best log, but not one on probation if another's is as good. */
+  /**
+   * The best host, if all have made offers. Otherwise the voter with the best log, but not one on
+   * probation if another's is as good. Only those that doubt count, so no dead host is waited for.
+   */
   private Report favourite(ShardMetadata record, List<Report> reports) {
     Report best = Takeover.best(record, reports);
+    if (reports.stream().allMatch(it -> offerOf(it) > 0)) {
+      double most = reports.stream().mapToDouble(it -> meritOf(it, best.end())).max().orElseThrow();
+      return Takeover.best(
+          record, reports.stream().filter(it -> meritOf(it, best.end()) >= most).toList());
+    }
     List<Report> steady =
         reports.stream()
             .filter(it -> it.end().equals(best.end()) && !host.probation.includes(it.from().node()))
             .toList();
     return steady.isEmpty() ? best : Takeover.best(record, steady);
+  }
+
+  /** A log that ends in the same epoch as the best is a prefix of it, and can be made the same. */
+  private double meritOf(Report report, LogPoint best) {
+    long strength = replica.ranking.strength(report.from().node(), offerOf(report));
+    if (report.end().equals(best)) {
+      return strength;
+    }
+    boolean canFetch =
+        report.trust() == Trust.TRUSTED
+            && report.end().epoch() == best.epoch()
+            && best.position() - report.end().position() <= FETCHED_ENTRIES_MAX;
+    return canFetch ? strength / Ranking.GAIN_MIN : -1;
+  }
+
+  private int offerOf(Report report) {
+    NodeId node = report.from().node();
+    return host.isSelf(node) ? ownOffer : Objects.requireNonNull(doubts.get(node)).offer();
   }
 
   private Report ownReport() {

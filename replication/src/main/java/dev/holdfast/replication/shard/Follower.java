@@ -56,6 +56,7 @@ final class Follower implements Role {
       case Message.SnapshotReceipt receipt -> logSource.onReceipt(receipt);
       case Message.SnapshotPart part -> onSnapshotPart(from, part);
       case Message.CopyFrom order -> onCopyFrom(from.node(), order);
+      case Message.Offer offer -> watch.onOffer(from.node(), offer.percent());
       case Message.PreVote doubt -> watch.onDoubt(from, doubt);
       case Message.Lagging _ -> watch.onOwnerLagging();
       case Message.TimeoutNow _ -> onTimeoutNow();
@@ -288,6 +289,9 @@ final class Follower implements Role {
   @Override
   public void tick() {
     watch.tick();
+    if (owner != null && watch.hearsOwner()) {
+      replica.ranking.offerTo(owner);
+    }
   }
 
   @Override

@@ -33,6 +33,9 @@ final class FollowerProgress {
   /** A member that lacks an entry for so many silences after its commit is not close behind. */
   private static final int LATE_SILENCES = 5;
 
+  /** A snapshot waits for the owner's backlog for at most so many silences. */
+  private static final int YIELDING_SILENCES = 8;
+
   private final Replica replica;
   private final Host host;
   private final ShardLog log;
@@ -56,6 +59,9 @@ final class FollowerProgress {
 
   private long excusedUntil;
   private long recordSentAt;
+
+  /** When the member was first found to need a snapshot. */
+  private long snapshotWantedAt = Long.MAX_VALUE;
 
   /** When it last had a turn in the {@link SnapshotQueue}, or was being seeded. */
   private long seededAt;
@@ -351,6 +357,8 @@ final class FollowerProgress {
       observeRecency();
       become(new Replicate(new AppendStream(replica, node, contact, this::isShardWaiting)));
       replica.flushSoon();
+    } else if (yieldsToBacklog()) {
+      return; // The next probe will ask again.
     } else if (!mayBeginSnapshot()) {
       become(new Queued());
     } else if (!contact.hasTriedDonor) {
@@ -358,6 +366,18 @@ final class FollowerProgress {
     } else {
       beginSnapshot(contact);
     }
+  }
+
+  /**
+   * A snapshot takes the strength that an owner needs to catch up. But it does not wait if the
+   * shard is short of a majority, or if the member is the way out to a larger node.
+   */
+  private boolean yieldsToBacklog() {
+    snapshotWantedAt = Math.min(snapshotWantedAt, host.now());
+    return replica.isBehind()
+        && !host.hasPassed(YIELDING_SILENCES * host.settings.silenceNanos(), snapshotWantedAt)
+        && !isShardWaiting()
+        && host.capacityOf(node) <= host.capacityOf(host.self.node());
   }
 
   /** Moves are few, and a member that has been seeded once keeps its entries pinned. */

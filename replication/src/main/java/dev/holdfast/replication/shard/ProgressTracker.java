@@ -26,11 +26,6 @@ import org.jspecify.annotations.Nullable;
  * to.
  */
 final class ProgressTracker {
-  /** An owner that writes so many full batches in a second leaves snapshots to its followers. */
-  private static final int BUSY_BATCHES = 4;
-
-  private static final long SECOND_NANOS = 1_000_000_000;
-
   private final Replica replica;
   private final Host host;
   private final OwnersLog log;
@@ -42,9 +37,6 @@ final class ProgressTracker {
   private final List<NodeId> unheard;
 
   private final long beganAt;
-  private long countedWeight;
-  private long countedAt;
-  private boolean isBusy;
 
   ProgressTracker(Replica replica, OwnersLog log) {
     this.log = log;
@@ -52,9 +44,7 @@ final class ProgressTracker {
     this.host = replica.host;
     unheard = new ArrayList<>(replica.record().members());
     unheard.removeIf(host::isSelf);
-    countedWeight = replica.copy.log().totalWeight();
     beganAt = host.now();
-    countedAt = beganAt;
   }
 
   /** Ships to the record's members from now on, and tells those who were or are among them. */
@@ -150,7 +140,6 @@ final class ProgressTracker {
 
   void tick() {
     ReplicaLog copy = replica.copy;
-    countWrites(copy.log().totalWeight());
     long retainAfter = Math.min(copy.committed(), log.keptAfter());
     long pinAfter = RetainedLog.NO_PIN;
     long writableBytes = ReplicaLog.NO_LIMIT;
@@ -176,7 +165,7 @@ final class ProgressTracker {
         return false;
       }
     }
-    return !isBusy;
+    return true;
   }
 
   /** Whether some member waits for a snapshot, and no other needs anything. */
@@ -192,22 +181,14 @@ final class ProgressTracker {
     byNode.values().forEach(FollowerProgress::observeRecency);
   }
 
-  private void countWrites(long weight) {
-    boolean isEnough = weight - countedWeight >= (long) BUSY_BATCHES * host.settings.batchBytes();
-    if (isEnough || host.hasPassed(SECOND_NANOS, countedAt)) {
-      isBusy = isEnough;
-      countedWeight = weight;
-      countedAt = host.now();
-    }
-  }
-
   /**
    * If this owner is busy, returns the sound follower on which its majorities depend least. A
    * smaller one can barely follow, and would send slowly while the shard waits for it.
    */
   private Optional<NodeId> donor() {
     return byNode.sequencedKeySet().reversed().stream()
-        .filter(node -> isBusy && hasCaughtUp(node) && !host.probation.includes(node))
+        .filter(
+            node -> replica.traffic.isBusy() && hasCaughtUp(node) && !host.probation.includes(node))
         .filter(node -> host.capacityOf(node) >= host.capacityOf(host.self.node()))
         .flatMap(node -> Optional.ofNullable(trustedDisk(node)).stream())
         .filter(this::isInSync)

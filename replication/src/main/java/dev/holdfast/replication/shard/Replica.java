@@ -31,6 +31,8 @@ public final class Replica {
   final long incarnation;
   final DonorFetcher fetcher;
   final RewindCheck rewindCheck;
+  final Traffic traffic;
+  final Ranking ranking;
   private final Donor donor;
 
   private ShardMetadata record;
@@ -51,6 +53,8 @@ public final class Replica {
     host.keeper().keep(record);
     incarnation = host.nextSerial();
     copy = host.copies.open(record.shard(), recovered, this::onProgress);
+    traffic = new Traffic(this);
+    ranking = new Ranking(this);
     fetcher = new DonorFetcher(this);
     donor = new Donor(this);
     rewindCheck = new RewindCheck(this);
@@ -211,6 +215,7 @@ public final class Replica {
   boolean tick() {
     if (!retired) {
       rewindCheck.advance();
+      traffic.tick();
       role.tick();
       donor.advance();
       role.checkInvariants();
@@ -251,6 +256,11 @@ public final class Replica {
       }
       announced = part;
     }
+  }
+
+  /** Whether this node owns the shard, and keeps a crowd waiting. */
+  boolean isBehind() {
+    return role instanceof Owner owner && owner.isBehind();
   }
 
   int shard() {

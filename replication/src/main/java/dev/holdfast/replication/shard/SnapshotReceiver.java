@@ -103,6 +103,7 @@ final class SnapshotReceiver {
           last,
           () -> {
             replica.report(ReplicaEvent.Kind.SNAPSHOT_INSTALLED);
+            replica.ranking.onInstalled();
             confirm(sender, receipt);
             onInstalled.run();
           });

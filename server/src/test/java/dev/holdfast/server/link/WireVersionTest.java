@@ -49,7 +49,8 @@ class WireVersionTest {
           "76065a89",
           "5ed08582",
           "5ed08582",
-          "5ed08582");
+          "5ed08582",
+          "5268a0f8");
 
   private static final List<String> OTHER_FRAMES =
       List.of(

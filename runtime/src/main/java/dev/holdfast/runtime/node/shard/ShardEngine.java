@@ -76,6 +76,7 @@ public final class ShardEngine {
   private final ShardMessages messages;
   private final ShardCalls calls;
   private int invocations;
+  private long invocationsTaken;
 
   /** Workers read it for each request, so it is not a field beside {@link #invocations}. */
   private final AtomicBoolean shortOfDisk = new AtomicBoolean();
@@ -169,6 +170,7 @@ public final class ShardEngine {
   void receive(Invocation invocation, Sender answer) {
     place.stir();
     invocations++;
+    invocationsTaken++;
     Sender done = answer.after(() -> invocations--);
     switch (invocation) {
       case Invocation.Request(var request) -> receive(request, done);
@@ -227,6 +229,10 @@ public final class ShardEngine {
 
   int invocations() {
     return invocations;
+  }
+
+  long invocationsTaken() {
+    return invocationsTaken;
   }
 
   void tick(long nowNanos) {

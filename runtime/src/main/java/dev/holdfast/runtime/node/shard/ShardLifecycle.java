@@ -88,6 +88,11 @@ final class ShardLifecycle implements OwnershipListener {
   }
 
   @Override
+  public long requestsTaken() {
+    return engine == null ? 0 : engine.invocationsTaken();
+  }
+
+  @Override
   public void resumed() {
     node.forwarder().onServing(store.shard());
   }
