@@ -208,7 +208,8 @@ class Run:
         return sorted(events, key=lambda event: event[0])
 
     def print_seconds(self) -> None:
-        print("\nsecond granted    p50    p99 | owner: µs a grant; cores for turns, loop, C2, stolen, idle; its mailbox and gate, ms; attempts; open calls | retries | events")
+        print("\nsecond granted    p50    p99 | owner: µs a grant; cores for turns, loop, C2, stolen, idle;",
+              "its mailbox and gate, ms; attempts; open calls | retries | events")
         story = self.shards_story()
         for second in (second for second in self.result.get("seconds", []) if second["fromSecond"] >= 0):
             start = self.opened + second["fromSecond"]
