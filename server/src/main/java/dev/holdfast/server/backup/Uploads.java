@@ -44,19 +44,30 @@ public final class Uploads implements AutoCloseable {
       new ThreadPoolExecutor(
           READERS, READERS, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Uploads::thread);
   private volatile BackupStanding standing = new BackupStanding(0, 0, 0, 0, "");
+  private volatile long lookedNanos = System.nanoTime();
 
-  /** Has a node that has not started yet upload into the folder named after its cluster. */
+  /**
+   * Has a node that has not started yet upload into the folder named after its cluster. It keeps
+   * two notes in {@code data}.
+   */
   public Uploads(
-      BackupTarget target, String cluster, Loop loop, Node node, Supplier<byte[]> schemas) {
+      BackupTarget target,
+      Path data,
+      String cluster,
+      Loop loop,
+      Node node,
+      Supplier<byte[]> schemas) {
     this.loop = loop;
     this.node = node;
     readers.allowCoreThreadTimeOut(true);
     location = target.location().resolve(cluster);
     bucket = target.location().open(cluster);
+    bucket.rememberIn(data);
     var site =
         new Site(
             cluster,
             bucket,
+            new TimeFile(data),
             new Zstandard(),
             threads,
             readers,
@@ -66,11 +77,6 @@ public final class Uploads implements AutoCloseable {
     loop.execute(() -> node.backUpTo(site));
   }
 
-  /** Call it before the node starts, so that it takes no bare mount point for an emptied place. */
-  public void rememberPlaceIn(Path dataFolder) {
-    bucket.rememberIn(dataFolder);
-  }
-
   /** Adds its gauges, and logs its troubles from now on. */
   public void reportTo(Metrics metrics) {
     loop.every(LOOK.toNanos(), this::look);
@@ -78,7 +84,7 @@ public final class Uploads implements AutoCloseable {
     metrics.gauge(
         "backup_lag_seconds",
         "The age of the newest moment that can be restored from the continuous backup.",
-        () -> standing.lagMillis() / 1e3);
+        this::lagSeconds);
     metrics.gauge(
         "backup_shards_without_base",
         "Shards that the continuous backup cannot restore until they have been copied whole.",
@@ -124,6 +130,13 @@ public final class Uploads implements AutoCloseable {
           now.failure());
     }
     standing = now;
+    lookedNanos = System.nanoTime();
+  }
+
+  /** It goes on growing while the loop, or the whole process, stands still. */
+  private double lagSeconds() {
+    long overdueNanos = Math.max(0, System.nanoTime() - lookedNanos - LOOK.toNanos());
+    return standing.lagMillis() / 1e3 + overdueNanos / 1e9;
   }
 
   private static Thread thread(Runnable work) {
