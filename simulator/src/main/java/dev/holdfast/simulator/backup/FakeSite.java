@@ -3,9 +3,11 @@ package dev.holdfast.simulator.backup;
 import dev.holdfast.replication.cluster.Generation;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.Site;
+import dev.holdfast.runtime.backup.upload.TimeNote;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.core.Loop;
 import dev.holdfast.simulator.core.Scheduler;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A bucket for each generation of a cluster, and each node's unreliable way to it. */
@@ -26,6 +29,8 @@ public final class FakeSite implements Cluster.Backups {
   private final Dice dice;
   private final BackupSettings settings;
   private final SortedMap<Long, MemoryBucket> buckets = new TreeMap<>();
+  private final Function<NodeId, ReplicaId> diskOf;
+  private final Map<ReplicaId, Long> notes = new HashMap<>();
   private final Map<NodeId, Trouble> troubles = new HashMap<>();
 
   /** What is wrong with one node's way to the bucket. */
@@ -35,12 +40,16 @@ public final class FakeSite implements Cluster.Backups {
     SLOW,
     /** Some requests fail. A write may take effect all the same, at once or seconds later. */
     FLAKY,
-    /** The node finds an empty place of its own, as at a mount point with no mount. */
+    /**
+     * The mount is missing. A node that has seen the backup notices that. One that restarts has
+     * not, as if its disk were new, and finds an empty place of its own.
+     */
     ELSEWHERE
   }
 
-  public FakeSite(Scheduler scheduler, Dice dice, BackupSettings settings) {
-    this.scheduler = scheduler;
+  public FakeSite(Cluster cluster, Dice dice, BackupSettings settings) {
+    scheduler = cluster.scheduler();
+    diskOf = node -> cluster.machine(node).replica();
     this.dice = dice;
     this.settings = settings;
   }
@@ -68,6 +77,7 @@ public final class FakeSite implements Cluster.Backups {
     return new Site(
         "simulated",
         new Way(self.node(), bucket),
+        new Note(self.node()),
         MemoryBucket.PLAIN,
         threads,
         Runnable::run,
@@ -80,10 +90,29 @@ public final class FakeSite implements Cluster.Backups {
     return troubles.getOrDefault(node, Trouble.NONE);
   }
 
+  private final class Note implements TimeNote {
+    private final NodeId node;
+
+    Note(NodeId node) {
+      this.node = node;
+    }
+
+    @Override
+    public long found() {
+      return notes.getOrDefault(diskOf.apply(node), 0L);
+    }
+
+    @Override
+    public void save(long millis) {
+      notes.merge(diskOf.apply(node), millis, Math::max);
+    }
+  }
+
   private final class Way implements Bucket {
     private final NodeId node;
     private final MemoryBucket bucket;
     private final MemoryBucket elsewhere = new MemoryBucket();
+    private boolean knowsThePlace;
 
     Way(NodeId node, MemoryBucket bucket) {
       this.node = node;
@@ -106,7 +135,9 @@ public final class FakeSite implements Cluster.Backups {
 
     @Override
     public byte @Nullable [] get(String name, long offset, int length) throws IOException {
-      return reached().get(name, offset, length);
+      byte[] bytes = reached().get(name, offset, length);
+      knowsThePlace |= bytes != null && troubleOf(node) != Trouble.ELSEWHERE;
+      return bytes;
     }
 
     @Override
@@ -124,9 +155,16 @@ public final class FakeSite implements Cluster.Backups {
       reached().delete(names);
     }
 
+    @Override
+    public boolean mayBeAStandIn() {
+      return troubleOf(node) == Trouble.ELSEWHERE;
+    }
+
     private MemoryBucket reached() throws IOException {
       Trouble trouble = troubleOf(node);
-      if (trouble == Trouble.AWAY || (trouble == Trouble.FLAKY && dice.chance(0.1))) {
+      if (trouble == Trouble.AWAY
+          || (trouble == Trouble.ELSEWHERE && knowsThePlace)
+          || (trouble == Trouble.FLAKY && dice.chance(0.1))) {
         throw new IOException("the bucket is away");
       }
       return trouble == Trouble.ELSEWHERE ? elsewhere : bucket;

@@ -28,6 +28,7 @@ final class LogClock {
   private @Nullable BackupSettings settings;
   private long millis;
   private long era;
+  private long floorMillis;
 
   /** Of the date over the monotonic clock. */
   private long leadMillis;
@@ -70,6 +71,10 @@ final class LogClock {
     return Eras.timeOf(era, readings.steadyMillis() + leadMillis);
   }
 
+  long floorMillis() {
+    return floorMillis;
+  }
+
   boolean isSettled() {
     return isSettled;
   }
@@ -83,6 +88,14 @@ final class LogClock {
         isSettled = false;
         review(false);
       }
+    }
+  }
+
+  /** Takes a {@link TimeNote}. Its era may be over, so it starts no course. */
+  void stayFrom(long fromMillis) {
+    floorMillis = Math.max(floorMillis, fromMillis);
+    if (isRunning) {
+      hear(floorMillis);
     }
   }
 
@@ -101,6 +114,7 @@ final class LogClock {
   /** A shard is about to be served. A node that has heard no other clock must go by its own. */
   void beginWith(long stampMillis) {
     hear(stampMillis);
+    hear(floorMillis);
     if (settings != null && !isSettled) {
       if (!isRunning) {
         setCourse(1);
