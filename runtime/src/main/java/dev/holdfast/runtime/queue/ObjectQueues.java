@@ -39,6 +39,7 @@ public final class ObjectQueues implements InternalEventSource {
   private boolean isCleaningUp;
   private long timeOutMillis = Lane.NEVER;
 
+  public Outbox.@Nullable Item callOfTurn;
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
 

@@ -60,6 +60,10 @@ public final class Outbox<T extends Outbox.Item> {
     private boolean isHandedOver;
     private boolean isUnlisted;
 
+    // Unsafe prototype: its time-out, which is neither stored nor ever fired.
+    public @Nullable Key timer;
+    public long timerDueMillis;
+
     // Where its outbox keeps it while it is handed over.
     HandedOver<?>.@Nullable Ring ring;
     int place;

@@ -126,7 +126,7 @@ final class Answer implements Event, Output {
       switch (depth) {
         case 1 -> parts.add(call);
         case 2 -> parts.add(call.stored()).add(call.number()).add(call.likelyRow());
-        case 3 -> parts.add(call.stored().content());
+        case 3 -> parts.add(call.stored().content()).add(call.timer);
         default -> parts.add(call.stored().content().request());
       }
     }

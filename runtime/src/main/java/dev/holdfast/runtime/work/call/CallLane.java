@@ -236,7 +236,9 @@ final class CallLane implements QueueConsumer {
     turn.state()
         .runEngine(() -> {
           // After an outage, a new hold would expire long before the backlog had been sent.
-          outbox.addAhead(new PendingCall(caller, number, stored, null, false), stored);
+          var call = new PendingCall(caller, number, stored, null, false);
+          queues.callOfTurn = call;
+          outbox.addAhead(call, stored);
           lane.set(Lane.Figure.LAST_MADE_MILLIS, madeAtMillis);
           doubts.onMade();
         });
@@ -260,6 +262,7 @@ final class CallLane implements QueueConsumer {
     room.onAnswer(turn.wallMillis());
     if (stored.life() == turn.life().number()) {
       answering = call;
+      queues.callOfTurn = call;
       try {
         declaration().prepare(this, call, body).run();
       } finally {

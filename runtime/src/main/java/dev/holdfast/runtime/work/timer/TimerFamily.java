@@ -32,6 +32,14 @@ final class TimerFamily implements Timers {
   @Override
   public void set(String name, Duration delay, List<Call> guarded) {
     turn.state().requireWritable();
+    var queues = ObjectQueues.of(turn);
+    var call = queues.callOfTurn;
+    if (call != null && guarded.size() == 1 && call.number().equals(queues.numberOf(guarded.get(0)))) {
+      call.timer = prefix.text(name);
+      call.timerDueMillis = dueAfter(delay);
+      queues.onTimeOutSet(call.timerDueMillis - turn.wallMillis());
+      return;
+    }
     set(prefix.text(name), dueAfter(delay), Guards.Named.of(guarded, ObjectQueues.of(turn)));
   }
 
@@ -43,6 +51,10 @@ final class TimerFamily implements Timers {
   public void cancel(String name) {
     turn.state().requireWritable();
     Key key = prefix.text(name);
+    var call = ObjectQueues.of(turn).callOfTurn;
+    if (call != null && key.equals(call.timer)) {
+      return;
+    }
     turn.state().runEngine(() -> lane().cancel(key));
   }
 
