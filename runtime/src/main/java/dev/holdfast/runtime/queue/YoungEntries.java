@@ -297,7 +297,7 @@ public final class YoungEntries implements YoungRows {
   /** Logs a timer's two rows, or their deletions if it has no value. */
   private void log(Key name, long dueMillis, byte @Nullable [] value) {
     var rows = new TimerRows(entries.prefix(), waiting.prefix(), name, dueMillis, value);
-    state.log(rows, rows.sizeBytes());
+
   }
 
   private void end(long record) {
