@@ -39,6 +39,7 @@ public final class ObjectQueues implements InternalEventSource {
   private boolean isCleaningUp;
   private long timeOutMillis = Lane.NEVER;
 
+  private long likelyTimer;
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
 
@@ -162,6 +163,16 @@ public final class ObjectQueues implements InternalEventSource {
     return handle == lastCall
         ? lastCallNumber
         : CallId.of(handle, turn.address()).map(CallId::number).orElse(null);
+  }
+
+  /** Names the young timer that was set with a call of this activation's, as its answer begins. */
+  public void expectCancelling(long timer) {
+    likelyTimer = timer;
+  }
+
+  /** Returns the young timer that will probably be cancelled next. */
+  public long likelyTimer() {
+    return likelyTimer;
   }
 
   /** Returns the number of the activation's latest call, or {@link ItemNumber#NONE}. */

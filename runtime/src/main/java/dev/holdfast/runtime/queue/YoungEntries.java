@@ -60,7 +60,7 @@ public final class YoungEntries implements YoungRows {
 
   private long count;
   private long lastListByMillis;
-  private long newestHash;
+  private long newest = NONE;
 
   /** The records from the {@link #oldest} on, young or not. */
   private long span;
@@ -120,7 +120,7 @@ public final class YoungEntries implements YoungRows {
     lastListByMillis = Math.max(count == 0 ? 0 : lastListByMillis, byMillis);
     byte[] value = timer.encode();
     long record = ring.add(timer.name(), value, ~lastListByMillis);
-    newestHash = ring.hashOf(record);
+    newest = record;
     firstAdded = firstAdded == NONE ? record : firstAdded;
     count++;
     span++;
@@ -128,9 +128,13 @@ public final class YoungEntries implements YoungRows {
     log(timer.name(), timer.dueMillis(), value);
   }
 
-  /** Cancels a young timer. Returns false if the name has none, though the schedule may. */
-  public boolean remove(Key name) {
-    long record = ring.find(name);
+  /**
+   * Cancels a young timer. Returns false if the name has none, though the schedule may.
+   *
+   * @param likely is anything that {@link #newest} has returned. If that is the timer, no search is needed: a name's young record is always its latest.
+   */
+  public boolean remove(Key name, long likely) {
+    long record = ring.isRecordOf(likely, name) && isYoung(likely) ? likely : ring.find(name);
     if (!isYoung(record)) {
       return false;
     }
@@ -184,15 +188,13 @@ public final class YoungEntries implements YoungRows {
   }
 
   @Override
-  public long newestHash() {
-    return newestHash;
+  public long newest() {
+    return newest;
   }
 
   @Override
-  public void prefetch(long[] hashes) {
-    if (hashes.length > 0) {
-      ring.prefetch(hashes);
-    }
+  public void prefetch(long[] records) {
+    ring.prefetch(records);
   }
 
   @Override

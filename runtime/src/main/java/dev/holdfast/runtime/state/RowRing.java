@@ -36,9 +36,6 @@ public final class RowRing {
   private static final int NO_VALUE = -1;
   private static final int LINE_BYTES = 64;
 
-  /** Few records lie deeper in their chains. */
-  private static final int PREFETCHED_STEPS = 2;
-
   private static final VarHandle LONGS = viewOf(long[].class);
   private static final VarHandle INTS = viewOf(int[].class);
   private static final Chunk NO_CHUNK = new Chunk(0);
@@ -151,35 +148,22 @@ public final class RowRing {
     return NONE;
   }
 
-  /**
-   * Loads what {@link #find} would for keys with these hashes: their buckets, and then their
-   * records.
-   */
-  public void prefetch(long[] hashes) {
-    if (unindexed != NONE) {
-      indexNewest();
-    }
-    int count = hashes.length;
-    prefetchBuckets(hashes);
-    var records = new long[count];
-    for (int i = 0; i < count; i++) {
-      records[i] = buckets[bucketOf(hashes[i])] >>> HINT_BITS;
-    }
-    for (int step = 0; step < PREFETCHED_STEPS; step++) {
-      long sum = 0;
-      for (long record : records) {
-        if (has(record)) {
-          byte[] bytes = bytesOf(record);
-          int at = offsetOf(record);
-          sum += bytes[at] + bytes[Math.min(at + LINE_BYTES, bytes.length - 1)];
-        }
-      }
-      touched = sum;
-      for (int i = 0; i < count; i++) {
-        long record = records[i];
-        records[i] = has(record) && hashOf(record) != hashes[i] ? formerOf(record) : NONE;
+  /** Returns whether a position that {@link #add} gave has not left, and is a record of this key. */
+  public boolean isRecordOf(long record, Key key) {
+    return has(record) && key.isAt(0, bytesOf(record), offsetOf(record) + KEY_AT, keyLength(record));
+  }
+
+  /** Loads the records at these positions, which may be another ring's. */
+  public void prefetch(long[] records) {
+    long sum = 0;
+    for (long record : records) {
+      byte[] bytes = bytesOf(record);
+      int at = offsetOf(record);
+      if (at < bytes.length) {
+        sum += bytes[at] + bytes[Math.min(at + LINE_BYTES, bytes.length - 1)];
       }
     }
+    touched = sum;
   }
 
   /** Loads what {@link #find} would for keys that it lacks. */
@@ -352,8 +336,7 @@ public final class RowRing {
     return (long) LONGS.get(bytesOf(record), offsetOf(record));
   }
 
-  /** Returns the hash of a record's key. */
-  public long hashOf(long record) {
+  private long hashOf(long record) {
     return (long) LONGS.get(bytesOf(record), offsetOf(record) + HASH_AT);
   }
 

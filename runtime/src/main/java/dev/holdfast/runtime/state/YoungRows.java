@@ -34,11 +34,11 @@ public interface YoungRows {
   /** Returns how much memory this holds. */
   long weightBytes();
 
-  /** Returns the hash of the name that was added last, or 0. */
-  default long newestHash() {
+  /** Returns the position of the record that was added last, or 0. */
+  default long newest() {
     return 0;
   }
 
-  /** Loads the records of names with these hashes, which are about to be looked for. */
-  default void prefetch(long[] hashes) {}
+  /** Loads the records at these positions, which are about to be read. */
+  default void prefetch(long[] records) {}
 }

@@ -44,7 +44,7 @@ public interface Event {
     return null;
   }
 
-  /** The same for a young timer that its turn will probably cancel: its name's hash, or else 0. */
+  /** The same for a young timer that its turn will probably cancel: its position, or else 0. */
   default long likelyTimer() {
     return 0;
   }

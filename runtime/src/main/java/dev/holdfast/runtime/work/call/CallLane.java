@@ -260,6 +260,7 @@ final class CallLane implements QueueConsumer {
     room.onAnswer(turn.wallMillis());
     if (stored.life() == turn.life().number()) {
       answering = call;
+      queues.expectCancelling(call.likelyTimer());
       try {
         declaration().prepare(this, call, body).run();
       } finally {
@@ -451,7 +452,7 @@ final class CallLane implements QueueConsumer {
 
   /** An answer usually reads the entry that its call's turn has made, and cancels its time-out. */
   private boolean handOverNew(PendingCall call) {
-    call.expect(turn.state().entryLikelyReadAgain(), turn.state().newestTimerHash());
+    call.expect(turn.state().entryLikelyReadAgain(), turn.state().newestTimer());
     outbox.handOver(call);
     if (!caller.isGone()) {
       queues.queueSet().onUndo(call::settle);

@@ -187,7 +187,7 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
   }
 
   void cancel(Key name) {
-    Schedule.Entry timer = young != null && young.remove(name) ? null : schedule.find(name);
+    Schedule.Entry timer = young != null && young.remove(name, queues.likelyTimer()) ? null : schedule.find(name);
     if (timer == null) {
       return;
     }
