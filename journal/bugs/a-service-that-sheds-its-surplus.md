@@ -27,6 +27,8 @@ On real nodes, with 400 buyers a second and a provider of 100, in one run each o
 
 **What failed** (0a9d1887). To learn a service's own part of refusals as [its own time](a-slower-provider-gets-buyers-refused.md) is learned. The sale shrinks within two seconds, and at that rate the part is too noisy to be seen to stay the same: 1,043 of 3,000 were granted, and with slower averages 780 of 6,000.
 
+The first version also limited a service that refuses every first attempt and answers later ones, and it charged a refusal at the pace of one answer. `PaceStoriesTest` caught both. Now some new calls must be taken at once too, and one refusal counts for a quarter of a second at most.
+
 **What is left.** The holds that come before the first repeat is answered, as with [any crowd](a-crowd-swamps-a-small-provider.md). And a service that [leaves connections unaccepted](a-cold-sale-charged-too-late.md) refuses nothing until its kernel's queue of them is full.
 
 **Tests.** `CallDebtTest.aServiceThatRefusesItsSurplusLimitsTheSaleToo` fails without the fix, and `aServiceThatRefusesMostAttemptsAtAnyLoadLimitsNoSale` is expected to fail.

@@ -55,6 +55,7 @@ final class Pace {
   private boolean callsQueue;
   private boolean hasQueueOnTheWay;
   private long fullUntilNanos;
+  private long newTakenAtNanos;
   private long repeatTakenAtNanos;
 
   /** When the service will have worked off the attempts that have failed for want of room. */
@@ -76,7 +77,8 @@ final class Pace {
     frontNanos = nowNanos;
     busyUntilNanos = nowNanos;
     fullUntilNanos = nowNanos;
-    repeatTakenAtNanos = nowNanos - SILENCE_NANOS;
+    newTakenAtNanos = nowNanos - SILENCE_NANOS;
+    repeatTakenAtNanos = newTakenAtNanos;
   }
 
   /** Returns how many calls may be ahead of one that is to queue for no longer than this. */
@@ -159,6 +161,7 @@ final class Pace {
     hasAnswers = true;
     heardAtNanos = nowNanos;
     frontNanos += Math.max(0, it.leftAtNanos - frontNanos);
+    newTakenAtNanos = it.isNew ? nowNanos : newTakenAtNanos;
     repeatTakenAtNanos = it.isRepeat ? nowNanos : repeatTakenAtNanos;
 
     // Until the answers to a crowd's first calls are overdue, the pace is that of the time before.
@@ -179,11 +182,16 @@ final class Pace {
     busyUntilNanos = wasSwamped && !isSwamped() ? nowNanos : busyUntilNanos;
   }
 
-  /** A service that turns a new call away, and takes others when they are repeated, is full. */
+  /**
+   * A service that turns some new calls away, and takes others at once or when they are repeated,
+   * is full. One that takes only repeats may just need time for each, and one that takes only new
+   * calls has something against the rest.
+   */
   void onRefusal(long waitNanos, long nowNanos) {
-    if (nowNanos - repeatTakenAtNanos < SILENCE_NANOS
+    if (Math.max(nowNanos - newTakenAtNanos, nowNanos - repeatTakenAtNanos) < SILENCE_NANOS
         && busyNanos(nowNanos) < waitNanos + SPAN_NANOS) {
-      addWork(ANSWERS_PER_REFUSAL, nowNanos);
+      // The first few answers show too low a pace, so a lone refusal must hold up nothing.
+      addWork(Math.min(ANSWERS_PER_REFUSAL, measured * SPAN_NANOS / 2), nowNanos);
     }
   }
 
