@@ -7,7 +7,8 @@
 
 **Fix.** An HTTP/2 connection that has lost 64 packets is replaced once it is idle.
 
-The case then passed three runs of three.
+The case then passed four runs of four, on a very busy machine. But of the 2,000 to 3,000 holds that it judges, 0, 190, 446 and 675 expired uncharged, where it allows 1,000.
+In three earlier runs of this rule none had. In the two bad runs that we looked at, a second connection opened during the choke. That one of them was starved is a guess, and so is that this fix did not open it.
 
 **What is left.** A connection that is never idle stays narrow for those seconds. To replace it in the choke would make two connections fight over the link, and the new one would soon guess the same.
 
