@@ -7,35 +7,27 @@ import org.jspecify.annotations.Nullable;
  * Tells from memory that a key, of which its table has no row, is not in the store either. Asking
  * the store about new request keys was a quarter of a hot object's time.
  *
- * <p>The table adds each key that it evicts from the moment this is made. Another worker reads the
- * keys from before, of which a new owner may inherit millions, and until it is done this says
- * nothing. Each page of them must be earned by misses, so a few misses never scan a huge map.
+ * <p>The table adds each key that it evicts from the moment this is made. Other workers read the
+ * keys from before ({@link InheritedKeys}), of which a new owner may inherit millions, and until
+ * they are done this says nothing.
  */
 final class TableFilter {
-  private static final int KEYS_PER_PAGE = 4096;
-  private static final int MISSES_PER_PAGE = 64;
-
   private final KeyHash hash;
-  private final Key end;
+  private final InheritedKeys unread;
   private volatile KeyFilter evicted = new KeyFilter();
-  private int missesUntilPage;
 
-  /** Only the worker that reads a page uses these two while {@link #reading}. */
+  /** Until it is complete, only the workers that read pages use it, under its lock. */
   private KeyFilter inherited = new KeyFilter();
 
-  private @Nullable Key unread;
-
   private volatile boolean givenUp;
-  private volatile boolean reading;
   private volatile long inheritedBytes;
 
   /**
    * @param unread the least key that the store may have and the table lacks, or null for none
    */
   TableFilter(KeyHash hash, @Nullable Key unread, Key end) {
-    this.end = end;
     this.hash = hash;
-    this.unread = unread;
+    this.unread = new InheritedKeys(unread, end);
   }
 
   void add(Key key) {
@@ -67,17 +59,14 @@ final class TableFilter {
 
   /** Counts a miss in the store. */
   void onMiss() {
-    missesUntilPage = Math.max(0, missesUntilPage - 1);
+    unread.onMiss();
   }
 
   /** Has another page read if that is earned. A handler's stack might overflow in the executor. */
   void beforeTurn(ObjectStore store, Executor workers) {
-    if (missesUntilPage == 0 && !givenUp && !reading && unread != null) {
-      Key from = unread;
+    if (!isComplete() && !givenUp) {
       KeyFilter into = inherited;
-      missesUntilPage = MISSES_PER_PAGE;
-      reading = true;
-      workers.execute(() -> readPage(store, from, into));
+      unread.advance(store, workers, page -> addPage(page, into));
     }
   }
 
@@ -95,23 +84,19 @@ final class TableFilter {
   }
 
   private boolean isComplete() {
-    return !reading && unread == null;
+    return unread.areRead();
   }
 
-  private void readPage(ObjectStore store, Key from, KeyFilter into) {
-    var page = new Rows(KEYS_PER_PAGE);
-    try {
-      store.scan(from, end, page::add);
-    } catch (ObjectState.Fenced _) {
-      return;
+  private void addPage(Rows page, KeyFilter into) {
+    long[] hashes = page.list().stream().mapToLong(row -> hash.of(row.getKey())).toArray();
+    synchronized (into) {
+      for (long hashed : hashes) {
+        into.add(hashed);
+      }
+      inheritedBytes = into.weightBytes();
+      if (into.isFull()) {
+        giveUp();
+      }
     }
-    page.list().forEach(row -> into.add(hash.of(row.getKey())));
-    if (into.isFull()) {
-      giveUp();
-      return;
-    }
-    inheritedBytes = into.weightBytes();
-    unread = page.isFull() ? page.list().getLast().getKey().successor() : null;
-    reading = false;
   }
 }

@@ -55,11 +55,24 @@ class TableFilterTest {
 
     @Override
     public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
-      var start = new Key(from);
-      long next = start.equals(PREFIX) ? 0 : Key.readNumber(start.after(PREFIX)) + 1;
-      while (next < count && cursor.visit(PREFIX.number(next).bytes(), VALUE)) {
+      long next = countBelow(new Key(from));
+      long end = countBelow(new Key(to));
+      while (next < end && cursor.visit(PREFIX.number(next).bytes(), VALUE)) {
         next++;
       }
+    }
+
+    private long countBelow(Key key) {
+      long low = 0;
+      for (long high = count; low < high; ) {
+        long middle = (low + high) >>> 1;
+        if (PREFIX.number(middle).isBelow(key)) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
     }
   }
 }
