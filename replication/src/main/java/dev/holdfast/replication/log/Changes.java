@@ -57,6 +57,11 @@ public final class Changes {
     return 1 + Encoder.sizeOfBytes(keyLength);
   }
 
+  /** Returns how far into its change a key of this length lies. A value lies at the very end. */
+  public static int keyOffset(int keyLength) {
+    return 1 + Encoder.sizeOf(keyLength);
+  }
+
   /** Returns the whole key that {@code key} stands for in a section with this label. */
   public static byte[] qualify(byte[] label, byte[] key) {
     if (label.length == 0) {
@@ -105,8 +110,27 @@ public final class Changes {
   /** Puts a key and a value that lie within larger arrays. */
   public Changes put(
       byte[] keys, int keyStart, int keyLength, byte[] values, int valueStart, int valueLength) {
-    out.tag(PUT).number(keyLength).raw(keys, keyStart, keyLength);
+    beginPut(keyLength).raw(keys, keyStart, keyLength);
     out.number(valueLength).raw(values, valueStart, valueLength);
+    return this;
+  }
+
+  /**
+   * Begins to put a key that lies in no array. The caller must write all of it to the result, and
+   * then the value's length and the value.
+   */
+  public Encoder beginPut(int keyLength) {
+    return out.tag(PUT).number(keyLength);
+  }
+
+  /** Begins to delete a key, all of which the caller must write to the result. */
+  public Encoder beginDelete(int keyLength) {
+    return out.tag(DELETE).number(keyLength);
+  }
+
+  /** Puts a key of up to sixteen bytes, which lie in two words with the first byte highest. */
+  public Changes put(long firstWord, long secondWord, int keyLength, byte[] value) {
+    out.tag(PUT).tag(keyLength).words(firstWord, secondWord, keyLength).bytes(value);
     return this;
   }
 
@@ -116,7 +140,7 @@ public final class Changes {
 
   /** Deletes a key that lies within a larger array. */
   public Changes delete(byte[] keys, int keyStart, int keyLength) {
-    out.tag(DELETE).number(keyLength).raw(keys, keyStart, keyLength);
+    beginDelete(keyLength).raw(keys, keyStart, keyLength);
     return this;
   }
 
@@ -146,6 +170,16 @@ public final class Changes {
 
   public int sizeBytes() {
     return out.size();
+  }
+
+  /** See {@link Encoder#buffer}. */
+  public byte[] buffer() {
+    return out.buffer();
+  }
+
+  /** See {@link Encoder#clear}. */
+  public void clear() {
+    out.clear();
   }
 
   public byte[] toBytes() {
