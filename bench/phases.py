@@ -11,7 +11,7 @@ On the show's owner:
 
     bench/phases.py starve OUT SHARE SECONDS   takes so much of every core, at real-time priority
     bench/phases.py stop OUT                   sends SIGTERM. fleet.py starts the node again
-    bench/phases.py doom OUT                   notes the time until it is killed: then cut the power
+    bench/phases.py doom OUT                   leaves a process that notes the time: then cut the power
 
 On every machine:
 
@@ -102,10 +102,14 @@ def stop(out: Path) -> None:
 
 
 def doom(out: Path) -> None:
-    while True:
+    def note_time() -> None:
         (out / "power.new").write_text(json.dumps({"t": round(time.time(), 2), "fault": "power lost"}))
         (out / "power.new").replace(out / "power")
-        time.sleep(0.05)
+    note_time()
+    if os.fork() == 0:
+        while True:
+            time.sleep(0.05)
+            note_time()
 
 
 def pack(out: Path, folder: Path, room_bytes: int) -> None:

@@ -123,6 +123,8 @@ class BestHostStoriesTest extends Stories {
   @ValueSource(booleans = {true, false})
   void aFreshCopyIsNotTheFirstChoice(boolean isPlanned) {
     givenASale(1);
+    pass(seconds(60));
+    sell(seconds(1));
     beginMove(a, d, c);
     assertThat(sellUntil(() -> !record().members().contains(b.id()), seconds(2))).isTrue();
     sell(seconds(2));
@@ -150,6 +152,34 @@ class BestHostStoriesTest extends Stories {
     measure(starved, 0.6);
 
     assertThat(sellUntil(() -> owner() != starved, seconds(2))).isTrue();
+  }
+
+  @Test
+  void norIsANodeThatHasJustStarted() {
+    givenASale(0);
+    pass(seconds(60));
+    restart(c);
+    sell(seconds(2));
+    a.kill();
+
+    assertThat(sellUntil(() -> owner() != a, seconds(1))).isTrue();
+    assertThat(owner()).isSameAs(b);
+  }
+
+  @Test
+  void aHostThatWasSeenToRecoverGetsTheShowBackFromAStarvedOwner() {
+    givenASale(0);
+    grant(c, 0.2);
+    grant(a, 0.3);
+    assertThat(sellUntil(() -> owner() == b, seconds(3))).isTrue();
+    sell(seconds(3));
+    grant(a, 0.33);
+    sell(millis(100));
+    grant(a, 1);
+    sell(seconds(5));
+
+    grant(b, 0.4);
+    assertThat(sellUntil(() -> owner() == a, seconds(3))).isTrue();
   }
 
   @Test

@@ -11,13 +11,18 @@ public final class Supply {
   /** The mean reaches back about so many first terms of probation. */
   private static final int MEAN_TERMS = 2;
 
+  /** After this part of a first term, a reading has nothing of the work that has left. */
+  private static final int SETTLING_PART = 5;
+
+  private static final double AS_LOW = 1.2;
+
   private final LongSupplier clock;
   private final long firstTermNanos;
   private double present = 1;
   private double meanAtChange = 1;
   private long changedAt;
   private double shareAtRetreat = 1;
-  private long retreatCountsUntil;
+  private long retreatedAt;
 
   public Supply(LongSupplier clock, long firstTermNanos) {
     this.clock = clock;
@@ -28,6 +33,10 @@ public final class Supply {
     meanAtChange = mean();
     changedAt = clock.getAsLong();
     present = share;
+    long sinceRetreat = changedAt - retreatedAt;
+    if (sinceRetreat >= firstTermNanos / SETTLING_PART && share <= shareAtRetreat * AS_LOW) {
+      shareAtRetreat = 1; // Its loss shows without the shard, so its recovery will show too.
+    }
   }
 
   /**
@@ -36,7 +45,7 @@ public final class Supply {
    */
   public void onRetreat(double share) {
     shareAtRetreat = share;
-    retreatCountsUntil = clock.getAsLong() + Probation.TERMS_MAX * firstTermNanos;
+    retreatedAt = clock.getAsLong();
   }
 
   public double present() {
@@ -51,6 +60,7 @@ public final class Supply {
   /** What a shard that came here could count on. */
   public double dependable() {
     double share = Math.min(present, mean());
-    return clock.getAsLong() < retreatCountsUntil ? Math.min(share, shareAtRetreat) : share;
+    boolean isRecent = clock.getAsLong() - retreatedAt < Probation.TERMS_MAX * firstTermNanos;
+    return isRecent ? Math.min(share, shareAtRetreat) : share;
   }
 }

@@ -71,8 +71,11 @@ public sealed interface Message {
   /**
    * The percentage of its cores that the sender could give a busy shard. A follower keeps telling
    * its owner, and tells the other voters before each {@link PreVote}.
+   *
+   * @param percent ranks it among the other followers
+   * @param cpuPercent the same before its passing flaws, to compare with what the owner gets
    */
-  record Offer(int shard, long epoch, int percent) implements AboutShard {
+  record Offer(int shard, long epoch, int percent, int cpuPercent) implements AboutShard {
     public static final int LINK_VERSION = 17;
   }
 

@@ -158,7 +158,7 @@ public final class MessageCodec {
           progress.write(out);
         }
       }
-      case Offer m -> writeSubject(m, out.tag(OFFER)).number(m.percent());
+      case Offer m -> writeSubject(m, out.tag(OFFER)).number(m.percent()).number(m.cpuPercent());
       case Lagging m -> writeSubject(m, out.tag(LAGGING));
       case AppendRejected m -> writeSubject(m, out.tag(GAP));
       case SnapshotPart m -> {
@@ -255,7 +255,7 @@ public final class MessageCodec {
               in.choice(CopyStatus.Stage.values()));
       case READ_NOTE -> new ReadNote(in.count(), in.number());
       case NOTE -> new Note(in.count(), in.number(), in.flag() ? Progress.read(in) : null);
-      case OFFER -> new Offer(in.count(), in.number(), in.count());
+      case OFFER -> new Offer(in.count(), in.number(), in.count(), in.count());
       case LAGGING -> new Lagging(in.count(), in.number());
       case GAP -> new AppendRejected(in.count(), in.number());
       case SNAPSHOT_PART, PART_QUERY ->

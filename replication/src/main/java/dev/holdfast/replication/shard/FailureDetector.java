@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -277,8 +278,9 @@ final class FailureDetector {
     if (!standsBack()) {
       Report own = ownReport();
       ShardMetadata record = replica.record();
-      ownOffer = replica.ranking.ownOffer();
-      record.electors().forEach(elector -> replica.ranking.send(elector, ownOffer));
+      Optional<Message.Offer> offer = replica.ranking.ownOffer();
+      ownOffer = offer.map(Message.Offer::percent).orElse(0);
+      offer.ifPresent(it -> record.electors().forEach(to -> replica.ranking.send(to, it)));
       host.sendToOthers(record.electors(), new Message.PreVote(record, own.end(), own.trust()));
     }
   }

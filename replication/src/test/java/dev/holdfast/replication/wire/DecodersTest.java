@@ -43,7 +43,7 @@ class DecodersTest {
           new Message.HandOver(RECORD, PEER.node()),
           new Message.MetadataUpdate(RECORD),
           new Message.OnProbation(10_000_000_000L),
-          new Message.Offer(3, 7, 80),
+          new Message.Offer(3, 7, 80, 90),
           new Message.PreVote(RECORD, POINT, Trust.UNPROVEN),
           new Message.TimeoutNow(RECORD),
           new Message.Fence(RECORD),

@@ -75,7 +75,9 @@ final class InheritedKeys {
     }
   }
 
-  /** Nothing says how keys are spread. An empty half costs one look, and the other is split again. */
+  /**
+   * Nothing says how keys are spread. An empty half costs one look, and the other is split again.
+   */
   private void split(Part part, Key from) {
     int length = Math.max(from.length(), part.end.length());
     byte[] sum = numberOf(from, length).add(numberOf(part.end, length)).shiftRight(1).toByteArray();

@@ -50,7 +50,7 @@ class WireVersionTest {
           "5ed08582",
           "5ed08582",
           "5ed08582",
-          "5268a0f8");
+          "f78ad147");
 
   private static final List<String> OTHER_FRAMES =
       List.of(
