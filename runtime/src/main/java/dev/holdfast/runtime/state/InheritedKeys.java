@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,67 +18,119 @@ import org.jspecify.annotations.Nullable;
  */
 final class InheritedKeys {
   private static final int KEYS_PER_PAGE = 4096;
+  private static final int PAGE_BYTES_MAX = 1 << 20;
   private static final int MISSES_PER_PAGE = 64;
 
   /** A part waits for a worker about as long as it reads, so these take two cores. */
   private static final int PARTS_OF_REQUEST_KEYS = 4;
 
+  private final KeyHash hash;
   private final List<Part> parts = new ArrayList<>(1);
   private final int partsMax;
   private int missesUntilPage;
 
-  /** Only the worker that reads its page uses it while {@link #isReading}. */
+  /** A range that has yet to be read. Its reader touches nothing but {@link #page}. */
   private static final class Part {
-    @Nullable Key unread;
+    Key from;
     Key end;
     boolean hasHadFullPage;
-    volatile boolean isReading;
+    boolean isReading;
+    volatile @Nullable Page page;
 
-    Part(Key unread, Key end) {
-      this.unread = unread;
+    Part(Key from, Key end) {
+      this.from = from;
       this.end = end;
     }
   }
 
+  /** The hashes of some keys in a row. */
+  private static final class Page {
+    long[] hashes = new long[16];
+    int count;
+    long bytes;
+
+    /** Null if its range has no more. */
+    @Nullable Key next;
+
+    boolean add(Key key, long hashed, int valueBytes) {
+      hashes = count < hashes.length ? hashes : Arrays.copyOf(hashes, 4 * count);
+      hashes[count++] = hashed;
+      bytes += key.length() + valueBytes;
+      next = count == KEYS_PER_PAGE || bytes >= PAGE_BYTES_MAX ? key.successor() : null;
+      return next == null;
+    }
+  }
+
   /** {@code from} is null if there are none. */
-  InheritedKeys(@Nullable Key from, Key end) {
+  InheritedKeys(KeyHash hash, @Nullable Key from, Key end) {
+    this.hash = hash;
     partsMax = from != null && Layout.isRequestKey(from) ? PARTS_OF_REQUEST_KEYS : 1;
     if (from != null) {
       parts.add(new Part(from, end));
     }
   }
 
-  /** Once this is true, all that the readers did is visible. */
   boolean areRead() {
     return parts.isEmpty();
+  }
+
+  /** Whether the store may have this key, though its hash has not been passed on. */
+  boolean mayInclude(Key key) {
+    for (int i = 0; i < parts.size(); i++) {
+      if (key.isIn(parts.get(i).from, parts.get(i).end)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void onMiss() {
     missesUntilPage = Math.max(0, missesUntilPage - 1);
   }
 
-  /** Has another page read if that is earned. Several workers may call {@code onPage} at once. */
-  void advance(ObjectStore store, Executor workers, Consumer<Rows> onPage) {
-    parts.removeIf(part -> !part.isReading && part.unread == null);
+  /** Has another page read if that is earned, and passes on the hashes of those that are done. */
+  void advance(ObjectStore store, Executor workers, LongConsumer onHash) {
     for (int i = 0; i < parts.size() && missesUntilPage == 0; i++) {
-      Part part = parts.get(i);
-      Key from = part.isReading ? null : part.unread;
-      if (from != null) {
-        if (part.hasHadFullPage && parts.size() < partsMax) {
-          split(part, from);
-        }
-        missesUntilPage = MISSES_PER_PAGE / parts.size();
+      if (!parts.get(i).isReading) {
         Collections.rotate(parts, -i - 1);
-        part.isReading = true;
-        workers.execute(() -> read(part, from, store, onPage));
+        beginPage(parts.getLast(), store, workers);
       }
     }
+    for (int i = parts.size() - 1; i >= 0; i--) {
+      Part part = parts.get(i);
+      Page page = part.page;
+      if (page != null) {
+        for (int at = 0; at < page.count; at++) {
+          onHash.accept(page.hashes[at]);
+        }
+        if (page.next == null) {
+          parts.remove(i);
+        } else {
+          part.from = page.next;
+          part.page = null;
+          part.hasHadFullPage = true;
+          part.isReading = false;
+        }
+      }
+    }
+  }
+
+  private void beginPage(Part part, ObjectStore store, Executor workers) {
+    if (part.hasHadFullPage && parts.size() < partsMax) {
+      split(part);
+    }
+    missesUntilPage = MISSES_PER_PAGE / parts.size();
+    part.isReading = true;
+    Key from = part.from;
+    Key end = part.end;
+    workers.execute(() -> part.page = read(store, from, end));
   }
 
   /**
    * Nothing says how keys are spread. An empty half costs one look, and the other is split again.
    */
-  private void split(Part part, Key from) {
+  private void split(Part part) {
+    Key from = part.from;
     int length = Math.max(from.length(), part.end.length());
     byte[] sum = numberOf(from, length).add(numberOf(part.end, length)).shiftRight(1).toByteArray();
     var middle = new Key(Arrays.copyOfRange(sum, sum.length - length, sum.length));
@@ -93,16 +145,13 @@ final class InheritedKeys {
     return new BigInteger(1, Arrays.copyOf(key.bytes(), length));
   }
 
-  private static void read(Part part, Key from, ObjectStore store, Consumer<Rows> onPage) {
-    var page = new Rows(KEYS_PER_PAGE);
+  private @Nullable Page read(ObjectStore store, Key from, Key end) {
+    var page = new Page();
     try {
-      store.scan(from, part.end, page::add);
+      store.scan(from, end, (key, value) -> page.add(key, hash.of(key), value.length));
+      return page;
     } catch (ObjectState.Fenced _) {
-      return;
+      return null;
     }
-    onPage.accept(page);
-    part.hasHadFullPage = page.isFull();
-    part.unread = page.isFull() ? page.reached(part.end) : null;
-    part.isReading = false;
   }
 }

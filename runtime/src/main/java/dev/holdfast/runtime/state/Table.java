@@ -137,7 +137,7 @@ final class Table {
 
   /** Returns whether its filter knows that the store lacks a key. */
   boolean rulesOut(Key key) {
-    return filter != null && filter.rulesOut(hashOf(key));
+    return filter != null && filter.rulesOut(key, hashOf(key));
   }
 
   @SuppressWarnings("ReferenceEquality")

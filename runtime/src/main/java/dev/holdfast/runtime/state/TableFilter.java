@@ -8,26 +8,22 @@ import org.jspecify.annotations.Nullable;
  * the store about new request keys was a quarter of a hot object's time.
  *
  * <p>The table adds each key that it evicts from the moment this is made. Other workers read the
- * keys from before ({@link InheritedKeys}), of which a new owner may inherit millions, and until
- * they are done this says nothing.
+ * keys from before ({@link InheritedKeys}), of which a new owner may inherit millions. This says
+ * nothing of a key that they have yet to come to.
  */
 final class TableFilter {
   private final KeyHash hash;
   private final InheritedKeys unread;
-  private volatile KeyFilter evicted = new KeyFilter();
-
-  /** Until it is complete, only the workers that read pages use it, under its lock. */
+  private KeyFilter evicted = new KeyFilter();
   private KeyFilter inherited = new KeyFilter();
-
-  private volatile boolean givenUp;
-  private volatile long inheritedBytes;
+  private boolean givenUp;
 
   /**
    * @param unread the least key that the store may have and the table lacks, or null for none
    */
   TableFilter(KeyHash hash, @Nullable Key unread, Key end) {
     this.hash = hash;
-    this.unread = new InheritedKeys(unread, end);
+    this.unread = new InheritedKeys(hash, unread, end);
   }
 
   void add(Key key) {
@@ -41,8 +37,12 @@ final class TableFilter {
     }
   }
 
-  boolean rulesOut(long hashed) {
-    return !givenUp && isComplete() && !evicted.mayHave(hashed) && !inherited.mayHave(hashed);
+  boolean rulesOut(Key key, long hashed) {
+    if (givenUp || unread.mayInclude(key) || evicted.mayHave(hashed) || inherited.mayHave(hashed)) {
+      return false;
+    }
+    unread.onMiss(); // Or the reading would slow down as it got on.
+    return true;
   }
 
   /** Loads what {@link #rulesOut} would for keys with these hashes. */
@@ -61,8 +61,10 @@ final class TableFilter {
   /** Has another page read if that is earned. A handler's stack might overflow in the executor. */
   void beforeTurn(ObjectStore store, Executor workers) {
     if (!isComplete() && !givenUp) {
-      KeyFilter into = inherited;
-      unread.advance(store, workers, page -> addPage(page, into));
+      unread.advance(store, workers, inherited::add);
+      if (inherited.isFull()) {
+        giveUp();
+      }
     }
   }
 
@@ -74,25 +76,10 @@ final class TableFilter {
   }
 
   long weightBytes() {
-    return givenUp
-        ? 0
-        : evicted.weightBytes() + (isComplete() ? inherited.weightBytes() : inheritedBytes);
+    return givenUp ? 0 : evicted.weightBytes() + inherited.weightBytes();
   }
 
   private boolean isComplete() {
     return unread.areRead();
-  }
-
-  private void addPage(Rows page, KeyFilter into) {
-    long[] hashes = page.list().stream().mapToLong(row -> hash.of(row.getKey())).toArray();
-    synchronized (into) {
-      for (long hashed : hashes) {
-        into.add(hashed);
-      }
-      inheritedBytes = into.weightBytes();
-      if (into.isFull()) {
-        giveUp();
-      }
-    }
   }
 }

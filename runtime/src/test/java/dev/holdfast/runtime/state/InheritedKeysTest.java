@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class InheritedKeysTest {
   private static final Key PREFIX = Layout.requestKeysOf(1);
+  private static final KeyHash HASH = new KeyHash(1);
   private static final int PAGES = 40;
 
   /** A round is the time of one page. Workers finish in any order. */
@@ -27,15 +28,15 @@ class InheritedKeysTest {
       stored.add(PREFIX.text(beginning + HexFormat.of().toHexDigits(random.nextLong())));
     }
     var store = new ObjectStore(new ShardStore(new Keys(stored), 0), new byte[0], () -> false);
-    var keys = new InheritedKeys(PREFIX, PREFIX.end());
-    var read = new ArrayList<Key>();
+    var keys = new InheritedKeys(HASH, PREFIX, PREFIX.end());
+    var read = new ArrayList<Long>();
 
     int rounds = 0;
     for (; !keys.areRead(); rounds++) {
       List<Runnable> tasks = new ArrayList<>();
       for (int miss = 0; miss < 200; miss++) {
         keys.onMiss();
-        keys.advance(store, tasks::add, page -> page.list().forEach(it -> read.add(it.getKey())));
+        keys.advance(store, tasks::add, read::add);
       }
       assertThat(tasks).hasSizeLessThanOrEqualTo(4);
       while (!tasks.isEmpty()) {
@@ -43,7 +44,7 @@ class InheritedKeysTest {
       }
     }
 
-    assertThat(read.stream().sorted().toList()).isEqualTo(List.copyOf(stored));
+    assertThat(read.stream().sorted().toList()).isEqualTo(stored.stream().map(HASH::of).sorted().toList());
     assertThat(rounds).isLessThanOrEqualTo(roundsMax);
   }
 

@@ -14,10 +14,15 @@ class TableFilterTest {
   private final TableFilter filter = new TableFilter(new KeyHash(1), PREFIX, PREFIX.end());
 
   @Test
-  void inheritedKeysAreWeighedWhileTheyAreReadAndNothingIsRuledOutUntilAllAre() {
+  void inheritedKeysAreWeighedWhileTheyAreReadAndNothingUnreadIsRuledOut() {
     missAmong(10_000, 1);
     assertThat(filter.weightBytes()).isPositive();
     assertThat(rulesOut(NEW_KEY)).isFalse();
+    assertThat(rulesOut(PREFIX.number(7).successor())).isTrue();
+    for (int misses = 0; misses < 200; misses += 20) {
+      assertThat(LongStream.range(0, 10_000).mapToObj(PREFIX::number)).noneMatch(this::rulesOut);
+      missAmong(10_000, 20);
+    }
 
     missAmong(10_000, 1_000);
     assertThat(rulesOut(NEW_KEY)).isTrue();
@@ -36,7 +41,7 @@ class TableFilterTest {
   }
 
   private boolean rulesOut(Key key) {
-    return filter.rulesOut(new KeyHash(1).of(key));
+    return filter.rulesOut(key, new KeyHash(1).of(key));
   }
 
   private void missAmong(long storedKeys, int misses) {
