@@ -44,7 +44,8 @@ class InheritedKeysTest {
       }
     }
 
-    assertThat(read.stream().sorted().toList()).isEqualTo(stored.stream().map(HASH::of).sorted().toList());
+    assertThat(read.stream().sorted().toList())
+        .isEqualTo(stored.stream().map(HASH::of).sorted().toList());
     assertThat(rounds).isLessThanOrEqualTo(roundsMax);
   }
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class TableFilterTest {
   private static final Key PREFIX = Layout.requestKeysOf(1);
-  private static final Key NEW_KEY = PREFIX.number(-1);
+  private static final Key NEW_KEY = PREFIX.number(9_000).successor();
 
   private final TableFilter filter = new TableFilter(new KeyHash(1), PREFIX, PREFIX.end());
 
