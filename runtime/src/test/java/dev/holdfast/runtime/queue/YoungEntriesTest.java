@@ -70,22 +70,21 @@ class YoungEntriesTest {
   }
 
   @Test
-  void risingNamesNeedNoReadOfTheStoreThoughItHasOlderTimers() {
+  void theHighestNameIsNotTakenForNewOnceItsTimerIsAnOrdinaryOne() {
     start(0);
     cancelMany();
-    rig.turn("x", it -> it.timers.set("old", Duration.ofHours(1)));
+    var fired = new ArrayList<String>();
+    rig.onLine = fired::add;
+    rig.turn("x", it -> it.timers.set("highest", MINUTE));
     rig.passMillis(9_000);
     cancelMany();
-    var read = new ArrayList<Key>();
-    rig.store.beforeGet = read::add;
-    for (int n = 0; n < 20; n++) {
-      String name = "hold" + n;
-      rig.turn("x", it -> it.timers.set(name, MINUTE));
-      rig.turn("x", it -> it.timers.cancel(name));
-      rig.passMillis(20);
-    }
 
-    assertThat(read).noneMatch(key -> key.startsWith(Layout.WORK));
+    rig.turn("x", it -> it.timers.set("highest", Duration.ofSeconds(1)));
+    rig.passMillis(70_000);
+
+    assertThat(fired).containsExactly("highest");
+    assertThat(rig.store.countWork()).isZero();
+    WakeRowAudit.check(new ShardStore(rig.store, 0));
   }
 
   @Test
