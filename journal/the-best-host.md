@@ -58,8 +58,6 @@ There were 27 hosts of four cores and six of eight. Four machines had the buyers
 Real-time threads took 55% of the owner's cores for 20 s. The next owner got SIGTERM and was started again, and the next lost power. Its machine then reset connections, so it was found dead sooner than a silent one would be.
 Each fault waited until the last had caught up or failed. The *full rate* is the benchmark's: three seconds with a p99 within 250 ms. Each column is one run on other machines. The old code was not run on them.
 
-RUNS
-
 **The first run: a new owner's slow seconds are its request keys, not its compiler.** After the stop a grant took 60 to 85 µs for four seconds, and then at a stroke 28. After the power loss that lasted for five or six, and at the first handover for one.
 It grew with the show's age, and the compiler had only 0.3 cores by then. The filter of request keys said nothing until it had read them all, a page at a time, and each page waited as long for a worker as it took. Meanwhile every hold asked the store.
 The successor of the stop also lost up to 2.4 cores, and only just kept up. It left after 30 s, when the restarted node was warm.
