@@ -51,10 +51,10 @@ public final class CoreWatch {
     }
   }
 
-  /** It gives its core up for one that is idle for longer than it runs there. */
-  static boolean keepsCore(double ranShare, double waitedShare, double mostIdleShare) {
+  /** It gives its core up once the others are idle for longer than it runs there. */
+  static boolean keepsCore(double ranShare, double waitedShare, double idleShare) {
     return ranShare + waitedShare >= RESTLESS_SHARE
-        && (ranShare >= RESTLESS_SHARE || ranShare > mostIdleShare);
+        && (ranShare >= RESTLESS_SHARE || ranShare > idleShare);
   }
 
   private static void run() {
@@ -65,7 +65,7 @@ public final class CoreWatch {
         Thread.sleep(PERIOD);
         BitSet full = cores.onReading(Files.readAllLines(TIMES), Placement.allowedCores());
         long now = System.nanoTime();
-        Placement.arrange(full, coresToKeep(now - then, cores.mostIdle()));
+        Placement.arrange(full, coresToKeep(now - then, cores.idleShare()));
         then = now;
       }
     } catch (IOException | InterruptedException | RuntimeException over) {
@@ -74,14 +74,14 @@ public final class CoreWatch {
     }
   }
 
-  private static Map<Integer, Integer> coresToKeep(long elapsedNanos, double mostIdle) {
+  private static Map<Integer, Integer> coresToKeep(long elapsedNanos, double idleShare) {
     var kept = new HashMap<Integer, Integer>();
     hot.forEach((id, then) -> {
       Threads.Times now = Threads.timesOf(id).orElse(then);
       hot.replace(id, now);
       double ran = (double) (now.ranNanos() - then.ranNanos()) / elapsedNanos;
       double waited = (double) (now.waitedNanos() - then.waitedNanos()) / elapsedNanos;
-      if (keepsCore(ran, waited, mostIdle)) {
+      if (keepsCore(ran, waited, idleShare)) {
         Threads.lastCoreOf(id)
             .filter(core -> !kept.containsValue(core))
             .ifPresent(core -> kept.put(id, core));

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Finds the cores that have no time to spare while others have. A hot thread fills such a core, or
@@ -11,16 +12,19 @@ import java.util.Map;
  * what matters most, or stands still, and with it all who need its locks or a safepoint.
  */
 final class FullCores {
-  /** With less on the other cores, one that is full is so by chance. */
-  private static final double IDLE_TO_LEAVE = 0.08;
+  /** Until the others have each been idle for so many ticks, one that was not is full by chance. */
+  private static final int IDLE_TICKS_TO_LEAVE = 6;
 
   /** With less on the other cores, they are no better. */
   private static final double IDLE_TO_STAY_AWAY = 0.02;
 
   private Map<Integer, Ticks> last = Map.of();
   private Map<Integer, Ticks> lately = Map.of();
-  private BitSet wereFull = new BitSet();
-  private BitSet shunned = new BitSet();
+  private double idleShare;
+  private final BitSet shunned = new BitSet();
+
+  /** For each core that is full, the idle ticks that another has had since it became so. */
+  private final Map<Integer, Double> missedTicks = new HashMap<>();
 
   private record Ticks(long all, long idle, long nice) {
     /** The last two of a line's ten counts are part of the first two. */
@@ -50,34 +54,32 @@ final class FullCores {
   /** Takes the lines of {@code /proc/stat}, and returns the cores to keep off until the next. */
   BitSet onReading(List<String> lines, BitSet allowed) {
     count(lines, allowed);
-    var full = new BitSet();
-    lately.forEach((core, ticks) -> full.set(core, ticks.isFull()));
-    // Linux may grant a moment of each second on a core that is taken.
-    var still = (BitSet) full.clone();
-    still.or(wereFull);
-    shunned.and(still);
-    wereFull = full;
-    double idle = meanIdleBeside(full);
-    if (idle >= IDLE_TO_LEAVE) {
-      shunned.or(full);
-    }
-    if (idle < IDLE_TO_STAY_AWAY || 2 * shunned.cardinality() > allowed.cardinality()) {
-      shunned = new BitSet();
+    idleShare = meanOfTheRest(Ticks::idleShare);
+    double idleTicks = meanOfTheRest(Ticks::idle);
+    lately.forEach((core, ticks) -> review(core, ticks.isFull(), idleTicks));
+    if (idleShare < IDLE_TO_STAY_AWAY || 2 * shunned.cardinality() > allowed.cardinality()) {
+      shunned.clear();
     }
     return (BitSet) shunned.clone();
   }
 
-  /** Returns the largest share of the time between the last two readings that a core was idle. */
-  double mostIdle() {
-    return lately.values().stream().mapToDouble(Ticks::idleShare).max().orElse(0);
+  /** Returns for how much of the last period a core that is not full was idle, on average. */
+  double idleShare() {
+    return idleShare;
   }
 
-  private double meanIdleBeside(BitSet full) {
-    return lately.entrySet().stream()
-        .filter(it -> !full.get(it.getKey()))
-        .mapToDouble(it -> it.getValue().idleShare())
-        .average()
-        .orElse(0);
+  private void review(int core, boolean isFull, double idleTicks) {
+    if (isFull) {
+      if (missedTicks.merge(core, idleTicks, Double::sum) >= IDLE_TICKS_TO_LEAVE) {
+        shunned.set(core);
+      }
+    } else if (missedTicks.remove(core) == null) {
+      shunned.clear(core); // Not at once: Linux may grant a moment of each second on a taken core.
+    }
+  }
+
+  private double meanOfTheRest(ToDoubleFunction<Ticks> figure) {
+    return lately.values().stream().filter(it -> !it.isFull()).mapToDouble(figure).average().orElse(0);
   }
 
   private void count(List<String> lines, BitSet allowed) {

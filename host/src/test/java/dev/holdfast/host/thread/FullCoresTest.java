@@ -23,7 +23,7 @@ class FullCoresTest {
   @Test
   void aCoreIsLeftAtOnceIfAProgramOrTheHostHasAllOfIt() {
     assertThat(after(".U.....S")).containsExactly(1, 7);
-    assertThat(cores.mostIdle()).isEqualTo(0.5);
+    assertThat(cores.idleShare()).isEqualTo(0.5);
   }
 
   @Test
@@ -42,10 +42,13 @@ class FullCoresTest {
   }
 
   @Test
-  void aHostWithLittleToSpareLeavesNoMoreCoresButStaysOffThoseThatItLeft() {
+  void aHostWithLittleToSpareLeavesOnlyACoreThatStaysFull() {
     after(".......U");
 
-    assertThat(after("U------U")).containsExactly(7);
+    for (int period = 0; period < 5; period++) {
+      assertThat(after(period % 2 == 0 ? "UU-----U" : "U------U")).containsExactly(7);
+    }
+    assertThat(after("UU-----U")).containsExactly(0, 7);
   }
 
   @Test
