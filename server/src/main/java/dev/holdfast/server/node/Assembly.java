@@ -191,7 +191,7 @@ final class Assembly {
     InetSocketAddress address = engine.links().listen(config.peer());
     engine.start(shards, workers::flush).join();
     instruments.watch(engine.node(), loop, shards);
-    loop.linger(lingers.ofLoop(engine.node()::requestsInHand));
+    loop.linger(lingers.ofLoop(engine.node()::requestsInHand, CoreShortage.of(loop)));
     instruments.watch(engine.links());
     return address;
   }

@@ -2,6 +2,7 @@ package dev.holdfast.server.node;
 
 import dev.holdfast.server.loop.Linger;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
@@ -18,6 +19,15 @@ final class Lingers {
 
   /** That costs each client under two milliseconds, and saves up to a fifth of the CPU. */
   private static final double FLOOD_STRETCH_MAX = 3;
+
+  /**
+   * A large host that is short of CPU lingers this long for each request in hand. Six times that is
+   * about what a request costs there, so it hardly slows clients who wait for each answer. See
+   * journal/a-starved-sale.md.
+   */
+  private static final long STARVED_NANOS_PER_REQUEST = 4_000;
+
+  private static final long STARVED_NANOS_MAX = Duration.ofMillis(2).toNanos();
 
   private static final long COUNT_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -51,20 +61,24 @@ final class Lingers {
    * A crowded host of one or two cores lingers for up to 2 ms. With less, wake-ups and packets
    * leave it no CPU for a sale's buyers. See journal/a-write-in-the-fleet.md.
    */
-  Linger ofLoop(IntSupplier requestsInHand) {
-    return new Linger(this::review, requestsInHand).stretched(cores <= 2 ? 2 * cores : 1);
+  Linger ofLoop(IntSupplier requestsInHand, BooleanSupplier isShortOfCpu) {
+    return new Linger(() -> review(requestsInHand, isShortOfCpu), requestsInHand)
+        .stretched(cores <= 2 ? 2 * cores : 1);
   }
 
   Linger ofHttpThread(IntSupplier requestsInHand) {
     return new Linger(() -> floodNanos, requestsInHand);
   }
 
-  private long review() {
+  private long review(IntSupplier requestsInHand, BooleanSupplier isShortOfCpu) {
     long elapsedNanos = clock.getAsLong() - countingSinceNanos;
     if (cores >= LARGE_HOST_CORES && elapsedNanos >= COUNT_NANOS) {
       double perSecond = requests * 1e9 / elapsedNanos;
+      double stretch = Math.clamp(perSecond / FLOOD_PER_SECOND, 1, FLOOD_STRETCH_MAX);
+      long starvedNanos =
+          isShortOfCpu.getAsBoolean() ? STARVED_NANOS_PER_REQUEST * requestsInHand.getAsInt() : 0;
       floodNanos =
-          (long) (usualNanos * Math.clamp(perSecond / FLOOD_PER_SECOND, 1, FLOOD_STRETCH_MAX));
+          Math.max((long) (usualNanos * stretch), Math.min(starvedNanos, STARVED_NANOS_MAX));
       countingSinceNanos += elapsedNanos;
       requests = 0;
     }

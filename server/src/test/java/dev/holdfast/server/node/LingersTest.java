@@ -15,8 +15,9 @@ class LingersTest {
 
   private long now;
   private int inHand = 1000;
+  private boolean isShortOfCpu;
   private Lingers lingers = new Lingers(32, () -> now);
-  private Linger loop = lingers.ofLoop(() -> inHand);
+  private Linger loop = lingers.ofLoop(() -> inHand, () -> isShortOfCpu);
   private Linger http = lingers.ofHttpThread(() -> inHand);
 
   @ParameterizedTest
@@ -31,7 +32,7 @@ class LingersTest {
   void aCrowdWaitsByTheHostsCoresAndTheRateOfItsClients(
       int cores, int requestsPerMilli, long loopMicros, long httpMicros) {
     lingers = new Lingers(cores, () -> now);
-    loop = lingers.ofLoop(() -> inHand);
+    loop = lingers.ofLoop(() -> inHand, () -> isShortOfCpu);
     http = lingers.ofHttpThread(() -> inHand);
 
     serveForASecond(requestsPerMilli);
@@ -55,6 +56,21 @@ class LingersTest {
     serveForASecond(50);
     serveForASecond(1);
 
+    assertThat(microsOf(loop)).isEqualTo(125);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 125", "250, 1000", "4000, 2000"})
+  void aHostThatIsShortOfCpuLingersByItsRequestsInHandUntilItNoLongerIs(int requests, long micros) {
+    inHand = requests;
+    isShortOfCpu = true;
+
+    serveForASecond(5);
+    assertThat(microsOf(loop)).isEqualTo(micros);
+    assertThat(microsOf(http)).isEqualTo(micros);
+
+    isShortOfCpu = false;
+    serveForASecond(5);
     assertThat(microsOf(loop)).isEqualTo(125);
   }
 
