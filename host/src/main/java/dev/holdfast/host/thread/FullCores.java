@@ -79,7 +79,11 @@ final class FullCores {
   }
 
   private double meanOfTheRest(ToDoubleFunction<Ticks> figure) {
-    return lately.values().stream().filter(it -> !it.isFull()).mapToDouble(figure).average().orElse(0);
+    return lately.values().stream()
+        .filter(it -> !it.isFull())
+        .mapToDouble(figure)
+        .average()
+        .orElse(0);
   }
 
   private void count(List<String> lines, BitSet allowed) {
