@@ -116,7 +116,7 @@ public final class Codec<V> {
   }
 
   private byte[] encodeChecked(V value, Header header, int format) {
-    var out = new Encoder(usualBytes);
+    var out = new Encoder(expectedBytes(value));
     header.write(schema, out);
     int headerBytes = out.size();
     Lookups lookups = Lookups.NONE;
@@ -133,6 +133,14 @@ public final class Codec<V> {
       requireReadsBack(Arrays.copyOfRange(encoded, headerBytes, encoded.length), lookups);
     }
     return encoded;
+  }
+
+  /** A buffer of just the right size is not copied. Most headers take one byte. */
+  private int expectedBytes(Object value) {
+    if (value instanceof byte[] bytes) {
+      return 1 + Encoder.sizeOfBytes(bytes.length);
+    }
+    return value instanceof Long number ? 1 + Scalar.sizeOfSigned(number) : usualBytes;
   }
 
   /** Reads what {@link #encode(Object)} wrote. */

@@ -153,7 +153,15 @@ enum Scalar implements ValueType {
 
   /** Zigzag: small numbers of either sign take few bytes. */
   static Encoder signed(Encoder out, long value) {
-    return out.number((value << 1) ^ (value >> 63));
+    return out.number(zigzag(value));
+  }
+
+  static int sizeOfSigned(long value) {
+    return Encoder.sizeOf(zigzag(value));
+  }
+
+  private static long zigzag(long value) {
+    return (value << 1) ^ (value >> 63);
   }
 
   static long signed(Decoder in) {

@@ -89,6 +89,11 @@ final class Page {
     return OVERHEAD_BYTES + Long.BYTES * words + records.length + largeBytes;
   }
 
+  /** Returns true only if a key is above all the rows. */
+  boolean endsBelow(Key key) {
+    return count > 0 && stem.headOf(key) > lastHead;
+  }
+
   /** Returns the key's row, or else the complement of where it belongs. */
   int find(Key key) {
     long head = stem.headOf(key);

@@ -3,12 +3,12 @@ package dev.holdfast.runtime.state;
 import java.util.Arrays;
 
 /**
- * Where one value of a cell or a map is stored.
+ * Where the values of a cell or a map are stored.
  *
  * @param part the prefix of the object's cells, or of its maps
  * @param name the cell's or the map's
  */
-record Slot(Key part, String name, Key key) {
+record Slot(Key part, String name) {
   /**
    * Ends the name of the cell or map that keeps another's values with retired components. No other
    * name of an author's has a #, so nothing is kept among live values.
@@ -30,7 +30,7 @@ record Slot(Key part, String name, Key key) {
    * if that is taken. Only a change of jars can take one, so there are few. The copy is there
    * already if it did not fit into an earlier attempt at this turn.
    */
-  void keepRetired(ObjectState state, byte[] value) {
+  void keepRetired(ObjectState state, Key key, byte[] value) {
     byte[] withinMap = Arrays.copyOfRange(key.bytes(), part.name(name).length(), key.length());
     Key firstFree = null;
     for (int count = 1; ; count++) {

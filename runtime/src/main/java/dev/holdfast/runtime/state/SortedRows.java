@@ -20,6 +20,7 @@ final class SortedRows implements RowSet {
   private Stem stem;
   private int pageCount = 1;
   private long weightBytes;
+  private int lastFound;
   private int nextToEvict;
   private int nextToClean;
   private int scatteredPuts;
@@ -50,6 +51,11 @@ final class SortedRows implements RowSet {
   /** Returns how many rows have been put elsewhere than at the end, since the last scan. */
   int scatteredPuts() {
     return scatteredPuts;
+  }
+
+  /** Returns true only if a key is above all the rows. */
+  boolean endsBelow(Key key) {
+    return pages[pageCount - 1].endsBelow(key);
   }
 
   @Override
@@ -229,12 +235,17 @@ final class SortedRows implements RowSet {
     if (last == 0 || head > heads[last]) {
       return last;
     }
+    // A row that has just been read is often written next.
+    if (lastFound < last && head > heads[lastFound] && head < heads[lastFound + 1]) {
+      return lastFound;
+    }
     int first = last > RECENT_PAGES && head > heads[last - RECENT_PAGES] ? last - RECENT_PAGES : 0;
     // Nobody can predict these comparisons, so they only choose a number, and take no branch.
     for (int left = last - first + 1; left > 1; left -= left >>> 1) {
       int middle = first + (left >>> 1);
       first = heads[middle] < head ? middle : first;
     }
+    lastFound = first;
     return first < last && heads[first + 1] == head ? pageAmongEqualHeads(key, head, first) : first;
   }
 

@@ -74,6 +74,9 @@ final class Table {
   private boolean needsOrder;
   private long weighedBytes;
 
+  /** The fingerprint of the key that was last looked for among the rows. */
+  private int lastRead;
+
   // A request's key is looked for in the ring and the filter, and is then added to both.
   private @Nullable Key lastHashed;
   private long lastHash;
@@ -132,7 +135,11 @@ final class Table {
     } else if (deferred != null) {
       value = deferred.get(key);
     }
-    return value == RowSet.UNKNOWN ? rows.get(key) : value;
+    if (value != RowSet.UNKNOWN) {
+      return value;
+    }
+    lastRead = key.fingerprint();
+    return rows.get(key);
   }
 
   /** Returns whether its filter knows that the store lacks a key. */
@@ -252,7 +259,10 @@ final class Table {
     if (deferred == null && ++puts == PUTS_UNTIL_DEFERRED) {
       deferred = new DeferredWrites();
     }
-    if (deferred == null || stamp == Section.STORED || !DeferredWrites.takes(value)) {
+    if (deferred == null
+        || stamp == Section.STORED
+        || !DeferredWrites.takes(value)
+        || (deferred.isEmpty() && isAtHand(key))) {
       hashIfScattered();
       settledRows().put(key, value, stamp, applied);
       return reweigh();
@@ -263,6 +273,11 @@ final class Table {
     }
     deferred.add(key, value, stamp, applied);
     return wasFull ? reweigh() : 0;
+  }
+
+  /** Returns whether a key's place is probably in the processor's cache, so that no wait is saved. */
+  private boolean isAtHand(Key key) {
+    return key.fingerprint() == lastRead || (rows instanceof SortedRows sorted && sorted.endsBelow(key));
   }
 
   void sort() {

@@ -33,6 +33,11 @@ final class KeptReplies {
 
   private KeptReplies() {}
 
+  /** Returns just what {@link #write} takes for a success with no headers, which spares a copy. */
+  static int expectedBytes(Response reply) {
+    return Encoder.sizeOf(reply.status()) + Encoder.sizeOfBytes(reply.body().length);
+  }
+
   /** Within a turn: encodes a reply that will be stored under {@code prefix}. */
   static void write(Response reply, Encoder out, ObjectState state, Key prefix) {
     byte[] body = reply.body();

@@ -162,7 +162,7 @@ public final class RequestKeys {
     }
     Key prefix = present.livePrefixes.getFirst();
     KeyUse use = request.use();
-    var out = new Encoder(64 + response.body().length);
+    var out = new Encoder(use.sizeBytes() + KeptReplies.expectedBytes(response));
     use.write(out);
     KeptReplies.write(response, out, state, prefix);
     Key row = request.rowUnder(prefix);
