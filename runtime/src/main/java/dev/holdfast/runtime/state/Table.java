@@ -275,9 +275,12 @@ final class Table {
     return wasFull ? reweigh() : 0;
   }
 
-  /** Returns whether a key's place is probably in the processor's cache, so that no wait is saved. */
+  /**
+   * Returns whether a key's place is probably in the processor's cache, so that no wait is saved.
+   */
   private boolean isAtHand(Key key) {
-    return key.fingerprint() == lastRead || (rows instanceof SortedRows sorted && sorted.endsBelow(key));
+    return key.fingerprint() == lastRead
+        || (rows instanceof SortedRows sorted && sorted.endsBelow(key));
   }
 
   void sort() {

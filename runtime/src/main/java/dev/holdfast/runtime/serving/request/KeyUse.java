@@ -79,7 +79,9 @@ final class KeyUse {
 
   /** Returns how many bytes {@link #write} takes. */
   int sizeBytes() {
-    return 1 + Encoder.sizeOfBytes(digest.length + caller.length) + (isAnonymous() ? 0 : Encoder.sizeOf(content));
+    return 1
+        + Encoder.sizeOfBytes(digest.length + caller.length)
+        + (isAnonymous() ? 0 : Encoder.sizeOf(content));
   }
 
   /** Returns whether this is certainly not another attempt at the request of {@code earlier}. */
