@@ -24,7 +24,8 @@ The cores are clear, and the answers are too noisy to rank. Four seconds save li
 ## The rule
 
 - **The sign is the loop's wait for a core,** from Linux's `schedstat`, averaged over 2 s. In a calm sale it is about 1%, and with a third taken 55%. One bad moment delays nobody.
-  The threshold was a tenth at first. But in a sale of half the size on 20 cores the loops waited 12%, while buyers had a median of 4.8 ms, and its watchers were slowed for nothing: their p99 was 1,204 ms.
+  The threshold was a tenth at first. But in a sale of half the size on 20 cores the loops waited 12%, while buyers had a median of 4.8 ms, and its watchers were slowed for nothing: their p99 was 1,204 ms, with 25 core-seconds of steal.
+  With a fifth, the same sale had 270 ms and every answer right. But it had only 2 s of steal, and its loops waited 7%.
 - **Only a watcher that has had news waits longer.** One that had none keeps its usual turns, which cost no system call. So heartbeats, pings and closes come as before, and the longest interval stays below a heartbeat's 2.5 s.
 - **The cohorts stay as they are,** and only their gaps grow. More cohorts would mean more encodings.
 
