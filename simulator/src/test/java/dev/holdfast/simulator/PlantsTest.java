@@ -63,9 +63,15 @@ class PlantsTest {
     assertThat(with("shared-doubt", "huntLateExpiry", true)).startsWith("seed ");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"young-unlogged", "timer-without-place"})
+  void randomSeedsCatchAYoungTimerThatOnlyItsOwnerHas(String plant) throws Exception {
+    assertThat(with(plant, "huntLateExpiry", true)).startsWith("seed ");
+  }
+
   @Test
-  void randomSeedsCatchAYoungTimerThatOnlyItsOwnerHas() throws Exception {
-    assertThat(with("young-unlogged", "huntLateExpiry", true)).startsWith("seed ");
+  void randomSeedsCatchASectionThatKeepsAKeysFirstValue() throws Exception {
+    assertThat(with("first-write-wins", "hunt", true)).startsWith("seed ");
   }
 
   @Test
