@@ -1,10 +1,8 @@
 package dev.holdfast.server.feed;
 
 import dev.holdfast.host.thread.Precedence;
+import dev.holdfast.host.thread.Threads;
 import dev.holdfast.server.loop.Loop;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -58,11 +56,6 @@ public final class CoreShortage implements BooleanSupplier {
 
   /** Returns for how long a thread has been ready to run, and has not run, since it began. */
   static OptionalLong waitedNanosOf(int threadId) {
-    try {
-      String times = Files.readString(Path.of("/proc/self/task/" + threadId + "/schedstat"));
-      return OptionalLong.of(Long.parseLong(times.split(" ", -1)[1]));
-    } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
-      return OptionalLong.empty();
-    }
+    return Threads.timesOf(threadId).stream().mapToLong(Threads.Times::waitedNanos).findAny();
   }
 }
