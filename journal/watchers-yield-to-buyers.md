@@ -1,7 +1,7 @@
 # Watchers yield to buyers while a node is short of CPU
 
 **Decision.** While a node's loop spends a fifth of its time waiting for a core (`CoreShortage`), a watcher that has just had news waits four intervals for more. A crowd is then pushed to every 2 s.
-That takes about 1.5 cores off a starved sale: 1.1 in the nodes, and 0.5 in the watchers' own processes.
+That takes about two cores off a starved sale on 32: 1.3 in the nodes, and the rest in the watchers' own processes.
 
 ## The problem
 
@@ -28,6 +28,7 @@ The cores are clear, and the answers are too noisy to rank. Four seconds save li
   With a fifth, the same sale had 270 ms and every answer right. But it had only 2 s of steal, and its loops waited 7%.
 - **Only a watcher that has had news waits longer.** One that had none keeps its usual turns, which cost no system call. So heartbeats, pings and closes come as before, and the longest interval stays below a heartbeat's 2.5 s.
 - **The cohorts stay as they are,** and only their gaps grow. More cohorts would mean more encodings.
+- **Newcomers to a large view wait for the end of their second,** and share one encoding of it (`Room.awaitsOthers`). By itself that took one relay's helpers from 0.111 cores to 0.090, and from 0.188 to 0.124 on slower cores. It was not run in a sale.
 
 | not chosen | why |
 |---|---|
@@ -48,11 +49,22 @@ Longer intervals and a starved host both bring that about. A relay with eight co
 Now a cohort's messages are all made under one hold of the lock, and end at one version (`Pass.unite`). In a trial of one relay with 50 slow readers and 20 newcomers a second, that alone took its helpers from 0.41 cores to 0.15.
 In the sale, on 20 cores with a fifth taken, the two mends together took the helpers from 1.2 to 1.4 cores down to 0.34 to 0.47. Each is one run with next to no steal, and the second answered a quarter fewer buyers, on a machine that others were loading.
 
+## On 32 cores
+
+These are single runs of 20 s with no audit, before newcomers were gathered. The later ones have other changes too, and their steal was not noted here.
+
+| cores | pushers | helpers | the watchers' processes | the loops' wait for a core |
+|---|---|---|---|---|
+| a third taken, before | 2.4 | 0.8 | 2.2 | 55% at the owner |
+| a third taken, after | 1.1 | 0.8 | 1.3 to 1.6 | 48 to 57% |
+| half taken, after | 0.9 | 0.4 | 0.9 | 61 to 73% |
+| calm, after: the rule does not act | 2.2 | 0.7 | | 1% |
+
 ## The price
 
-On a node that is short of CPU, a crowd's maps are up to 2 s old, and a few watchers' 40 ms in place of 10. Off Linux the rule never acts. Nor does it where the host takes time from a machine whose threads never queue.
+On a node that is short of CPU, a crowd's maps are up to 2 s old, and a few watchers' 40 ms in place of 10. A newcomer waits up to a second more for a large first view. Off Linux the rule never acts. Nor does it where the host takes time from a machine whose threads never queue.
 
 ## What stands in the way
 
 The pushing threads still take 0.7 to 0.85 cores, four fifths of it in the kernel's `send`: 25,000 messages a second, of about 50 kB each. The watchers' processes take 0.9 to 1.3 to read them. Only fewer bytes would help, and the contract fixes those.
-A third of the helpers' time is whole maps for newcomers, while a show is still empty enough to list its seats.
+The helpers encode each change once for each of eight cohorts, and again for each slow reader.

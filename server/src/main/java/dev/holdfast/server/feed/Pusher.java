@@ -253,6 +253,11 @@ final class Pusher implements AutoCloseable {
       lackedRoomAtNanos = now;
       return true;
     }
+    if (stretch > 1
+        && watcher.watch.isNew()
+        && Room.awaitsOthers(viewBytes, watcher.queuedAtNanos, now)) {
+      return true;
+    }
     return whole && now - watcher.queuedAtNanos < room.gatherNanos(viewBytes);
   }
 

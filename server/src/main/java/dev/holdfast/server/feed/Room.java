@@ -11,6 +11,8 @@ record Room(FeedLimits limits, long pinnedBytes, long bytesBesidesLargest) {
   /** Clients leave a node from which they have heard nothing for 7 seconds. */
   private static final long GATHER_NANOS_MAX = 4_000_000_000L;
 
+  private static final long SECOND_NANOS = 1_000_000_000;
+
   /** While others wait for room, each so many bytes that a watcher takes earn it one more stall. */
   private static final long BYTES_PER_STALL = 128 << 10;
 
@@ -29,6 +31,15 @@ record Room(FeedLimits limits, long pinnedBytes, long bytesBesidesLargest) {
     // It rises from half of the bound to three quarters, to leave room for a sudden crowd.
     double filled = Math.clamp(4.0 * bytesBesidesLargest / limits.pinnedBytesMax() - 2, 0, 1);
     return viewBytes <= SMALL_BYTES_MAX ? 0 : (long) (filled * GATHER_NANOS_MAX);
+  }
+
+  /**
+   * Whether a newcomer to a node that is short of CPU waits on. All of one second then share an
+   * encoding of a large view, on whichever threads they are.
+   */
+  static boolean awaitsOthers(int viewBytes, long cameAtNanos, long nowNanos) {
+    return viewBytes > SMALL_BYTES_MAX
+        && Math.floorDiv(cameAtNanos, SECOND_NANOS) == Math.floorDiv(nowNanos, SECOND_NANOS);
   }
 
   /**

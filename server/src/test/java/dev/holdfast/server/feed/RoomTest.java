@@ -18,6 +18,15 @@ class RoomTest {
   /** How much the kernel takes at a time, at most. */
   private static final int STEP = 128 << 10;
 
+  @Test
+  void newcomersOfOneSecondWaitForItsEndUnlessTheViewIsSmall() {
+    for (long cameAt : new long[] {-3 * SECOND, -2 * SECOND - 1}) {
+      assertThat(Room.awaitsOthers(VIEW, cameAt, -2 * SECOND - 1)).isTrue();
+      assertThat(Room.awaitsOthers(VIEW, cameAt, -2 * SECOND)).isFalse();
+      assertThat(Room.awaitsOthers(1000, cameAt, cameAt)).isFalse();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {25_000, 32_000, 50_000})
   void aStreamOfSlowNewcomersNeverFillsTheRoom(int bytesASecond) {

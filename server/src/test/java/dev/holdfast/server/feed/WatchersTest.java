@@ -192,6 +192,16 @@ class WatchersTest {
   }
 
   @Test
+  void andGivesANewcomerALargeView() throws Exception {
+    isShortOfCpu = true;
+    start();
+    write("a".repeat(900_000));
+
+    assertThat(new Client(UPGRADE).read(Frames.TEXT))
+        .isEqualTo("{\"version\":1,\"view\":\"" + "a".repeat(900_000) + "\"}");
+  }
+
+  @Test
   void aReaderThatStopsDelaysNoOneAndSkipsWhatItMissed() throws Exception {
     start();
     Client stopped = watching();
