@@ -28,7 +28,7 @@ The cores are clear, and the answers are too noisy to rank. Four seconds save li
   With a fifth, the same sale had 270 ms and every answer right. But it had only 2 s of steal, and its loops waited 7%.
 - **Only a watcher that has had news waits longer.** One that had none keeps its usual turns, which cost no system call. So heartbeats, pings and closes come as before, and the longest interval stays below a heartbeat's 2.5 s.
 - **The cohorts stay as they are,** and only their gaps grow. More cohorts would mean more encodings.
-- **Newcomers to a large view wait for the end of their second,** and share one encoding of it (`Room.awaitsOthers`). By itself that took one relay's helpers from 0.111 cores to 0.090, and from 0.188 to 0.124 on slower cores. It was not run in a sale.
+- **Newcomers to a large view wait for the end of their second,** and share one encoding of it (`Room.awaitsOthers`). By itself that took one relay's helpers from 0.111 cores to 0.090, and from 0.188 to 0.124 on slower cores. A small sale with it, on five swamped cores, had every answer right and no watcher cut off. One on 20 cores was stopped before its audit ended.
 
 | not chosen | why |
 |---|---|

@@ -254,7 +254,7 @@ final class Pusher implements AutoCloseable {
       return true;
     }
     if (stretch > 1
-        && watcher.watch.isNew()
+        && watcher.isNew()
         && Room.awaitsOthers(viewBytes, watcher.queuedAtNanos, now)) {
       return true;
     }

@@ -81,6 +81,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
   private long pongDueNanos;
   private boolean owesFirstFrame;
   private boolean owesPong;
+  private boolean isNew = true;
   private byte @Nullable [] unansweredPing;
 
   Watcher(ChannelFuture accepted, Watch watch, Handshake handshake, int number, long nowNanos) {
@@ -119,6 +120,11 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
     return !isOutOfStep && !isBlocked();
   }
 
+  /** Returns whether it has yet to be sent its first message. */
+  boolean isNew() {
+    return isNew;
+  }
+
   boolean owesFirstFrame() {
     return owesFirstFrame;
   }
@@ -150,6 +156,7 @@ final class Watcher extends SimpleChannelInboundHandler<WebSocketFrame> implemen
 
   /** Sends a frame that others share. */
   void send(ByteBuf frame, long nowNanos) {
+    isNew = false;
     long unreadNanos =
         Math.max(0, allReadByNanos - nowNanos) + frame.readableBytes() * NANOS_TO_READ_BYTE;
     allReadByNanos = nowNanos + Math.min(unreadNanos, NANOS_TO_READ_MAX);

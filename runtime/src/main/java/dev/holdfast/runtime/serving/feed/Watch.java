@@ -81,11 +81,6 @@ public final class Watch implements AutoCloseable {
     return !mirror.hasChangesAfter(place);
   }
 
-  /** Returns whether the watcher has yet to be sent its first message. */
-  public boolean isNew() {
-    return place.equals(NOTHING_SEEN);
-  }
-
   /** Returns how many watch the same feed of the same object through this node. */
   public int audience() {
     return mirror.watchers();
