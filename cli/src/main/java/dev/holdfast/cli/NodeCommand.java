@@ -6,7 +6,6 @@ import dev.holdfast.host.folder.Boot;
 import dev.holdfast.host.log.Logs;
 import dev.holdfast.host.security.Security;
 import dev.holdfast.host.security.WebNames;
-import dev.holdfast.host.thread.CoreWatch;
 import dev.holdfast.replication.Settings;
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.port.Limits;
@@ -226,7 +225,6 @@ final class NodeCommand implements Callable<Integer> {
     MemoryKeeper.start();
     NativeHeap.keepTrim();
     NodeServer node = NodeServer.start(config, NodeCommand::closeOnSignal);
-    CoreWatch.start();
     application.watchSecrets(config.settings(), node::changeSettings);
     node.awaitStopped();
     return 0;

@@ -57,7 +57,7 @@ public final class Precedence {
   public static void carryRequests() {
     if (YIELDS.get() == null) { // A rehearsal's loops must not cut in on the real node's.
       Kernel.setSlice(Kernel.THIS_THREAD, SHORT_SLICE_NANOS);
-      Placement.setHome(Kernel.THIS_THREAD, quietOf(Placement.allowedCores(), INTERRUPTED));
+      Kernel.setCores(Kernel.THIS_THREAD, quietOf(allowedCores(), INTERRUPTED));
     }
   }
 
@@ -90,7 +90,7 @@ public final class Precedence {
    * keep out of that. Warming up then takes no core from the nodes that serve on the same machine.
    */
   public static void warmUpApart() {
-    if (isRoomy(Placement.allowedCores())) {
+    if (isRoomy(allowedCores())) {
       corner(Kernel.THIS_THREAD);
       forThreadsNamed(COMPILERS, Precedence::corner);
     }
@@ -142,7 +142,12 @@ public final class Precedence {
 
   private static void corner(int threadId) {
     Kernel.setSlice(threadId, Kernel.USUAL_SLICE);
-    Placement.setHome(threadId, cornerOf(Placement.allowedCores()));
+    Kernel.setCores(threadId, cornerOf(allowedCores()));
+  }
+
+  /** Those of the process's first thread, which keeps what it was started with. */
+  private static BitSet allowedCores() {
+    return Kernel.coresOf((int) ProcessHandle.current().pid());
   }
 
   private static void forThreadsNamed(String pattern, IntConsumer action) {

@@ -11,9 +11,6 @@ import java.util.Optional;
 public final class Threads {
   private static final Path ALL = Path.of("/proc/self/task");
 
-  /** Among the fields that follow the name. */
-  private static final int CORE_AT = 36;
-
   /** For how long a thread has run since it began, and for how long it was ready to and did not. */
   public record Times(long ranNanos, long waitedNanos) {}
 
@@ -39,12 +36,6 @@ public final class Threads {
 
   static String nameOf(int id) {
     return read(id, "comm").orElse("").strip();
-  }
-
-  static Optional<Integer> lastCoreOf(int id) {
-    return read(id, "stat")
-        .map(text -> text.substring(text.lastIndexOf(')') + 2).split(" ", -1)[CORE_AT])
-        .map(Integer::valueOf);
   }
 
   private static Optional<String> read(int id, String file) {
