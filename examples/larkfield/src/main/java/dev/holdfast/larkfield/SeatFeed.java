@@ -25,6 +25,9 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
   private static final int PACKED = 1;
   private static final int TOUCHED = 2;
 
+  /** Two such digits number the seats of the largest show. */
+  private static final int DIGIT_BITS = 11;
+
   /** Some seats have a new state. */
   record Change(int[] seats, int stateBits) {
     static Change of(int[] seats, SeatState state) {
@@ -33,9 +36,6 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
   }
 
   private final SeatMap map;
-
-  /** Puts a message's seats in order, since there are too many to sort. */
-  private final BitSet touched = new BitSet();
 
   SeatFeed(byte[] packed) {
     map = new SeatMap(packed);
@@ -59,17 +59,52 @@ final class SeatFeed implements Feed.Copy<SeatFeed.Change> {
 
   @Override
   public byte[] encodeChanges(long from, long version, List<Change> changes) {
-    touched.clear();
+    int[] entries = new int[changes.stream().mapToInt(change -> change.seats().length).sum()];
+    int count = 0;
     for (Change change : changes) {
       for (int seat : change.seats()) {
-        touched.set(seat);
+        entries[count++] = seat << 2 | change.stateBits();
       }
     }
+    entries = sortedBySeat(entries);
     var message = new Message(TOUCHED).number(from).number(version);
-    for (int seat = touched.nextSetBit(0); seat >= 0; seat = touched.nextSetBit(seat + 1)) {
-      message.entry(seat, map.get(seat).bits());
+    for (int i = 0; i < count; i++) {
+      int seat = entries[i] >>> 2;
+      if (i + 1 == count || entries[i + 1] >>> 2 != seat) {
+        message.entry(seat, entries[i] & 0b11);
+      }
     }
     return message.followedBy();
+  }
+
+  /**
+   * A radix sort, which keeps each seat's entries in order. It takes as long as there are entries,
+   * however large the show is.
+   */
+  private int[] sortedBySeat(int[] entries) {
+    int[] from = entries;
+    int[] to = new int[entries.length];
+    int lastSeat = map.sizeInBytes() * SeatMap.SEATS_PER_BYTE - 1;
+    for (int shift = 0; lastSeat >> shift > 0; shift += DIGIT_BITS) {
+      int[] places = new int[(1 << DIGIT_BITS) + 1];
+      for (int entry : from) {
+        places[digit(entry, shift) + 1]++;
+      }
+      for (int digit = 1; digit < places.length; digit++) {
+        places[digit] += places[digit - 1];
+      }
+      for (int entry : from) {
+        to[places[digit(entry, shift)]++] = entry;
+      }
+      int[] sorted = to;
+      to = from;
+      from = sorted;
+    }
+    return from;
+  }
+
+  private static int digit(int entry, int shift) {
+    return (entry >>> 2 >>> shift) & ((1 << DIGIT_BITS) - 1);
   }
 
   private byte[] listTaken(long version) {

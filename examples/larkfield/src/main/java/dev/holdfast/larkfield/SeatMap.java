@@ -33,8 +33,10 @@ final class SeatMap {
   }
 
   void set(int seat, SeatState state) {
-    tally(get(seat), -1);
-    tally(state, 1);
+    int before = (packed[seat / SEATS_PER_BYTE] >> shift(seat)) & 0b11;
+    // With no branch on the old state, the processor fetches the next seats meanwhile.
+    held += (state.bits() & 1) - (before & 1);
+    sold += (state.bits() >> 1) - (before >> 1);
     int others = packed[seat / SEATS_PER_BYTE] & ~(0b11 << shift(seat));
     packed[seat / SEATS_PER_BYTE] = (byte) (others | (state.bits() << shift(seat)));
   }
@@ -79,14 +81,6 @@ final class SeatMap {
     for (byte four : run) {
       held += Integer.bitCount(four & 0b01010101);
       sold += Integer.bitCount(four & 0b10101010);
-    }
-  }
-
-  private void tally(SeatState state, int difference) {
-    switch (state) {
-      case HELD -> held += difference;
-      case SOLD -> sold += difference;
-      case FREE -> {}
     }
   }
 

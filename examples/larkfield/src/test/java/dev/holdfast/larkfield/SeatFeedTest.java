@@ -49,8 +49,18 @@ class SeatFeedTest {
     assertThat(feed.encodeChanges(9, 10, changes.subList(2, 3))).containsExactly(2, 9, 10, 0b10100);
   }
 
+  @Test
+  void seatsFarApartAreInOrderAndEachHasItsLastState() {
+    var feed = new SeatFeed(new byte[1_000_000]);
+    var changes = List.of(change(HELD, 2048, 1), change(HELD, 0), change(SOLD, 2048));
+    changes.forEach(feed::apply);
+
+    // Seat 2048 is (2046 << 2) | 2.
+    assertThat(feed.encodeChanges(0, 3, changes)).containsExactly(2, 0, 3, 1, 1, 0xFA, 0x3F);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {1, 7, 1_000, 4_000_000})
+  @ValueSource(ints = {1, 7, 1_000, 2_048, 2_049, 4_000_000})
   void aWatcherAlwaysHasTheShowsMap(int seats) {
     var random = new Random(seats);
     var feed = new SeatFeed(new byte[Math.ceilDiv(seats, 4)]);

@@ -54,10 +54,14 @@ final class Cohorts<W> {
     return (long) (nanos * FeedLimits.THREADS_MAX / threads);
   }
 
-  /** Adds a watcher to the next turn of its cohort, which its {@code number} chooses. */
-  void add(W watcher, int number, long wantedIntervalNanos, long nowNanos) {
-    long interval = nearestStep(wantedIntervalNanos);
-    int cohorts = Math.clamp(interval / cohortGapNanosMin, 1, cohortsMax);
+  /**
+   * Adds a watcher to the next turn of its cohort, which its {@code number} chooses. A {@code
+   * stretch} makes the interval that many times as long, and leaves the cohorts as they are.
+   */
+  void add(W watcher, int number, long wantedIntervalNanos, int stretch, long nowNanos) {
+    long usual = nearestStep(wantedIntervalNanos);
+    int cohorts = Math.clamp(usual / cohortGapNanosMin, 1, cohortsMax);
+    long interval = usual * stretch;
     long offset = interval * Math.floorMod(number, cohorts) / cohorts;
     long elapsed = nowNanos - originNanos;
     long turn = elapsed + interval - Math.floorMod(elapsed - offset, interval);

@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * need a message of their own, or a large one, step out into a queue that gets a fixed share of the
  * thread's time: however many they are, the cohorts keep their pace.
  *
+ * <p>While the node is short of CPU, a watcher that has had news waits four intervals for more. One
+ * that had none costs next to nothing and keeps its pace, so heartbeats and closes are not late.
+ *
  * <p>The thread is not nice, since on a starved host its heartbeats would then be seconds late.
  */
 final class Pusher implements AutoCloseable {
@@ -29,6 +33,9 @@ final class Pusher implements AutoCloseable {
    * For a crowd on all of a node's threads. Each costs an encoding of a whole interval's changes.
    */
   private static final int COHORTS_MAX = 8;
+
+  /** The longest interval must stay below the silence after which a heartbeat is due. */
+  static final int STRETCH_WHILE_SHORT = 4;
 
   /** For this long after a watcher found no room, it is taken to be waiting still. */
   private static final long LACK_NANOS = 1_000_000_000;
@@ -40,6 +47,7 @@ final class Pusher implements AutoCloseable {
   private final FeedLimits limits;
   private final Watchers.Counters counters;
   private final AtomicInteger taken;
+  private final BooleanSupplier isShortOfCpu;
   private final Frames frames = new Frames();
   private final Cohorts<Watcher> cohorts;
   private final Queue<Watcher> needChanges = new ArrayDeque<>();
@@ -47,6 +55,7 @@ final class Pusher implements AutoCloseable {
   private final Allowance forChanges = new Allowance();
   private final Allowance forWholeViews = new Allowance();
   private int admitted;
+  private int stretch = 1; // for all of a pass, so that no cohort splits
   private boolean passIsScheduled;
   private long nextPassNanos;
   private long lastPassNanos = System.nanoTime() - Cohorts.GAP_NANOS_MIN;
@@ -54,7 +63,13 @@ final class Pusher implements AutoCloseable {
   private volatile long crowdedUntilNanos = System.nanoTime();
 
   /** It lowers {@code taken} for each channel that it has adopted and is done with. */
-  Pusher(Loop loop, FeedLimits limits, Watchers.Counters counters, AtomicInteger taken) {
+  Pusher(
+      Loop loop,
+      FeedLimits limits,
+      Watchers.Counters counters,
+      AtomicInteger taken,
+      BooleanSupplier isShortOfCpu) {
+    this.isShortOfCpu = isShortOfCpu;
     this.taken = taken;
     this.loop = loop;
     this.limits = limits;
@@ -112,7 +127,7 @@ final class Pusher implements AutoCloseable {
     }
     watcher.open();
     if (handshake.speaksFirst()) {
-      returnToCohort(watcher, now); // Its turns also let it go if it never speaks.
+      returnToCohort(watcher, 1, now); // Its turns also let it go if it never speaks.
     } else {
       queueForWholeView(watcher, now);
     }
@@ -143,6 +158,7 @@ final class Pusher implements AutoCloseable {
 
   private void makePass(Pass pass) {
     long now = pass.nowNanos();
+    stretch = isShortOfCpu.getAsBoolean() ? STRETCH_WHILE_SHORT : 1;
     for (var due = cohorts.takeDue(now); !due.isEmpty(); due = cohorts.takeDue(now)) {
       for (Watcher watcher : due) {
         visit(watcher, pass);
@@ -156,14 +172,14 @@ final class Pusher implements AutoCloseable {
     frames.sweep();
   }
 
-  private void returnToCohort(Watcher watcher, long now) {
+  private void returnToCohort(Watcher watcher, int intervals, long now) {
     int all = taken.get();
     long intervalNanos = Cohorts.intervalNanos(watcher.watch.audience(), all, limits.threads());
     if (watcher.owesFirstFrame()) {
       // Its first view would otherwise wait for a crowd's whole interval.
       intervalNanos = Math.min(intervalNanos, watcher.nanosSinceLastWrite(now));
     }
-    cohorts.add(watcher, watcher.number, intervalNanos, now);
+    cohorts.add(watcher, watcher.number, intervalNanos, intervals, now);
   }
 
   private void visit(Watcher watcher, Pass pass) {
@@ -178,16 +194,16 @@ final class Pusher implements AutoCloseable {
     if (watcher.isBlocked()) {
       counters.skips().increment();
       watcher.isOutOfStep = true;
-      returnToCohort(watcher, now);
-    } else if (watcher.watch.needsWholeView()) {
+      returnToCohort(watcher, watcher.owesFirstFrame() ? 1 : stretch, now);
+    } else if (!watcher.watch.canShare(pass) && watcher.watch.needsWholeView()) {
       queueForWholeView(watcher, now);
     } else if (watcher.isOutOfStep) {
       needChanges.add(watcher);
+    } else if (send(watcher, watcher.watch.next(pass), pass) > 0) {
+      returnToCohort(watcher, stretch, now);
     } else {
-      if (send(watcher, watcher.watch.next(pass), pass) == 0) {
-        watcher.keepAlive(now, limits.quiet().toNanos());
-      }
-      returnToCohort(watcher, now);
+      watcher.keepAlive(now, limits.quiet().toNanos());
+      returnToCohort(watcher, 1, now);
     }
   }
 
@@ -223,7 +239,7 @@ final class Pusher implements AutoCloseable {
         if (whole && sent == 0) {
           needWholeView.add(watcher);
         } else {
-          returnToCohort(watcher, pass.nowNanos());
+          returnToCohort(watcher, sent > 0 ? stretch : 1, pass.nowNanos());
         }
       }
     }

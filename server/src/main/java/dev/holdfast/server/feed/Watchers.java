@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +79,9 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
       FeedLimits limits,
       SocketBudget clients,
       Optional<CallerCheck> callerCheck,
+      BooleanSupplier isShortOfCpu,
       BiConsumer<Routed.ToFeed, Joiner> relay) {
-    this(limits, clients, callerCheck, RECHECK, relay);
+    this(limits, clients, callerCheck, RECHECK, isShortOfCpu, relay);
   }
 
   Watchers(
@@ -87,6 +89,7 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
       SocketBudget clients,
       Optional<CallerCheck> callerCheck,
       Duration recheck,
+      BooleanSupplier isShortOfCpu,
       BiConsumer<Routed.ToFeed, Joiner> relay) {
     rechecker =
         callerCheck.map(it -> new Rechecker(it, recheck, limits.watchersMax())).orElse(null);
@@ -94,7 +97,7 @@ public final class Watchers implements WaitingPlaces, AutoCloseable {
     this.clients = clients;
     this.relay = relay;
     pushers =
-        Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters, taken))
+        Stream.generate(() -> new Pusher(new Loop("feed"), limits, counters, taken, isShortOfCpu))
             .limit(limits.threads())
             .toList();
   }

@@ -28,6 +28,7 @@ import dev.holdfast.server.disk.DataFolder;
 import dev.holdfast.server.disk.DiskFailure;
 import dev.holdfast.server.disk.MappedMarkFile;
 import dev.holdfast.server.disk.SegmentedLog;
+import dev.holdfast.server.feed.CoreShortage;
 import dev.holdfast.server.feed.FeedLimits;
 import dev.holdfast.server.feed.Watchers;
 import dev.holdfast.server.http.Atlas;
@@ -215,6 +216,7 @@ final class Assembly {
                 FeedLimits.within(clients.max(), heap),
                 clients,
                 appDefinition.callerCheck(),
+                CoreShortage.of(loop),
                 (feed, joiner) -> loop.execute(() -> node.watch(feed, joiner))));
     var twoWay = keep(new SocketServer(loop, node::openSocket, watchers, heap));
     var sideDoor = new SideDoor();

@@ -21,7 +21,8 @@ class PusherTest {
     var loop = new Loop("feed");
     String before = niceOf(loop);
 
-    try (var _ = new Pusher(loop, limits, new Watchers.Counters(), new AtomicInteger())) {
+    try (var _ =
+        new Pusher(loop, limits, new Watchers.Counters(), new AtomicInteger(), () -> false)) {
       assertThat(niceOf(loop)).isEqualTo(before);
     }
   }

@@ -79,6 +79,7 @@ class WatchersTest {
   private final SocketBudget allSockets = new SocketBudget(2000);
   private final SocketBudget sockets = allSockets.part(2000);
   private Optional<CallerCheck> callerCheck = Optional.empty();
+  private volatile boolean isShortOfCpu;
   private Watchers watchers;
   private HttpServer server;
 
@@ -166,6 +167,28 @@ class WatchersTest {
       assertThat(client.read(Frames.TEXT))
           .isEqualTo("{\"from\":0,\"version\":1,\"changes\":[\"" + "a".repeat(length) + "\"]}");
     }
+  }
+
+  @Test
+  void aNodeThatIsShortOfCpuSendsEveryChangeInFewerMessagesAndThenHeartbeats() throws Exception {
+    isShortOfCpu = true;
+    start();
+    var client = new Client("/sign?token=t&heartbeat=true", UPGRADE);
+    client.read(Frames.TEXT);
+    long startNanos = System.nanoTime();
+
+    int messages = 40;
+    for (int version = 1; version <= messages; version++) {
+      write("a");
+      assertThat(client.read(Frames.TEXT))
+          .isEqualTo(
+              "{\"from\":%d,\"version\":%d,\"changes\":[\"a\"]}".formatted(version - 1, version));
+    }
+
+    // A slow machine only adds to the time.
+    assertThat(System.nanoTime() - startNanos)
+        .isGreaterThan((messages - 2) * Pusher.STRETCH_WHILE_SHORT * Cohorts.GAP_NANOS_MIN);
+    assertThat(client.read(Frames.TEXT)).isEmpty();
   }
 
   @Test
@@ -488,6 +511,7 @@ class WatchersTest {
             sockets,
             callerCheck,
             Duration.ofSeconds(4),
+            () -> isShortOfCpu,
             (to, joiner) -> loop.execute(() -> feeds.watch(to.object(), () -> SIGN, joiner)));
     opened.push(watchers);
     var twoWay =

@@ -4,19 +4,23 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that lead up to a {@link Mirror}'s copy, for watchers that have yet to see them.
  *
- * <p>Only the latest, which every watcher needs, are kept decoded. A busy feed's whole history
- * would be a million objects for the collector to trace and move, for the sake of a few laggards.
- * But laggards come in waves, so what one of them has had decoded stays, weakly, for the next.
+ * <p>They are kept as bytes, and decoded for each message: a busy feed's history would be a million
+ * objects for the collector to trace and move, which costs more than decoding does. But laggards
+ * come in waves, so the old changes that one of them has had decoded stay, weakly, for the next.
  */
 final class History {
   private static final long KEPT_NANOS = 20_000_000_000L;
-  private static final long DECODED_NANOS = 1_000_000_000;
-  private static final int DECODED_CHANGE_BYTES = 64;
+
+  /**
+   * No watcher that keeps up needs older changes. Newer ones must not be kept even weakly, since a
+   * young collection takes every reference for a strong one.
+   */
+  private static final long LAGGING_NANOS = 3_000_000_000L;
+
   private static final WeakReference<List<Object>> NOT_DECODED = new WeakReference<>(null);
 
   /** The part of a push that follows {@code from}, as far as {@code through}. */
@@ -27,10 +31,6 @@ final class History {
     final long atNanos;
     WeakReference<List<Object>> decoded = NOT_DECODED;
 
-    /** Keeps {@link #decoded} from the collector while this step is among the latest. */
-    @SuppressWarnings("unused")
-    @Nullable List<Object> pinned;
-
     Step(Push push, long from, long through, long atNanos) {
       this.push = push;
       this.from = from;
@@ -40,24 +40,15 @@ final class History {
   }
 
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
-
-  /** The last of the steps, which may be kept decoded. */
-  private final ArrayDeque<Step> latest = new ArrayDeque<>();
-
   private int bytes;
 
   /** Adds a step, and forgets the oldest of those before it that do not fit. */
   void add(Push push, long from, long through, long atNanos, int bytesMax) {
     steps.add(new Step(push, from, through, atNanos));
-    latest.add(steps.getLast());
     bytes += push.changes().length;
     while (steps.size() > 1
         && (bytes > bytesMax || atNanos - steps.getFirst().atNanos > KEPT_NANOS)) {
       bytes -= steps.removeFirst().push.changes().length;
-    }
-    while (latest.getFirst().from < start()
-        || atNanos - latest.getFirst().atNanos > DECODED_NANOS) {
-      latest.removeFirst().pinned = null;
     }
   }
 
@@ -84,19 +75,20 @@ final class History {
 
   /** Returns roughly how much memory it takes. */
   long weightBytes() {
-    return isEmpty()
-        ? 0
-        : 2L * bytes + DECODED_CHANGE_BYTES * (latest.getLast().through - latest.getFirst().from);
+    return 2L * bytes;
   }
 
   /** Decoding runs the application's code. A watcher's version always lies between two steps. */
   List<Object> changesAfter(long version, Encoding encoding) {
-    var changes = new ArrayList<>((int) (steps.getLast().through - version));
-    for (Step step : steps) {
-      if (step.from >= version) {
-        changes.addAll(changesOf(step, encoding));
+    var missed = new ArrayList<Step>();
+    for (Step step : steps.reversed()) {
+      if (step.from < version) {
+        break;
       }
+      missed.add(step);
     }
+    var changes = new ArrayList<>((int) (steps.getLast().through - version));
+    missed.reversed().forEach(step -> changes.addAll(changesOf(step, encoding)));
     return changes;
   }
 
@@ -104,8 +96,9 @@ final class History {
     List<Object> changes = step.decoded.get();
     if (changes == null) {
       changes = encoding.changes(step.push, step.from, step.through);
-      step.decoded = new WeakReference<>(changes);
-      step.pinned = step.from >= latest.getFirst().from ? changes : null;
+      if (steps.getLast().atNanos - step.atNanos > LAGGING_NANOS) {
+        step.decoded = new WeakReference<>(changes);
+      }
     }
     return changes;
   }

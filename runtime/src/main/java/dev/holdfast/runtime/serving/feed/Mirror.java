@@ -38,6 +38,12 @@ final class Mirror {
   private static final int LARGEST_MESSAGE_BYTES_MIN = 32 << 20;
 
   /**
+   * Each call of the application's code wakes two threads, which costs more than folding a push.
+   * But a call has a time limit, which a long queue must not use up.
+   */
+  private static final int PUSHES_PER_CALL_MAX = 16;
+
+  /**
    * A whole view is encoded anew only this long, for each of its bytes, after the last: a quarter
    * of a second for a megabyte. So a crowd that joins shares a few buffers.
    */
@@ -338,31 +344,57 @@ final class Mirror {
   }
 
   private synchronized void applyQueued() {
-    for (Update update = queue.poll(); update != null && !ended; update = queue.poll()) {
+    for (List<Update> next = takeQueued(); !next.isEmpty() && !ended; next = takeQueued()) {
       messagesByFrom.clear();
       try {
-        switch (update) {
-          case View view when encoding.isReplaced() -> takeInNewestLoad(view);
-          case View view -> run(() -> take(view));
-          // The subscription offers no more of them, and fetches a new view.
-          case Changes changes when encoding.isReplaced() -> unfolded.add(changes.push);
-          case Changes changes -> {
-            fold(changes);
-            weighIfDue(changes);
-          }
-        }
+        apply(next);
       } catch (ApplicationException e) {
         fail(e);
       } finally {
-        dequeued(update); // Only now, since a view takes its memory while it is being decoded.
+        next.forEach(this::dequeued); // Only now, since a view takes its memory as it is decoded.
       }
     }
   }
 
-  private void fold(Changes changes) throws ApplicationException {
+  /** Returns some changes, a view, or changes and then a view. */
+  private List<Update> takeQueued() {
+    var taken = new ArrayList<Update>();
+    for (Update update = queue.poll(); update != null; update = queue.poll()) {
+      taken.add(update);
+      if (update instanceof View || taken.size() == PUSHES_PER_CALL_MAX) {
+        break;
+      }
+    }
+    return taken;
+  }
+
+  private void apply(List<Update> updates) throws ApplicationException {
+    var changes = new ArrayList<Changes>();
+    for (Update update : updates) {
+      if (update instanceof Changes more) {
+        changes.add(more);
+      }
+    }
+    if (encoding.isReplaced()) {
+      // The subscription offers no more of them, and fetches a new view.
+      changes.forEach(it -> unfolded.add(it.push));
+    } else if (!changes.isEmpty()) {
+      fold(changes);
+      weighIfDue(changes);
+    }
+    if (updates.getLast() instanceof View view) {
+      if (encoding.isReplaced()) {
+        takeInNewestLoad(view);
+      } else {
+        run(() -> take(view));
+      }
+    }
+  }
+
+  private void fold(List<Changes> changes) throws ApplicationException {
     FoldedCopy present = copy;
     if (present != null) {
-      run(() -> present.apply(changes.push, changes.atNanos));
+      run(() -> changes.forEach(it -> present.apply(it.push, it.atNanos)));
       show(present);
     }
   }
@@ -440,18 +472,19 @@ final class Mirror {
   }
 
   /** A view grows by what is folded into it, which may be far more than the changes' bytes. */
-  private void weighIfDue(Changes folded) throws ApplicationException {
-    foldedBytes += folded.push.changes().length;
+  private void weighIfDue(List<Changes> folded) throws ApplicationException {
+    folded.forEach(it -> foldedBytes += it.push.changes().length);
+    long atNanos = folded.getLast().atNanos;
     int bytes = viewBytes();
     boolean isDue =
         foldedBytes > Math.max(UNWEIGHED_BYTES_MIN, bytes / 4)
-            || folded.atNanos - weighedAtNanos
+            || atNanos - weighedAtNanos
                 > Math.max(UNWEIGHED_NANOS_MIN, bytes * UNWEIGHED_NANOS_PER_BYTE);
     if (isDue && copy != null) {
       shownBytes = message(version, copy()::encodeWhole).bytes().length;
       run(() -> decodedBytes = encoding.viewBytesOf(copy().copy).orElse(decodedBytes));
       foldedBytes = 0;
-      weighedAtNanos = folded.atNanos;
+      weighedAtNanos = atNanos;
     }
   }
 

@@ -6,12 +6,16 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.codec.Codec;
 import dev.holdfast.codec.Header;
 import dev.holdfast.replication.wire.Encoder;
+import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.StoppedObject;
 import dev.holdfast.runtime.port.TimeLimit;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class MirrorTest {
@@ -34,6 +38,7 @@ class MirrorTest {
   private static final Feed<Letters, String> LETTERS =
       Feed.json("words", Letters.class, String.class, (_, n) -> Letters.of(Integer.parseInt(n)));
 
+  private TimeLimit timeLimit = TimeLimit.NONE;
   private Mirror mirror;
   private Watch watch;
 
@@ -113,6 +118,54 @@ class MirrorTest {
 
     assertThat(forSecond).containsExactly("old", "new");
     assertThat(forSecond.getFirst()).isSameAs(forFirst.getFirst());
+  }
+
+  @Test
+  void butChangesThatEveryWatcherNeedsAreNotKeptDecoded() {
+    var encoding = new Encoding(() -> Newsroom.WORDS, TimeLimit.NONE);
+    var history = new History();
+    history.add(push(FIRST, 0, "new"), 0, 1, 0, 1 << 20);
+
+    List<Object> forFirst = history.changesAfter(0, encoding);
+
+    assertThat(history.changesAfter(0, encoding).getFirst())
+        .isEqualTo("new")
+        .isNotSameAs(forFirst.getFirst());
+  }
+
+  @Test
+  void queuedPushesShareCallsOfTheApplicationButNoCallTakesALongQueue() {
+    var foldsByCall = new ArrayList<Integer>();
+    Feed<String, String> counted =
+        Feed.json(
+            "words",
+            String.class,
+            String.class,
+            (_, text) -> {
+              foldsByCall.add(foldsByCall.removeLast() + 1);
+              return text;
+            });
+    timeLimit =
+        new TimeLimit() {
+          @Override
+          public <R> R call(ObjectAddress object, String name, Supplier<R> code) {
+            foldsByCall.add(0);
+            return code.get();
+          }
+
+          @Override
+          public List<StoppedObject> overdue() {
+            return List.of();
+          }
+        };
+    givenAnEmptyCopyOf(counted);
+
+    for (int version = 0; version < 40; version++) {
+      offer(FIRST, version, "x", 0);
+    }
+
+    assertThat(watch.next(0).version()).isEqualTo(40);
+    assertThat(foldsByCall).filteredOn(folds -> folds > 0).containsExactly(16, 16, 8);
   }
 
   @Test
@@ -210,7 +263,7 @@ class MirrorTest {
   }
 
   private <V> void givenACopyOf(Feed<V, ?> feed, V view) {
-    mirror = new Mirror(TOPIC, new Encoding(() -> feed, TimeLimit.NONE), 0);
+    mirror = new Mirror(TOPIC, new Encoding(() -> feed, timeLimit), 0);
     watch = new Watch(mirror, 0);
     mirror.offerView(
         FIRST, Newsroom.FIRST_BUILD, 0, Codec.of(feed.viewType()).encode(view), 0, List.of(), 0);
