@@ -57,13 +57,14 @@ public final class CoreWatch {
 
   private static void run() {
     Precedence.carryRequests();
+    if (Knobs.env("APART")) Precedence.cornerCompilers();
     var cores = new FullCores();
     try {
       for (long then = System.nanoTime(); ; ) {
         Thread.sleep(PERIOD);
         BitSet full = cores.onReading(Files.readAllLines(TIMES), Placement.allowedCores());
         long now = System.nanoTime();
-        Placement.arrange(full, coresToKeep(now - then, cores.mostIdle()));
+        Placement.arrange(Knobs.noshun > 0 ? new BitSet() : full, coresToKeep(now - then, cores.mostIdle()));
         then = now;
       }
     } catch (IOException | InterruptedException | RuntimeException over) {
@@ -79,7 +80,7 @@ public final class CoreWatch {
       hot.replace(id, now);
       double ran = (now.ranNanos() - then.ranNanos()) / elapsedNanos;
       double waited = (now.waitedNanos() - then.waitedNanos()) / elapsedNanos;
-      if (keepsCore(ran, waited, mostIdle)) {
+      if (Knobs.nokeep == 0 && keepsCore(ran, waited, mostIdle)) {
         Threads.lastCoreOf(id).filter(core -> !kept.containsValue(core)).ifPresent(core -> kept.put(id, core));
       }
     });

@@ -96,6 +96,11 @@ public final class Precedence {
     }
   }
 
+  static void cornerCompilers() {
+    forThreadsNamed(COMPILERS, Precedence::corner);
+    forThreadsNamed("store|store-drain", Precedence::corner);
+  }
+
   /** Has RocksDB's own workers work in bulk. They can be found only by their names. */
   public static void retireRocksThreads() {
     forThreadsNamed("rocksdb:.*", Precedence::retire);

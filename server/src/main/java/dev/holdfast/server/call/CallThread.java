@@ -40,7 +40,7 @@ final class CallThread {
     for (Pool pool : pools) {
       nanos = pool.callsSent() == 0 ? nanos : Math.min(nanos, pool.answerNanos() / LINGER_PART);
     }
-    return dev.holdfast.server.loop.Knobs.cl > 0 ? dev.holdfast.server.loop.Knobs.cl : Math.max(nanos, LINGER_NANOS_MIN);
+    return dev.holdfast.host.thread.Knobs.cl > 0 ? dev.holdfast.host.thread.Knobs.cl : Math.max(nanos, LINGER_NANOS_MIN);
   }
 
   private int callsUnderWay() {

@@ -37,7 +37,7 @@ final class Crew implements LoadGauge {
 
   /** Which thread serves the {@code serial}th connection. Few move when a thread stops work. */
   int threadFor(int serial) {
-    int working = dev.holdfast.server.loop.Knobs.crew > 0 ? (int) dev.holdfast.server.loop.Knobs.crew : atWork;
+    int working = dev.holdfast.host.thread.Knobs.crew > 0 ? (int) dev.holdfast.host.thread.Knobs.crew : atWork;
     int own = Math.floorMod(serial, threads);
     return own < working ? own : Math.floorMod(serial / threads, working);
   }

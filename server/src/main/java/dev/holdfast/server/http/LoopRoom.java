@@ -48,7 +48,7 @@ final class LoopRoom implements LoadGauge {
   }
 
   boolean isFull() {
-    return dev.holdfast.server.loop.Knobs.off > 0 || (dev.holdfast.server.loop.Knobs.on == 0 && full);
+    return dev.holdfast.host.thread.Knobs.off > 0 || (dev.holdfast.host.thread.Knobs.on == 0 && full);
   }
 
   @Override
@@ -59,7 +59,7 @@ final class LoopRoom implements LoadGauge {
   @Override
   public boolean hasTimeToRead(long burstNanos) {
     ranOutOfTime |= burstNanos >= READING_NANOS_MAX;
-    return dev.holdfast.server.loop.Knobs.on > 0 || !isFull() && refusals <= REFUSALS_MAX && burstNanos < READING_NANOS_MAX;
+    return dev.holdfast.host.thread.Knobs.on > 0 || !isFull() && refusals <= REFUSALS_MAX && burstNanos < READING_NANOS_MAX;
   }
 
   @Override

@@ -56,7 +56,7 @@ final class Lingers {
   }
 
   Linger ofHttpThread(IntSupplier requestsInHand) {
-    return new Linger(() -> dev.holdfast.server.loop.Knobs.hl > 0 ? dev.holdfast.server.loop.Knobs.hl : floodNanos, requestsInHand);
+    return new Linger(() -> dev.holdfast.host.thread.Knobs.hl > 0 ? dev.holdfast.host.thread.Knobs.hl : floodNanos, requestsInHand);
   }
 
   private long review() {
@@ -68,6 +68,6 @@ final class Lingers {
       countingSinceNanos += elapsedNanos;
       requests = 0;
     }
-    return dev.holdfast.server.loop.Knobs.ll > 0 ? dev.holdfast.server.loop.Knobs.ll : floodNanos;
+    return dev.holdfast.host.thread.Knobs.ll > 0 ? dev.holdfast.host.thread.Knobs.ll : floodNanos;
   }
 }

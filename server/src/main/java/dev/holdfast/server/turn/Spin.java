@@ -24,7 +24,7 @@ final class Spin {
   private boolean busy = true;
 
   boolean goesOnAfter(long waitedNanos) {
-    return dev.holdfast.server.loop.Knobs.nospin == 0 && busy && credit > 0 && waitedNanos < NANOS_MAX;
+    return dev.holdfast.host.thread.Knobs.nospin == 0 && busy && credit > 0 && waitedNanos < NANOS_MAX;
   }
 
   void onWaitEnded(long nanos) {
