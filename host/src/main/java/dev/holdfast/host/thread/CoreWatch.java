@@ -75,7 +75,7 @@ public final class CoreWatch {
     }
   }
 
-  private static Map<Integer, Integer> coresToKeep(double elapsedNanos, double mostIdle) {
+  private static Map<Integer, Integer> coresToKeep(long elapsedNanos, double mostIdle) {
     var kept = new HashMap<Integer, Integer>();
     hot.forEach((id, then) -> {
       Threads.Times now = Threads.timesOf(id).orElse(then);
