@@ -63,9 +63,15 @@ class PlantsTest {
     assertThat(with("shared-doubt", "huntLateExpiry", true)).startsWith("seed ");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"young-unlogged", "timer-without-place"})
+  void randomSeedsCatchAYoungTimerThatOnlyItsOwnerHas(String plant) throws Exception {
+    assertThat(with(plant, "huntLateExpiry", true)).startsWith("seed ");
+  }
+
   @Test
-  void randomSeedsCatchAYoungTimerThatOnlyItsOwnerHas() throws Exception {
-    assertThat(with("young-unlogged", "huntLateExpiry", true)).startsWith("seed ");
+  void randomSeedsCatchASectionThatKeepsAKeysFirstValue() throws Exception {
+    assertThat(with("first-write-wins", "hunt", true)).startsWith("seed ");
   }
 
   @Test
@@ -105,6 +111,11 @@ class PlantsTest {
   @Test
   void withNoBarrierFigureEightChargesACardForAHoldThatIsLost() throws Exception {
     assertThat(with("no-barrier", "figureEight", false)).startsWith("NOBODY_SEES_A_LOST_WRITE");
+  }
+
+  @Test
+  void seedsCatchATakeoverThatDoesNotRankItsHosts() throws Exception {
+    assertThat(with("unranked-takeover", "huntWorseHost", true)).contains("the best host");
   }
 
   @Test
@@ -166,6 +177,17 @@ class PlantsTest {
   static String pausedOwner(boolean omniscient) throws IOException {
     try {
       new BackupBacklogStoriesTest().anOwnerThatWasPausedVouchesForNoneOfThatTime();
+      return "not caught";
+    } catch (AssertionError broken) {
+      return broken.getMessage();
+    }
+  }
+
+  @SuppressWarnings("JUnitMethodInvoked")
+  static String huntWorseHost(boolean omniscient) {
+    try {
+      BestHostStoriesTest.seeds()
+          .forEach(seed -> new BestHostStoriesTest().theShowGoesToItsBestHostAndStays(seed));
       return "not caught";
     } catch (AssertionError broken) {
       return broken.getMessage();
