@@ -66,7 +66,7 @@ public final class CoreWatch {
         Thread.sleep(PERIOD);
         BitSet full = cores.onReading(Files.readAllLines(TIMES), Placement.allowedCores());
         long now = System.nanoTime();
-        Placement.arrange(full, coresToKeep(now - then, cores.idleShare()));
+        Placement.arrange(Knobs.noshun > 0 ? new BitSet() : full, coresToKeep(now - then, cores.idleShare()));
         then = now;
       }
     } catch (IOException | InterruptedException | RuntimeException over) {
@@ -82,7 +82,7 @@ public final class CoreWatch {
       hot.replace(id, now);
       double ran = (double) (now.ranNanos() - then.ranNanos()) / elapsedNanos;
       double waited = (double) (now.waitedNanos() - then.waitedNanos()) / elapsedNanos;
-      if (keepsCore(ran, waited, idleShare)) {
+      if (Knobs.nokeep == 0 && keepsCore(ran, waited, idleShare)) {
         Threads.lastCoreOf(id)
             .filter(core -> !kept.containsValue(core))
             .ifPresent(core -> kept.put(id, core));
