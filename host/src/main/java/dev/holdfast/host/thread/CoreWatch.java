@@ -65,6 +65,7 @@ public final class CoreWatch {
       for (long then = System.nanoTime(); ; ) {
         Thread.sleep(PERIOD);
         BitSet full = cores.onReading(Files.readAllLines(TIMES), Placement.allowedCores());
+        if (Knobs.env("IRQ")) full.clear(31);
         long now = System.nanoTime();
         Placement.arrange(Knobs.noshun > 0 ? new BitSet() : full, coresToKeep(now - then, cores.idleShare()));
         then = now;

@@ -67,7 +67,7 @@ final class Lingers {
   }
 
   Linger ofHttpThread(IntSupplier requestsInHand) {
-    return new Linger(() -> dev.holdfast.host.thread.Knobs.hl > 0 ? dev.holdfast.host.thread.Knobs.hl : floodNanos, requestsInHand);
+    return new Linger(() -> floodNanos, requestsInHand);
   }
 
   private long review(IntSupplier requestsInHand, BooleanSupplier isShortOfCpu) {
@@ -82,6 +82,6 @@ final class Lingers {
       countingSinceNanos += elapsedNanos;
       requests = 0;
     }
-    return dev.holdfast.host.thread.Knobs.ll > 0 ? dev.holdfast.host.thread.Knobs.ll : floodNanos;
+    return floodNanos;
   }
 }
