@@ -52,6 +52,10 @@ final class Lister {
     this.restPatience = restPatience;
   }
 
+  long version(int show, Complaints wrong) throws InterruptedException, UnreadableException {
+    return read("/shows/" + setup.names().of(show), wrong).version;
+  }
+
   /** Waits until the show has come to rest, lists it, and starts its audit. */
   ShowAudit list(int show, int seats, Complaints wrong)
       throws InterruptedException, UnreadableException {
