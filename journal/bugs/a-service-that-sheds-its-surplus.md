@@ -16,12 +16,12 @@ Only 429, 5xx and connections that fail count. A call that is refused for its ow
 | 1,000 and 3,000 | 20,022, 0 | 20,165, 0 |
 | 20 and 1,000 | 496, 199 | 276, 0 |
 
-On real nodes, with 400 buyers a second and a provider of 100, in one run each on a busy machine:
+On real nodes, with 400 buyers a second and a provider of 100, on a busy machine:
 
 | the provider | not charged in time, before | after |
 |---|---|---|
-| answers the surplus with 429 | 5,924 of 7,500 | 6 of 2,360, and in another run 21 of 2,316 |
-| closes connections beyond 20 after 1.5 s | 7,317 of 7,976 | 32 of 1,668 |
+| answers the surplus with 429 | 5,924 of 7,500 | 21 of 2,316, 6 of 2,360, and with the last build 14 of 2,275 |
+| closes connections beyond 20 after 1.5 s | 7,317 of 7,976 | 32 of 1,668, and with the last build 95 of 1,643. None expired, but that run **failed** the script, which allows one in twenty |
 
 **Cost: a service that refuses over four attempts in seven at any load is taken for full.** At 70%, about nine buyers in ten get 429, though 96% of holds would have been paid. At 45% none does. That is better than the holds that were lost, so the fix stays.
 
