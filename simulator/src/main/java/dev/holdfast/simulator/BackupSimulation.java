@@ -212,7 +212,7 @@ final class BackupSimulation {
 
   /** A cluster that has never had a backup cannot know that a mount is missing, so this waits. */
   private void ambush() {
-    var ambushes = new Ambushes(cluster, site, clients, plots, this::restoreEachShard);
+    var ambushes = new Ambushes(cluster, site, clients, mailboxes, plots, this::restoreEachShard);
     if (plots.chance(0.4) && scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT)) {
       scheduler.runFor(seconds(3));
       if (plots.chance(0.7)) {
@@ -320,7 +320,7 @@ final class BackupSimulation {
     List<Restored> earlier = newestByBucket.computeIfAbsent(site.bucket(), _ -> new ArrayList<>());
     for (Restored then : earlier) {
       EVERY_MOMENT_RESTORES.check(
-          newest.filter(it -> it.millis() >= then.millis()).isPresent() || !audit.isFinal(then),
+          newest.filter(it -> it.millis() >= then.millis()).isPresent(),
           () -> "the backup once reached " + then.millis() + ", and no longer does");
     }
     newest.ifPresent(earlier::add);

@@ -104,6 +104,11 @@ class PlantsTest {
   }
 
   @Test
+  void randomSeedsCatchADeposedOwnersClaim() throws Exception {
+    assertThat(with("unconfirmed-frontier", "huntInBackups", true)).startsWith("seed ");
+  }
+
+  @Test
   void restoresCatchAnOwnerThatVouchesForItsSuccessorsTime() throws Exception {
     assertThat(with("unconfirmed-frontier", "pausedOwner", true)).contains("the newest moment");
   }

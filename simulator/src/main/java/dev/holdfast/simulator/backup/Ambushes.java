@@ -7,18 +7,25 @@ import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.users.Correspondents;
 import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
+import java.util.List;
 
 /**
  * Faults that must come in a certain order to hurt a backup, which a storm's seldom do. Each lets
  * time pass, and runs {@code look} where a restore is most likely to be wrong.
  */
 public record Ambushes(
-    Cluster cluster, FakeSite site, Correspondents clients, Dice dice, Runnable look) {
+    Cluster cluster,
+    FakeSite site,
+    Correspondents clients,
+    List<String> mailboxes,
+    Dice dice,
+    Runnable look) {
 
   /**
-   * An owner with nothing to commit is paused, and reaches the place before its successors do. A
-   * busy one would be held back by its own entries.
+   * An owner with nothing to commit is paused. It wakes a little before any news reaches it, and
+   * reaches the place before its successors do. A busy one would be held back by its own entries.
    */
   public void deposeAnIdleOwner() {
     clients.leave();
@@ -28,15 +35,20 @@ public record Ambushes(
             .candidateOf(dice.below(cluster.layout().shards()))
             .orElse(cluster.machines().getFirst());
     cluster.story().tell(owner, () -> "naps while the others cannot reach the place");
+    List<Machine> others = cluster.machines().stream().filter(it -> it != owner).toList();
     Runnable wake = owner.pause();
+    others.forEach(it -> cluster.network().cut(it.id(), owner.id(), Cut.HOLDS));
+    cluster.coordinator().cutOff(owner.id());
     setAll(Trouble.AWAY);
-    pass(millis(500), seconds(1));
-    clients.arrive();
-    pass(seconds(1), seconds(3));
-    clients.leave();
+    pass(millis(700), seconds(2));
+    mailboxes.forEach(it -> clients.sendNote(dice.pick(others), it, dice.pick(mailboxes)));
+    pass(millis(700), seconds(3));
     site.set(owner.id(), Trouble.NONE);
     wake.run();
-    pass(millis(50), seconds(1));
+    pass(millis(10), millis(300));
+    others.forEach(it -> cluster.network().heal(it.id(), owner.id()));
+    cluster.coordinator().reconnect(owner.id());
+    pass(millis(50), millis(500));
     look.run();
     setAll(Trouble.NONE);
     clients.arrive();

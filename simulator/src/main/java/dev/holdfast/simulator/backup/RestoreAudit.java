@@ -52,12 +52,13 @@ public final class RestoreAudit {
     serials.put(cluster.wallMillis(), lastSerial);
   }
 
+  /** For a moment after the storm, when every new owner hears its voters' time. */
   public void checkShards(Restored restored) {
-    restored.positions().forEach((shard, position) -> checkShard(restored, shard, position));
+    restored.positions().forEach((shard, position) -> checkShard(restored, shard, position, false));
   }
 
   public void check(Restored restored) {
-    checkShards(restored);
+    restored.positions().forEach((shard, position) -> checkShard(restored, shard, position, true));
     SortedMap<String, Mail.Contents> mailboxes = mailboxesOf(restored);
     try {
       new MailAudit().checkReceived(mailboxes);
@@ -65,7 +66,7 @@ public final class RestoreAudit {
       throw EVERY_MOMENT_RESTORES.broken(
           "at " + restored.millis() + ", " + broken.getMessage(), broken);
     }
-    var later = serials.higherEntry(restored.dateMillis() - slowestFor(restored) + 1);
+    var later = serials.higherEntry(restored.dateMillis() - errorsFor(restored).getMin() + 1);
     // An owner that has yet to hear of an era dates its writes before it. No date may stand for
     // such
     // a moment, so DateAudit makes no such exception.
@@ -81,17 +82,6 @@ public final class RestoreAudit {
             () -> letter + " was written after " + restored.millis());
       }
     }
-  }
-
-  /**
-   * Returns whether a moment must stay. Only an owner whom it did not know of can withdraw it, and
-   * only one who had begun by then, by the slowest clock that there has been.
-   */
-  public boolean isFinal(Restored restored) {
-    long slowestMillis = slowestFor(restored);
-    return restored.positions().keySet().stream()
-        .flatMapToLong(shard -> oracle.succeededAt(shard, restored.epochOf(shard)).stream())
-        .allMatch(nanos -> wallMillisAt(nanos) + slowestMillis > restored.dateMillis() + 1);
   }
 
   /** A reader that was at {@code last} must be given the true log's next entries, and skip none. */
@@ -126,7 +116,7 @@ public final class RestoreAudit {
    * Only an owner whom the backup has not heard of yet may have written what the moment lacks, and
    * only if the moment had passed by some clock when it began.
    */
-  private void checkShard(Restored restored, int shard, long position) {
+  private void checkShard(Restored restored, int shard, long position, boolean mayHaveMissedTime) {
     List<Entry> log = oracle.committedLog(shard);
     EVERY_MOMENT_RESTORES.check(
         position <= log.size(), () -> "shard " + shard + " has entries that were never committed");
@@ -144,7 +134,7 @@ public final class RestoreAudit {
       boolean isDue = millis <= restored.millis();
       boolean isExcused =
           Stamps.isVoid(changes)
-              || (isDue
+              || (mayHaveMissedTime && isDue
                   && log.get(at).epoch() > restored.epochOf(shard)
                   && isSucceededLate(restored, shard));
       int next = at + 1;
@@ -162,20 +152,18 @@ public final class RestoreAudit {
     return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.dateMillis();
   }
 
-  private long slowestFor(Restored restored) {
-    return errorsFor(restored).getMin();
-  }
-
-  /** A clock that is days off excuses only a second in a moment whose date is not. */
+  /**
+   * A node whose own clock is over a second off goes by its peers' readings, which come late.
+   * Beyond that second, a clock that is days off excuses nothing in a moment whose date is not.
+   */
   private LongSummaryStatistics errorsFor(Restored restored) {
     boolean isPlausible = DateAudit.isPlausible(restored.dateMillis() - cluster.wallMillis());
-    return LongStream.concat(
-            LongStream.of(0), cluster.machines().stream().flatMapToLong(clocks::errorsOf))
-        .map(it ->
-            !isPlausible || DateAudit.isPlausible(it)
-                ? it
-                : Long.signum(it) * DateAudit.SLACK_MILLIS)
-        .summaryStatistics();
+    var errors = LongStream.of(0).summaryStatistics();
+    for (long error : cluster.machines().stream().flatMapToLong(clocks::errorsOf).toArray()) {
+      errors.accept(!isPlausible || DateAudit.isPlausible(error) ? error : 0);
+      errors.accept(Math.abs(error) > DateAudit.SLACK_MILLIS ? -DateAudit.SLACK_MILLIS : 0);
+    }
+    return errors;
   }
 
   private long wallMillisAt(long nanos) {
