@@ -17,7 +17,7 @@
 
 **What is left.** In a backup of format 11, a successor that never uploaded, and had no heir that did, has left no trace. The last moment is then whole, but older than its date.
 
-**Tests.** `BackupBacklogStoriesTest.anOwnerThatWasPaused…`, with the plant `unconfirmed-frontier`, and `FlawedBackupsTest`. `RestoreAudit` used to excuse every write of an owner that the backup did not know. Even so, 400 random seeds did not find this bug: their clients always gave a deposed owner an entry that it could not commit, which held its frontier back. Now a quarter of the seeds pause an idle owner while the others cannot reach the place (`Ambushes`), and read each shard by itself.
+**Tests.** `BackupBacklogStoriesTest.anOwnerThatWasPaused…`, with the plant `unconfirmed-frontier`, and `FlawedBackupsTest`. `RestoreAudit` used to excuse every write of an owner that the backup did not know. Even so, 400 random seeds did not find this bug: their clients always gave a deposed owner an entry that it could not commit, which held its frontier back. Now most seeds pause an idle owner while the others cannot reach the place (`Ambushes`), and read each shard by itself.
 
 **Cost.** Two small frames for each pair of nodes that share shards, at each cut, and up to 40 ms of lag. An idle shard without a majority now holds its node's frontier back, as a busy one did.
 

@@ -213,9 +213,9 @@ final class BackupSimulation {
   /** A cluster that has never had a backup cannot know that a mount is missing, so this waits. */
   private void ambush() {
     var ambushes = new Ambushes(cluster, site, clients, mailboxes, plots, this::restoreEachShard);
-    if (plots.chance(0.4) && scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT)) {
+    if (plots.chance(0.8) && scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT)) {
       scheduler.runFor(seconds(3));
-      if (plots.chance(0.7)) {
+      if (plots.chance(0.85)) {
         ambushes.deposeAnIdleOwner();
       } else if (restore(site.bucket(), this::newestOf).isPresent()) {
         ambushes.unmount();

@@ -134,7 +134,8 @@ public final class RestoreAudit {
       boolean isDue = millis <= restored.millis();
       boolean isExcused =
           Stamps.isVoid(changes)
-              || (mayHaveMissedTime && isDue
+              || (mayHaveMissedTime
+                  && isDue
                   && log.get(at).epoch() > restored.epochOf(shard)
                   && isSucceededLate(restored, shard));
       int next = at + 1;
