@@ -9,15 +9,20 @@ import org.junit.jupiter.api.Test;
 
 class TableFilterTest {
   private static final Key PREFIX = Layout.requestKeysOf(1);
-  private static final Key NEW_KEY = PREFIX.number(-1);
+  private static final Key NEW_KEY = PREFIX.number(9_000).successor();
 
   private final TableFilter filter = new TableFilter(new KeyHash(1), PREFIX, PREFIX.end());
 
   @Test
-  void inheritedKeysAreWeighedWhileTheyAreReadAndNothingIsRuledOutUntilAllAre() {
+  void inheritedKeysAreWeighedWhileTheyAreReadAndNothingUnreadIsRuledOut() {
     missAmong(10_000, 1);
     assertThat(filter.weightBytes()).isPositive();
     assertThat(rulesOut(NEW_KEY)).isFalse();
+    assertThat(rulesOut(PREFIX.number(7).successor())).isTrue();
+    for (int misses = 0; misses < 200; misses += 20) {
+      assertThat(LongStream.range(0, 10_000).mapToObj(PREFIX::number)).noneMatch(this::rulesOut);
+      missAmong(10_000, 20);
+    }
 
     missAmong(10_000, 1_000);
     assertThat(rulesOut(NEW_KEY)).isTrue();
@@ -36,7 +41,7 @@ class TableFilterTest {
   }
 
   private boolean rulesOut(Key key) {
-    return filter.rulesOut(new KeyHash(1).of(key));
+    return filter.rulesOut(key, new KeyHash(1).of(key));
   }
 
   private void missAmong(long storedKeys, int misses) {
@@ -59,11 +64,24 @@ class TableFilterTest {
 
     @Override
     public void scan(int shard, byte[] from, byte[] to, Cursor cursor) {
-      var start = new Key(from);
-      long next = start.equals(PREFIX) ? 0 : Key.readNumber(start.after(PREFIX)) + 1;
-      while (next < count && cursor.visit(PREFIX.number(next).bytes(), VALUE)) {
+      long next = countBelow(new Key(from));
+      long end = countBelow(new Key(to));
+      while (next < end && cursor.visit(PREFIX.number(next).bytes(), VALUE)) {
         next++;
       }
+    }
+
+    private long countBelow(Key key) {
+      long low = 0;
+      for (long high = count; low < high; ) {
+        long middle = (low + high) >>> 1;
+        if (PREFIX.number(middle).isBelow(key)) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
     }
   }
 }
