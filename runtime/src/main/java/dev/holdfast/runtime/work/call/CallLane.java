@@ -312,10 +312,11 @@ final class CallLane implements QueueConsumer {
   void giveUp(PendingCall call) {
     if (dispatcher == null || call.stored().head() == null) {
       end(call);
-    } else if (call.stored().deadlineMillis() > turn.wallMillis()) {
+    } else if (call.stored().deadlineMillis() != CallOptions.ENDED) {
       boolean mayBeUnderWay = awaits(call);
       Trouble before = Trouble.of(call.entry());
-      Trouble trouble = before.after("ended by an operator", 0).afterAttempt(mayBeUnderWay, 0);
+      Trouble trouble =
+          before.after("ended by an operator", 0).afterAttempt(mayBeUnderWay, turn.wallMillis());
       if (mayBeUnderWay) {
         doubts.add(call, Doubt.UNHANDLED);
       }
@@ -381,8 +382,11 @@ final class CallLane implements QueueConsumer {
    */
   boolean waitsOutOtherAttempts(PendingCall call) {
     long timeOutMillis = dispatcher().destination().timeout().toMillis();
-    long leftMillis =
-        call.stored().deadlineMillis() + timeOutMillis + PASSING_ON_MILLIS - turn.wallMillis();
+    long lastBeganMillis =
+        call.stored().deadlineMillis() == CallOptions.ENDED
+            ? Trouble.of(call.entry()).notBeforeMillis()
+            : call.stored().deadlineMillis();
+    long leftMillis = lastBeganMillis + timeOutMillis + PASSING_ON_MILLIS - turn.wallMillis();
     boolean waits = leftMillis > 0 && former.mayHaveTried(call.number());
     if (waits) {
       rows.rest(call, leftMillis);

@@ -13,6 +13,9 @@ import dev.holdfast.runtime.port.HeaderCodec;
 record CallOptions(Head head, long deadlineMillis) {
   static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** That of a call which an operator has ended. It has passed by every clock. */
+  static final long ENDED = 1;
+
   static CallOptions read(Decoder in) {
     return new CallOptions(new Head(in.text(), HeaderCodec.read(in)), in.number());
   }

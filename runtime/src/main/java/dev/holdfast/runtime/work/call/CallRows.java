@@ -116,12 +116,10 @@ final class CallRows {
 
   /** Has a call's deadline pass now, and the call come back after a time to be told so. */
   void expire(PendingCall call, Trouble trouble, long millis) {
-    long nowMillis = turn.wallMillis();
     long dueMillis =
-        outbox.backoff().beginWait(nowMillis) + Math.min(millis, Backoff.WAIT_MILLIS_MAX);
+        outbox.backoff().beginWait(turn.wallMillis()) + Math.min(millis, Backoff.WAIT_MILLIS_MAX);
     setAside(call, entryFor(call, dueMillis, failuresOf(call), trouble));
-    lane.table(Lane.Table.ASIDE)
-        .replace(call.number().toKey(), call.stored().expiringBy(nowMillis).encode());
+    lane.table(Lane.Table.ASIDE).replace(call.number().toKey(), call.stored().ended().encode());
   }
 
   void park(PendingCall call, byte[] answer) {

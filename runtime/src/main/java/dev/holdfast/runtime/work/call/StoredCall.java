@@ -102,10 +102,9 @@ public record StoredCall(
     return content.options == null ? CallOptions.NO_DEADLINE : content.options.deadlineMillis();
   }
 
-  /** Returns the same call of an {@link HttpCallKind}, with a deadline no later than this. */
-  StoredCall expiringBy(long millis) {
-    var options =
-        new CallOptions(Objects.requireNonNull(head()), Math.min(deadlineMillis(), millis));
+  /** Returns the same call of an {@link HttpCallKind}, which no owner will send again. */
+  StoredCall ended() {
+    var options = new CallOptions(Objects.requireNonNull(head()), CallOptions.ENDED);
     var cut = new Content(content.body, content.request, content.answerSchema, options);
     return new StoredCall(life, series, count, madeAtMillis, path, cut, trace);
   }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     the service may have forgotten the call's idempotency key. It is kept as well if the call has
  *     a deadline, after which it could not be asked for.
  * @param mayHaveRun whether the service may have acted on any attempt that failed
- * @param notBeforeMillis the wall-clock time that the last refusal's {@link RetryAfter} named, or 0
+ * @param notBeforeMillis the wall-clock time that the last refusal's {@link RetryAfter} named, or
+ *     0. For a call that an operator has ended, it is the time of that order.
  */
 public record Trouble(
     int thrown,

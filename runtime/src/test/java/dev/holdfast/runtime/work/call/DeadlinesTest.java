@@ -88,6 +88,26 @@ class DeadlinesTest {
     assertThat(rig.calls).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsItSentAgainUnderASlowerClock(boolean isTakenOver) {
+    chargeInVain();
+    while (rig.calls.isEmpty()) {
+      rig.passMillis(100);
+    }
+    rig.calls.clear();
+
+    endTheCall();
+    rig.wallOffsetMillis -= 60_000;
+    if (isTakenOver) {
+      rig.takeOver(rig.b);
+    }
+    rig.passMillis(120_000);
+
+    assertThat(rig.calls).isEmpty();
+    assertThat(results).containsExactly("unknown");
+  }
+
   private void chargeInVain() {
     rig.service = call -> call.answer(503, "down");
     rig.turn("x", _ -> charges.start(CallRequest.post("/capture"), "memo"));
