@@ -21,7 +21,7 @@ public record Build(String release, String commit, Versions links, Versions form
   /** Frames changed within versions 8 and 9, which no release has as its newest. */
   private static final Versions LINKS = new Versions(10, 17);
 
-  private static final Versions FORMATS = new Versions(6, 13);
+  private static final Versions FORMATS = new Versions(6, 14);
 
   /** From this format on, every node follows a deploy. */
   public static final int FORMAT_WITH_DEPLOYS = 9;
