@@ -76,6 +76,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [Plain records skip Jackson](plain-json.md): a subset of JSON that gives up, and refuses nothing.
 - [The turn's machinery](the-turns-machinery.md): shared wake-ups, spinning, and a pipeline that gained nothing.
 - [A second stage for a busy object](a-second-stage.md): what can leave a turn, and why the loop does not encode. [Fetching the next turns' memory together](fetching-ahead.md).
+- [Encoding a turn's rows as it commits](rows-encoded-at-commit.md): where the hot thread misses its caches, what six small steps gained, and the JVM's flags again.
+- [A timer in its call's record](a-timer-in-its-calls-record.md): what it would gain, and why the two stay apart.
 - [Durable queues](durable-queues.md): calls and timers as rows of their object.
 - [What the queues cost a busy object](what-the-queues-cost.md), and [recovering from a service's outage](recovering-from-an-outage.md).
 - [Messages in their sender's queue](messages-in-their-senders-queue.md), and [what a ticket costs](what-a-ticket-costs.md).
@@ -178,6 +180,10 @@ Read these first. The sections after this one list every file by topic, includin
 - [Coming back from a fault](coming-back-from-a-fault.md): what kept the full sale down before it had credits.
 - [Calls in time](calls-in-time.md): calls lag so that buyers need not, and a short outage loses no hold.
 - [Room to catch up](room-to-catch-up.md): each fault at the full rate, and why the sale took so long to come back.
+- [Connections for a show that is behind](connections-for-a-show-that-is-behind.md): a full provider's idle connections, and the time between two calls.
+- [A starved sale](a-starved-sale.md): it waits only for cores. A longer linger gains, priorities and kept cores do not, and the short host's stalls are the disk's.
+- [Watchers yield to buyers](watchers-yield-to-buyers.md), [what a busy feed costs a node with few watchers](folding-for-few-watchers.md), and [the store in a starved sale](the-store-in-a-starved-sale.md).
+- [A hot show goes to its best host](the-best-host.md): one ranking for takeovers, stops and evacuations, and its runs among 33 hosts.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
@@ -194,6 +200,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [What a crowd shares](what-a-crowd-shares.md): a linger that grows with it, and less spinning.
 - [The slow seconds](the-slow-seconds.md): the core that takes the disk's interrupts, trims of the native heap, and a rehearsal in the wrong format.
 - [What undoes a rehearsal](what-undoes-a-rehearsal.md): what traps really cost a successor, three that were cured, and a heap that is touched later.
+- [A compiled method guesses wrong only once](guessing-once.md): a node used to lose its fastest code just as it fell behind.
 - [Tracing the sale's tail](tracing-the-tails.md): where slow requests wait, traps, pinned threads, and a rehearsal that ends by its work.
 - [Timing the release](timing-the-release.md): every last run, five new seeds, the peers, and why neither pinning nor a pipeline is in use. [The figures of 0.1.0](the-figures-of-0.1.0.md) sum it up. [Figures of earlier builds](figures-of-earlier-builds.md) were not taken again.
 - [Huge pages](huge-pages.md): what a cache miss costs, and why ZGC stays.
@@ -230,6 +237,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [The clients in a browser](the-clients-in-a-browser.md): behind TLS and proxies no change ran twice, but eight things went wrong.
 - [Two checks that could not be staged](two-checks-that-could-not-be-staged.md), and their heirs.
 - [The mended backup from outside](the-mended-backup-from-outside.md): a restart during an unmount, and a stream that saw a gap where there was none.
+- [Stricter judges of the backup](stricter-judges-of-the-backup.md): excuses that were taken back, and their verdicts.
 - [An independent test of deploys](an-independent-test-of-deploys.md): five ways to be left in the wrong state, and the verdicts on replaced tests.
 - [A test of admission by answers](a-test-of-admission-by-answers.md): two providers that it misjudges.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
