@@ -5,7 +5,7 @@
 
     bench/stages.py --duration 20s --busy-host --busy-host-share 0.33
 
-Five nodes and their load shared 32 slow virtual cores. **No run here was audited,** so none says who gave up. Rates are 0.81 of the hot show's answers, which is the holds' part, or in the tables of switches half its write turns.
+Five nodes and their load shared 32 slow virtual cores. **No run on them was audited,** so none says who gave up. Rates are 0.81 of the hot show's answers, which is the holds' part, or in the tables of switches half its write turns.
 *Steal* is in core-seconds. Most columns are of different machines, and the first sale on a fresh machine was always its worst.
 
 ## Where the time goes
@@ -53,7 +53,14 @@ A script drew every switch anew each one to three seconds of a sale that was beh
 The first column takes a guess at the other shows' turns off, and the others do not, so compare only within a cell.
 
 Only the linger gained every time, and most where the host was worst. It saved 0.3 to 0.4 cores at the same rate. One whole sale with a third taken and a fixed linger of 1 ms granted only 18,500, on a machine where no other such sale ran.
-**The rule that is kept was not timed itself,** since the last four machines lost five cores or more to their hosts. A node that is behind has over 500 requests in hand, and so gets the 2 ms that were timed. A calm node's loop waits 1%, and the rule needs 20.
+**The rule that is kept was not timed on 32 cores,** since the last four machines lost five cores or more to their hosts. A node that is behind has over 500 requests in hand, and so gets the 2 ms that were timed. A calm node's loop waits 1%, and the rule needs 20.
+
+It was timed in one audited pair on 20 fast cores, with a third taken, 16,000 holds a second and 10,000 watchers, for 20 s. Every answer was right, and nobody gave up.
+
+| | granted a second | p50 | p99 | the watchers' p99 | steal |
+|---|---|---|---|---|---|
+| without the rule | 13,547 | 2,114 | 8,159 | 8,520 | 1.8 |
+| with it | 15,292 | 1,237 | 2,327 | 2,867 | 0.6 |
 
 In one pair of whole sales with a third taken, the limit of one trap took the seconds' p99 from 500 to 2,100 ms down to 90 to 270. That is more than any switch here gave.
 
