@@ -88,6 +88,26 @@ class DeadlinesTest {
     assertThat(rig.calls).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsItSentAgainUnderASlowerClock(boolean isTakenOver) {
+    chargeInVain();
+    while (rig.calls.isEmpty()) {
+      rig.passMillis(100);
+    }
+    rig.calls.clear();
+
+    endTheCall();
+    rig.wallOffsetMillis -= 60_000;
+    if (isTakenOver) {
+      rig.takeOver(rig.b);
+    }
+    rig.passMillis(120_000);
+
+    assertThat(rig.calls).isEmpty();
+    assertThat(results).containsExactly("unknown");
+  }
+
   private void chargeInVain() {
     rig.service = call -> call.answer(503, "down");
     rig.turn("x", _ -> charges.start(CallRequest.post("/capture"), "memo"));
@@ -235,6 +255,32 @@ class DeadlinesTest {
     rig.passMillis(1000);
 
     assertThat(results).containsExactly(result);
+  }
+
+  @Test
+  void aCallThatWaitsForASlotExpiresInTime() {
+    rig.capacity = 1;
+    rig.turn("x", _ -> charges.start(CallRequest.post("/hangs"), "memo"));
+    charge();
+
+    rig.passMillis(900);
+    assertThat(results).isEmpty();
+    rig.passMillis(1300);
+    assertThat(results).containsExactly("expired");
+    assertThat(rig.calls).hasSize(1);
+  }
+
+  @Test
+  void soDoesOneThatWaitsForAConnection() {
+    rig.writesCalls = false;
+    rig.onRecall = () -> rig.calls.removeFirst().done().accept(new Failed(Failure.RECALLED, ""));
+    charge();
+
+    rig.passMillis(900);
+    assertThat(results).isEmpty();
+    rig.passMillis(1300);
+    assertThat(results).containsExactly("expired");
+    assertThat(rig.calls).isEmpty();
   }
 
   @Test
