@@ -75,7 +75,7 @@ def is_of_another_cluster(cursor, backup):
     """A cursor's last word is deflated, and names its cluster."""
     return any(
         os.path.basename(backup).encode() not in zlib.decompress(base64.urlsafe_b64decode(word + "=="))
-        for word in cursor.split()[-1:]
+        for word in re.findall(r"[\w-]+", cursor)[-1:]
     )
 
 
