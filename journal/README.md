@@ -184,6 +184,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [A starved sale](a-starved-sale.md): it waits only for cores. A longer linger gains, priorities and kept cores do not, and the short host's stalls are the disk's.
 - [Watchers yield to buyers](watchers-yield-to-buyers.md), [what a busy feed costs a node with few watchers](folding-for-few-watchers.md), and [the store in a starved sale](the-store-in-a-starved-sale.md).
 - [A hot show goes to its best host](the-best-host.md): one ranking for takeovers, stops and evacuations, and its runs among 33 hosts.
+- [The full size, with hosts that are ranked](the-full-size-with-ranking.md): where the time goes among 309 hosts, which now carry the sale.
+- [The speed work, judged](the-speed-work-judged.md): every run in turn with 2d95dd09, what stands in the way of each miss, and what is not checked yet.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.

@@ -120,4 +120,4 @@ The last hosts to be done were within 2 s of the median, so all waited for the o
 | 4. Where most large hosts are starved, ranking has nothing to choose from. | In the second run five of six fell to 55% or less at times, and the final code has not met such a set. | Hosts with cores of their own. |
 | 5. While there is a line, 1% of buyers wait 2 s. | In the first run the median was 0.1 to 0.5 s meanwhile. The last host to be done lost 45% of its CPU, so we suspect that its credits came back slowly. | Trace it first. |
 
-An offer says nothing of free sockets, so a host that lacks them for its charges is not passed over. A tour, and a coordinator of three members, have not been run with these scripts.
+An offer says nothing of free sockets, so a host that lacks them for its charges is not passed over. A tour has not been run with these scripts. [The full size](the-full-size-with-ranking.md) has.

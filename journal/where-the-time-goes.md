@@ -1,5 +1,7 @@
 # Where the time goes
 
+[A later run](the-full-size-with-ranking.md) did not collapse.
+
 **At full size the sale collapsed in its twelfth second, and never caught up.** Its owner's machine lost half of its cores to other tenants, and kept the show for twelve more seconds.
 Nothing was lost, but 272,328 requests were given up, and the audit found [450,670 holds that expired wrongly](#the-expired-holds). Among 33 hosts the same script met its goals, with every answer right.
 [Three cures](#the-cures) followed, and [four things still stand in the way](#what-stands-in-the-way).
