@@ -16,7 +16,8 @@ public final class Rooms implements Application {
     final Counter n, letters;
     final OrderedMap<Long, Line> diary;
     final OrderedMap<String, PendingReply> waits;
-    final Timers timers, alarms;
+    final OrderedMap<Long, byte[]> attic;
+    final Timers timers, alarms, deliveries;
     final Sockets sockets;
     final Calls<Op> calls;
     final Sender<Op> post;
@@ -29,6 +30,8 @@ public final class Rooms implements Application {
       waits = self.map("waits", String.class, PendingReply.class);
       timers = self.timers("timers", this::answer);
       alarms = self.timers("alarms", name -> { throw new IllegalStateException("as ordered"); });
+      attic = self.map("attic", Long.class, byte[].class);
+      deliveries = self.timers("deliveries", this::deliver);
       sockets = self.sockets("sockets", (s, m) -> note("said " + s.id() + " " + m.text()), s -> note("closed " + s.id()));
       calls = self.calls("calls", "provider", Op.class, Op.class, (q, a) -> note("answered " + q.op()));
       post = self.sender(LETTER);
@@ -90,6 +93,30 @@ public final class Rooms implements Application {
       return Reply.ok(letters.next());
     }
 
+    /** Keeps half a megabyte that does not compress. */
+    Reply store(Request r) {
+      var bytes = new byte[500_000];
+      new Random().nextBytes(bytes);
+      attic.put(letters.next(), bytes);
+      return Reply.ok(letters.get());
+    }
+
+    /** Has a timer store things, again and again. */
+    Reply subscribe(Request r) {
+      deliver("next");
+      return Reply.ok(letters.get());
+    }
+
+    void deliver(String name) {
+      store(null);
+      deliveries.set(name, Duration.ofMillis(20), List.of());
+    }
+
+    Reply demolish(Request r) {
+      self.delete();
+      return Reply.ok(0);
+    }
+
     /** Sets a timer whose handler throws. */
     Reply alarm(Request r) {
       alarms.set("alarm", Duration.ofMillis(r.query("in", 0, 0, 9_000_000)), List.of());
@@ -119,6 +146,9 @@ public final class Rooms implements Application {
         .post("/rooms/{id}/join", Room::join)
         .post("/rooms/{id}/shout", Room::shout)
         .post("/rooms/{id}/alarm", Room::alarm)
+        .post("/rooms/{id}/store", Room::store)
+        .post("/rooms/{id}/subscribe", Room::subscribe)
+        .post("/rooms/{id}/demolish", Room::demolish)
         .get("/rooms/{id}/join", Room::join)
         .get("/rooms/{id}/last", Room::last)
         .get("/rooms/{id}/diary", Room::page)

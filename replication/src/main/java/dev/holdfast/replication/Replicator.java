@@ -298,9 +298,22 @@ public final class Replicator {
     host.setShortOfDisk(nodes);
   }
 
-  /** These nodes, and no others, are out of disk. A move to one of them is called off. */
+  /**
+   * These nodes, and no others, are out of disk. A move to one of them is called off, and a shard
+   * that has a majority without them writes nothing more there (F2).
+   */
   public void callOffCopiesTo(Set<NodeId> nodes) {
     host.setOutOfDisk(nodes);
+  }
+
+  /** The nodes on which a copy has not fitted. Ask them for {@link #onSpareBytes} each second. */
+  public Set<NodeId> nodesThatLackedRoom() {
+    return host.misfits().review();
+  }
+
+  /** A node's disk can take so much before it is short. */
+  public void onSpareBytes(NodeId node, long bytes) {
+    host.misfits().onSpareBytes(node, bytes);
   }
 
   /**

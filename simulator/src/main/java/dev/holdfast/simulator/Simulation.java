@@ -10,6 +10,7 @@ import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.faults.Deploys;
+import dev.holdfast.simulator.faults.Shortages;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.faults.Thefts;
 import dev.holdfast.simulator.users.BoxOffice;
@@ -51,9 +52,10 @@ final class Simulation {
   private final boolean hasOnlookers;
   private final Optional<Deploys> deploys;
   private final Optional<Thefts> thefts;
+  private final Optional<Shortages> shortages;
   private final List<BoxOffice> onSale = new ArrayList<>();
 
-  private Simulation(long seed, Options options) {
+  private Simulation(long seed, Options options, boolean isShortOfDisk) {
     dice = new Dice(seed);
     Dice shaping = dice.fork();
     Layout layout = Layout.draw(shaping).drawSharing(shaping);
@@ -67,11 +69,20 @@ final class Simulation {
             : Optional.empty();
     thefts =
         seed % 7 < 3 ? Optional.of(new Thefts(world.cluster, new Dice(-seed))) : Optional.empty();
+    shortages =
+        isShortOfDisk ? Optional.of(new Shortages(world.cluster, dice.fork())) : Optional.empty();
   }
 
   static Outcome run(long seed, Options options) {
-    var simulation = new Simulation(seed, options);
-    return Outcome.of(seed, simulation.world.story, simulation.world.scheduler, simulation::play);
+    return new Simulation(seed, options, false).outcome(seed);
+  }
+
+  static Outcome runShortOfDisk(long seed, Options options) {
+    return new Simulation(seed, options, true).outcome(seed);
+  }
+
+  private Outcome outcome(long seed) {
+    return Outcome.of(seed, world.story, world.scheduler, this::play);
   }
 
   private void play() {
@@ -105,10 +116,12 @@ final class Simulation {
     storm.begin();
     deploys.ifPresent(Deploys::begin);
     thefts.ifPresent(Thefts::begin);
+    shortages.ifPresent(Shortages::begin);
     world.scheduler.runFor(dice.between(seconds(4), seconds(12)));
     storm.end();
     deploys.ifPresent(Deploys::end);
     thefts.ifPresent(Thefts::end);
+    shortages.ifPresent(Shortages::end);
     world.internet.setStraggling(0);
     world.clocks.agree();
 

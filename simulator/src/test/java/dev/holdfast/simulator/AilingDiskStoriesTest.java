@@ -15,6 +15,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What replication does with a server's word that a disk is short of room, or hangs. */
 class AilingDiskStoriesTest extends Stories {
@@ -92,7 +94,6 @@ class AilingDiskStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("a-copy-that-made-its-disk-short-started-over")
   void aCopyThatDidNotFitIsNotBegunAgain() {
     dIsInTheMiddleOfItsCopy();
     c.destroy();
@@ -104,6 +105,15 @@ class AilingDiskStoriesTest extends Stories {
     pass(2 * settings.repairGraceNanos());
 
     assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isOne();
+  }
+
+  @Test
+  void butItIsOnceItsDiskHasMoreRoomThanItTook() {
+    aCopyThatDidNotFitIsNotBegunAgain();
+
+    a.node().orElseThrow().replicator().onSpareBytes(d.id(), 1 << 20);
+
+    awaitNext(Moment.SNAPSHOT_STARTED);
   }
 
   @Test
@@ -124,7 +134,6 @@ class AilingDiskStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("one-small-disk-filled-up")
   void aFollowerThatIsOutOfDiskIsSentNothingUntilItHasRoom() {
     givenReplicas(3);
     beOutOfDisk(c);
@@ -139,7 +148,6 @@ class AilingDiskStoriesTest extends Stories {
   }
 
   @Test
-  @KnownBug("one-small-disk-filled-up")
   void aVoterThatIsOutOfDiskTakesNoSnapshot() {
     givenReplicas(3);
     holdSeats(a, 5);
@@ -152,6 +160,152 @@ class AilingDiskStoriesTest extends Stories {
     pass(seconds(5));
 
     assertThat(world.story.countOf(Moment.SNAPSHOT_STAGED)).isZero();
+  }
+
+  @Test
+  void aFollowerThatLacksNothingStaysInStepThoughItIsOutOfDisk() {
+    givenReplicas(3);
+
+    beOutOfDisk(c);
+    pass(seconds(10));
+
+    assertThat(status(a).isAtFullStrength()).isTrue();
+  }
+
+  @Test
+  void anOwnerThatIsOutOfDiskHandsOverAndIsThenSentNothing() {
+    givenReplicas(3);
+    beOutOfDisk(a);
+    Machine successor = awaitOwnerOtherThan(a);
+    LogPoint end = status(a).end();
+
+    holdSeats(a, 20);
+
+    assertThat(status(a).end()).isEqualTo(end);
+    assertThat(owner()).isSameAs(successor);
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @ParameterizedTest(name = "it is the owner that dies: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFollowerThatWasSparedIsCalledBackWhenAnotherVoterDies(boolean ownerDies) {
+    givenReplicas(3);
+    beOutOfDisk(c);
+    String hold = hold(a, 1);
+
+    (ownerDies ? a : b).kill();
+    pass(seconds(3));
+
+    assertThat(holder(c, 1)).isEqualTo(hold);
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @Test
+  void butNotWhenTheOthersRunOutOfDiskToo() {
+    givenReplicas(3);
+    beOutOfDisk(c);
+    LogPoint end = status(c).end();
+    String hold = hold(a, 1);
+
+    beOutOfDisk(a, b, c);
+
+    assertThat(holder(a, 1)).isEqualTo(hold);
+    assertThat(status(c).end()).isEqualTo(end);
+  }
+
+  @Test
+  void aShardKeepsItsOwnerAndItsFollowersIfMostRunOutOfDiskTogether() {
+    givenReplicas(3);
+
+    beOutOfDisk(a, b);
+    holdSeats(a, 5);
+
+    assertThat(status(a).isAtFullStrength()).isTrue();
+  }
+
+  @Test
+  void aVoterThatIsSparedIsReplacedAndItsCopyIsFreed() {
+    givenReplicasAndSpares(3, 1);
+    beOutOfDisk(c);
+
+    holdSeats(a, 5);
+
+    await(() -> c.status(0).isEmpty());
+    assertThat(record().voters()).containsExactlyInAnyOrder(a.replica(), b.replica(), d.replica());
+    itEndsWell();
+  }
+
+  @Test
+  void aVoterThatIsSparedTakesNoSnapshotThatWouldFreeNothing() {
+    givenReplicas(3);
+    holdSeats(a, 20);
+    beOutOfDisk(c);
+    LogPoint end = status(c).end();
+    hold(a, 21);
+
+    pass(8 * settings.repairGraceNanos());
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isBetween(1L, 3L);
+    assertThat(status(c).end()).isEqualTo(end);
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @Test
+  void aVotersSnapshotThatExhaustsItsDiskIsFinishedIfItFits() {
+    cIsInTheMiddleOfItsSnapshot();
+
+    beOutOfDisk(c);
+
+    awaitNext(Moment.SNAPSHOT_INSTALLED);
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isOne();
+  }
+
+  @Test
+  void oneThatFillsItIsThrownAwayAndWaitsForMoreRoom() {
+    cIsInTheMiddleOfItsSnapshot();
+    c.drive().setFull(true);
+    beOutOfDisk(c);
+
+    c.drive().setFull(false);
+    beOutOfDisk();
+    pass(2 * settings.repairGraceNanos());
+    assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isOne();
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isZero();
+
+    a.node().orElseThrow().replicator().onSpareBytes(c.id(), 1 << 20);
+    itEndsWell();
+  }
+
+  @ParameterizedTest(name = "it is the owner's: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFullDiskTakesNoWriteEvenIfItsShardNeedsIt(boolean isOwners) {
+    givenReplicas(3);
+    b.kill();
+    Machine full = isOwners ? a : c;
+    full.drive().setFull(true);
+    LogPoint end = status(full).end();
+
+    assertUnanswered(ask(a, 1));
+
+    assertThat(status(full).end().position()).isEqualTo(end.position());
+    full.drive().setFull(false);
+    itEndsWell();
+  }
+
+  @Test
+  void fullDisksStillLetAShardBeTakenOverAndRead() {
+    givenReplicas(3);
+    String hold = hold(a, 1);
+    pass(seconds(5));
+    machines().forEach(each -> each.drive().setFull(true));
+
+    a.kill();
+    awaitOwnerOtherThan(a);
+
+    assertThat(holder(b, 1)).isEqualTo(hold);
   }
 
   @Test
@@ -176,6 +330,16 @@ class AilingDiskStoriesTest extends Stories {
     givenReplicasAndSpares(3, 1);
     holdSeats(a, 100);
     beginMove(a, b, d);
+    awaitNext(Moment.SNAPSHOT_STAGED);
+  }
+
+  private void cIsInTheMiddleOfItsSnapshot() {
+    settings = Tuning.with(Tuning.with(settings, "batchBytes", 128), "windowBytes", 4096L);
+    settings = settings.withRepair(settings.repairGraceNanos(), 2_000);
+    givenReplicas(3);
+    holdSeats(a, 100);
+    c.wipeDisk();
+    restart(c);
     awaitNext(Moment.SNAPSHOT_STAGED);
   }
 

@@ -56,6 +56,15 @@ public interface Store extends StoreReader {
   /** Adds the rows of an export's next {@link Part} to the staging area. It waits for the disk. */
   void stage(int shard, byte[] rows, boolean isLast, Runnable done);
 
+  /** Tells whether what has been staged takes less than half as much disk as the shard does. */
+  void isStagingSmall(int shard, Consumer<Boolean> answer);
+
+  /**
+   * About how much more the node's disk can take, beyond all that the store has yet to write and
+   * what the node needs to stay up. It may be negative. It does not block.
+   */
+  long roomBytes();
+
   /**
    * Makes the staging area the shard's state in one step, as applied through {@code through}, and
    * calls back once that has reached the disk. Staging the last part must have called back.

@@ -126,6 +126,9 @@ final class Follower implements Role {
       host.copies.applySoon();
       return; // The owner will offer these again.
     }
+    if (!host.copies.hasDiskFor(append.entries())) {
+      return;
+    }
     watch.onAppend();
     replica.onOwnerProven();
     accept(previous.position(), append.entries());

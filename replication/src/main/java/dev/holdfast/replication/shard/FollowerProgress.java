@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Probe ──► Delegated    it does not, and may get a snapshot from another follower
  * Probe ──► Snapshot     it does not, and that has come to nothing
  * Probe ──► Queued       it does not, and many other snapshots are on their way to its node
+ * Probe ──► Spared       its disk lacks room, and the shard can do without it
  * any   ──► Probe        an append was rejected, the entries are gone, the snapshot has ended or
- *                        has its turn, or the member has restarted
+ *                        has its turn, or the member has restarted, or is to be spared or called back
  * </pre>
  */
 final class FollowerProgress {
@@ -42,6 +43,7 @@ final class FollowerProgress {
   private final RetainedLog retained;
   private final NodeId node;
   private final Supplier<Optional<NodeId>> donors;
+  private final Sparing sparing;
 
   /** The version of the record from which on the node has been a member without a break. */
   private final long memberSince;
@@ -73,6 +75,8 @@ final class FollowerProgress {
 
   private record Queued() implements State {}
 
+  private record Spared() implements State {}
+
   private record Replicate(AppendStream stream) implements State {}
 
   private record Snapshot(SnapshotSender sender) implements State {}
@@ -85,6 +89,7 @@ final class FollowerProgress {
     this.host = replica.host;
     this.log = replica.copy.log();
     this.node = node;
+    sparing = new Sparing(host, node);
     memberSince = replica.record().version();
     retained = replica.copy.retained();
     needsAfter = retained.retainAfter();
@@ -146,7 +151,35 @@ final class FollowerProgress {
   }
 
   boolean isLeftBehind() {
-    return contact != null && contact.isLeftBehind;
+    return sparing.isSpared() || (contact != null && contact.isLeftBehind);
+  }
+
+  boolean isStreaming() {
+    return state instanceof Replicate;
+  }
+
+  void onMisfit() {
+    host.misfits.add(replica.shard(), node, seeding == null ? 0 : seeding.takenBytes());
+  }
+
+  boolean isSpared() {
+    return sparing.isSpared();
+  }
+
+  /**
+   * A member that lacks nothing is left in step. So is a snapshot that is under way, since the disk
+   * may be out of room only until that has replaced the old copy.
+   */
+  void setSparable(boolean sparable) {
+    boolean spared = sparable && acknowledged() < log.end();
+    if (spared != sparing.isSpared()) {
+      sparing.setSpared(spared);
+      if (!isCopying()) {
+        sparing.endOffer();
+        seeding = null;
+        probe();
+      }
+    }
   }
 
   /** Whether the member lacks little, and nothing old or from before it was first heard from. */
@@ -198,6 +231,11 @@ final class FollowerProgress {
         }
       }
       case Queued _ -> {}
+      case Spared _ -> {
+        if (sparing.tryToOffer()) {
+          probe();
+        }
+      }
       case Replicate(var stream) -> tick(stream);
       case Snapshot(var sender) -> sender.repeatOverdue();
       case Delegated(var snapshot) -> {
@@ -236,7 +274,7 @@ final class FollowerProgress {
 
   /** Whether the member is owed nothing, or can be given nothing until some event. */
   boolean isAtRest() {
-    if (isQueued()) {
+    if (isQueued() || state instanceof Spared) {
       return true;
     }
     if (seeding != null || (contact != null && (contact.isLeftBehind || contact.setbacks > 0))) {
@@ -280,22 +318,24 @@ final class FollowerProgress {
 
   void ship(long round) {
     switch (state) {
-      case Probe _, Queued _, Delegated _ -> {}
+      case Probe _, Queued _, Spared _, Delegated _ -> {}
       case Replicate(var stream) when stream.hasLostItsPlace() -> probe();
       case Replicate(var stream) -> stream.ship(round);
       case Snapshot(var sender) -> sender.advance();
     }
   }
 
-  /** Ends whatever is under way, and frees what that holds. */
-  void stop() {
-    become(new Probe(host.now()));
+  /** The owner has no more to do with the member. */
+  void end() {
+    sparing.endOffer();
+    stop();
   }
 
   void checkInvariants() {
     Invariant.check(acknowledged() <= log.end(), "a follower has more than its owner");
     Invariant.check(contact != null || state instanceof Probe, "shipping to an unknown copy");
     Invariant.check(seeding != null || !isCopying(), "a snapshot pins no entries");
+    Invariant.check(!isSpared() || !isStreaming(), "entries go to a disk that is spared");
     if (state instanceof Replicate(var stream)) {
       stream.checkInvariants();
     }
@@ -307,11 +347,16 @@ final class FollowerProgress {
     State previous = state;
     state = next;
     switch (previous) {
-      case Probe _, Delegated _ -> {}
+      case Probe _, Spared _, Delegated _ -> {}
       case Queued _ -> host.snapshotQueue.leave(node, this);
       case Replicate(var stream) -> stream.closeArchive();
       case Snapshot(var sender) -> sender.stop();
     }
+  }
+
+  /** Ends whatever is under way, and frees what that holds. */
+  private void stop() {
+    become(new Probe(host.now()));
   }
 
   /** Stops whatever is under way, and asks the member where its log stands. */
@@ -355,6 +400,10 @@ final class FollowerProgress {
       contact.acknowledged = agreed;
       needsAfter = agreed;
       observeRecency();
+    }
+    if (sparing.isSpared()) {
+      spare(contact, promise.history().getFirst().position() > 0);
+    } else if (agreed >= log.base().position()) {
       become(new Replicate(new AppendStream(replica, node, contact, this::isShardWaiting)));
       replica.flushSoon();
     } else if (yieldsToBacklog()) {
@@ -365,6 +414,17 @@ final class FollowerProgress {
       delegate(contact);
     } else {
       beginSnapshot(contact);
+    }
+  }
+
+  private void spare(Contact to, boolean hasCopy) {
+    seeding = null;
+    if (sparing.isOffering() && hasCopy) {
+      beginSnapshot(to);
+    } else {
+      sparing.endOffer();
+      become(new Spared());
+      replica.stir(); // It may turn out to lack nothing.
     }
   }
 
@@ -438,6 +498,7 @@ final class FollowerProgress {
   }
 
   private void onInstalled() {
+    sparing.endOffer();
     if (seeding != null) {
       seeding.onInstalled();
     }
@@ -470,7 +531,15 @@ final class FollowerProgress {
       contact.isLeftBehind = true;
     }
     boolean isHopeless = underWay.isStuck() || areEntriesLost || isLeftBehind;
-    if (hasSucceeded || isHopeless) {
+    if (isCopying() && underWay.seemsRefused()) {
+      if (!sparing.isOffering()) {
+        onMisfit();
+      }
+      sparing.endOffer();
+      seeding = null;
+      probe();
+    } else if (hasSucceeded || isHopeless) {
+      sparing.endOffer();
       endSeeding();
       if (isCopying()) {
         probe();
@@ -483,6 +552,9 @@ final class FollowerProgress {
    * entries that are written meanwhile have proved more than can be kept.
    */
   private boolean mayThrottle() {
+    if (sparing.isSpared()) {
+      return false;
+    }
     return isNewcomer()
         ? !isCloseBehind()
         : isCopying() && contact != null && contact.setbacks > 1 && !contact.isLeftBehind;

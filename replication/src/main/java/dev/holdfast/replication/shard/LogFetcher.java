@@ -119,7 +119,9 @@ final class LogFetcher {
   }
 
   private void onTail(Message.Tail tail) {
-    if (!tail.entries().isEmpty()) {
+    if (!host.copies.hasDiskFor(tail.entries())) {
+      candidate.giveWayTo(logSource);
+    } else if (!tail.entries().isEmpty()) {
       // The log only grows, into a prefix of another voter's, and no earlier owner is told that.
       tail.entries().forEach(replica.copy::append);
       candidate.onBorrowed();

@@ -54,7 +54,7 @@ final class ProgressTracker {
     List<NodeId> members = record.members();
     for (NodeId node : List.copyOf(byNode.keySet())) {
       if (!members.contains(node)) {
-        Objects.requireNonNull(byNode.remove(node)).stop();
+        Objects.requireNonNull(byNode.remove(node)).end();
       }
     }
     for (NodeId member : members) {
@@ -97,7 +97,7 @@ final class ProgressTracker {
   }
 
   void stop() {
-    byNode.values().forEach(FollowerProgress::stop);
+    byNode.values().forEach(FollowerProgress::end);
     replica.copy.retained().pinAfter(RetainedLog.NO_PIN);
     replica.copy.limitWrites(ReplicaLog.NO_LIMIT);
   }
@@ -107,6 +107,7 @@ final class ProgressTracker {
   }
 
   void ship(long round) {
+    reviewDisks();
     for (FollowerProgress follower : byNode.values()) {
       follower.ship(round);
     }
@@ -117,6 +118,7 @@ final class ProgressTracker {
    * linger, and are then given to {@code later}. If any member is not steady, none lingers.
    */
   void shipToMajority(long round, Consumer<FollowerProgress> later) {
+    reviewDisks();
     int needed =
         byNode.values().stream().allMatch(FollowerProgress::isSteady)
             ? (byNode.size() + 1) / 2
@@ -139,6 +141,7 @@ final class ProgressTracker {
   }
 
   void tick() {
+    reviewDisks();
     ReplicaLog copy = replica.copy;
     long retainAfter = Math.min(copy.committed(), log.keptAfter());
     long pinAfter = RetainedLog.NO_PIN;
@@ -229,6 +232,44 @@ final class ProgressTracker {
               && voter.equals(trustedDisk(voter.node()))
               && (follower == null || follower.lacksLittle());
         });
+  }
+
+  /**
+   * F2. Whether a member lacks room, and the shard can do without it. One that has been spared is
+   * behind, so it is not called back when the others run out too, but only when they fail.
+   */
+  boolean maySpare(NodeId member) {
+    if (!host.isOutOfDisk(member) && !host.misfits.includes(replica.shard(), member)) {
+      return false;
+    }
+    Predicate<NodeId> lacksRoom = isSpared(member) ? this::isSpared : host::isOutOfDisk;
+    Predicate<ReplicaId> counts =
+        voter -> !voter.node().equals(member) && !lacksRoom.test(voter.node()) && follows(voter);
+    return replica.isServing()
+        && replica.record().electorates().stream().allMatch(it -> holdsForMost(it, counts));
+  }
+
+  void onMisfit(NodeId member) {
+    FollowerProgress follower = byNode.get(member);
+    if (follower != null) {
+      follower.onMisfit();
+    }
+  }
+
+  private void reviewDisks() {
+    byNode.forEach((node, follower) -> follower.setSparable(maySpare(node)));
+  }
+
+  private boolean isSpared(NodeId member) {
+    FollowerProgress follower = byNode.get(member);
+    return follower != null && follower.isSpared();
+  }
+
+  private boolean follows(ReplicaId voter) {
+    FollowerProgress follower = byNode.get(voter.node());
+    return isHeard(voter)
+        && voter.equals(trustedDisk(voter.node()))
+        && (follower == null || follower.isStreaming());
   }
 
   private boolean isHeard(ReplicaId voter) {

@@ -96,6 +96,13 @@ public final class Replica {
     return role instanceof Owner owner && owner.hasBegunWith(member);
   }
 
+  /** The copy that this owner is making on a member does not fit there. */
+  public void onMisfit(NodeId member) {
+    if (role instanceof Owner owner) {
+      owner.onMisfit(member);
+    }
+  }
+
   /** Begins to move the shard to these voters (C1). False if this node cannot do that now. */
   public boolean move(List<ReplicaId> voters) {
     return role instanceof Owner owner && owner.move(voters);

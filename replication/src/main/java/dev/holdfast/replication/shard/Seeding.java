@@ -55,6 +55,7 @@ final class Seeding {
   private Phase phase = Phase.WAITING;
   private boolean isThrottling;
   private long allowanceBytes;
+  private boolean hasBeenOutOfDisk;
 
   /** What the member is doing. */
   enum Phase {
@@ -98,6 +99,7 @@ final class Seeding {
     long newlyWritten = log.totalWeight() - written;
     long newlyTaken = confirmedBytes + newlyWritten + backlog - newBacklog;
     phase = newPhase;
+    hasBeenOutOfDisk |= host.isOutOfDisk(node);
     written += newlyWritten;
     backlog = newBacklog;
     backlogMax = Math.max(backlogMax, backlog);
@@ -129,6 +131,16 @@ final class Seeding {
   boolean isStuck() {
     int graces = host.liveness.isLinked(node) ? LINKED_GRACES : 1;
     return host.hasPassed(graces * settings.repairGraceNanos(), progressAt);
+  }
+
+  long takenBytes() {
+    return takenBytes;
+  }
+
+  /** Whether the member seems to have thrown its snapshot away for want of room. */
+  boolean seemsRefused() {
+    return hasBeenOutOfDisk
+        && host.hasPassed(Sparing.REFUSAL_SILENCES * settings.silenceNanos(), progressAt);
   }
 
   /** Whether the entries after a position were there when this began, and are not now. */

@@ -2,17 +2,25 @@ package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.ReplicaEvent;
 import dev.holdfast.replication.cluster.NodeId;
+import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.replication.port.Store;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * Stages a snapshot's parts beside the copy, which stays whole, and stays a witness to all that it
  * has acknowledged, until the last part replaces it in one step.
+ *
+ * <p>A snapshot that the disk has no room for is thrown away, and its sender hears no more (F1). A
+ * disk that is out of room already takes only one that will free some, unless its shard needs it.
  */
 final class SnapshotReceiver {
+  /** A snapshot leaves as much room as it takes, up to this, so that smaller ones still fit. */
+  private static final long LEFT_FREE_BYTES_MAX = 128 << 20;
+
   private final Replica replica;
   private final Store store;
   private final Runnable onInstalled;
@@ -20,6 +28,9 @@ final class SnapshotReceiver {
   private long transfer;
   private long expected;
   private boolean staging;
+  private long stagedBytes;
+  private boolean mustFreeRoom;
+  private boolean isRefused;
 
   /** The parts that are being staged or paid for. The sender has only a few under way. */
   private final Set<Long> inHand = new HashSet<>();
@@ -39,7 +50,13 @@ final class SnapshotReceiver {
       expected = 0;
       inHand.clear();
       staging = true;
+      stagedBytes = 0;
+      mustFreeRoom = isOutOfDiskAndNotNeeded();
+      isRefused = false;
       store.clearStaging(replica.shard());
+    }
+    if (isRefused && part.transfer() == transfer) {
+      return;
     }
     LogPoint last = part.last();
     if (part.transfer() != transfer && last != null && !replica.copy.lacks(last)) {
@@ -60,8 +77,11 @@ final class SnapshotReceiver {
     long bytes = part.rows().length;
     if (part.sequence() < expected) {
       confirm(sender, receiptOf(part));
+    } else if (part.sequence() == expected && !hasDiskFor(bytes)) {
+      refuse();
     } else if (part.sequence() == expected && room.tryStage(bytes)) {
       expected++;
+      stagedBytes += bytes;
       inHand.add(part.sequence());
       store.stage(
           replica.shard(),
@@ -69,7 +89,11 @@ final class SnapshotReceiver {
           part.last() != null,
           () -> {
             room.onStaged(bytes);
-            onStaged(sender, part);
+            if (mustFreeRoom && isOutOfDiskAndNotNeeded()) {
+              weigh(sender, part);
+            } else {
+              onStaged(sender, part);
+            }
           });
     }
   }
@@ -85,6 +109,38 @@ final class SnapshotReceiver {
       staging = false;
       store.clearStaging(replica.shard());
     }
+  }
+
+  private boolean hasDiskFor(long bytes) {
+    return replica.host.copies.hasDiskFor(bytes + Math.min(stagedBytes, LEFT_FREE_BYTES_MAX));
+  }
+
+  private boolean isOutOfDiskAndNotNeeded() {
+    Host host = replica.host;
+    List<ReplicaId> voters = replica.record().voters();
+    return host.isOutOfDisk(host.self.node())
+        && voters.stream()
+                .map(ReplicaId::node)
+                .filter(node -> host.liveness.isUp(node) && !host.isOutOfDisk(node))
+                .count()
+            > voters.size() / 2;
+  }
+
+  private void weigh(NodeId sender, Message.SnapshotPart part) {
+    store.isStagingSmall(
+        replica.shard(),
+        isSmall -> {
+          if (isSmall) {
+            onStaged(sender, part);
+          } else if (part.transfer() == transfer) {
+            refuse();
+          }
+        });
+  }
+
+  private void refuse() {
+    isRefused = true;
+    abandon();
   }
 
   private void onStaged(NodeId sender, Message.SnapshotPart part) {

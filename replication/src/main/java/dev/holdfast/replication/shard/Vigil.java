@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 
 /**
  * Keeps watch for the replicas that rest, and are not ticked. An event of a replica's own wakes it.
@@ -21,7 +22,7 @@ public final class Vigil {
 
   private final Host host;
   private final NavigableMap<Integer, Replica> replicas;
-  private Circumstances last = new Circumstances(0, List.of(), List.of(), false);
+  private Circumstances last = new Circumstances(0, List.of(), List.of(), Set.of(), false);
   private int lastShard = -1;
   private int turnCredit;
 
@@ -30,7 +31,11 @@ public final class Vigil {
    * @param arriving those of the nodes that are down from which a long frame is on its way
    */
   private record Circumstances(
-      long comebacks, List<NodeId> down, List<NodeId> arriving, boolean isLeaving) {}
+      long comebacks,
+      List<NodeId> down,
+      List<NodeId> arriving,
+      Set<NodeId> outOfDisk,
+      boolean isLeaving) {}
 
   /** {@code replicas} is a live view of the node's replicas, by shard. */
   public Vigil(Host host, NavigableMap<Integer, Replica> replicas) {
@@ -54,7 +59,8 @@ public final class Vigil {
     var down = new ArrayList<>(host.neighbours().nodes());
     down.removeIf(host.liveness::isUp);
     List<NodeId> arriving = down.stream().filter(host::isReceiving).toList();
-    return new Circumstances(host.liveness.comebacks(), down, arriving, host.isLeaving());
+    return new Circumstances(
+        host.liveness.comebacks(), down, arriving, host.outOfDisk(), host.isLeaving());
   }
 
   private void lookInOnAFew() {

@@ -22,7 +22,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Each owner replaces its own shards' voters that are gone, barred, too slow or draining. */
+/** Each owner replaces its own shards' voters that are gone, barred, too slow, full or draining. */
 public final class Repair {
   /** More at once would share the same credit, and only make each finish later. */
   private static final int CHANGES_MAX = 4;
@@ -121,6 +121,7 @@ public final class Repair {
         .anyMatch(node ->
             roster.isBarred(node)
                 || roster.isDraining(node)
+                || host.isOutOfDisk(node)
                 || isMissing(node, settings.repairGraceNanos()));
   }
 
@@ -147,7 +148,12 @@ public final class Repair {
       ReplicaId leaving = toReplace(replica).orElseThrow();
       Optional<ReplicaId> newcomer =
           found.replacements.choose(
-              record, leaving.node(), node -> mayJoin(node) && !found.standIns.contains(node));
+              record,
+              leaving.node(),
+              node ->
+                  mayJoin(node)
+                      && !found.standIns.contains(node)
+                      && !host.misfits().includes(record.shard(), node));
       if (newcomer.isPresent() && replica.move(record.votersWith(newcomer.get(), leaving))) {
         begun++;
       }
@@ -211,10 +217,16 @@ public final class Repair {
   private void callOffIfStuck(Replica replica) {
     ShardMetadata record = replica.record();
     for (ReplicaId planned : record.planned()) {
-      if (!record.voters().contains(planned)
-          && (lacksRoom(replica, planned.node())
-              || isMissing(planned.node(), NEWCOMER_TIMEOUT * settings.silenceNanos()))) {
-        shunnedSince.put(planned.node(), host.now());
+      if (record.voters().contains(planned)) {
+        continue;
+      }
+      NodeId newcomer = planned.node();
+      boolean lacksRoom = lacksRoom(replica, newcomer);
+      if (lacksRoom && replica.hasBegunWith(newcomer)) {
+        replica.onMisfit(newcomer);
+      }
+      if (lacksRoom || isMissing(newcomer, NEWCOMER_TIMEOUT * settings.silenceNanos())) {
+        shunnedSince.put(newcomer, host.now());
         replica.move(record.voters());
       }
     }

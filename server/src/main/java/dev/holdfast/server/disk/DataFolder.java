@@ -140,6 +140,7 @@ public final class DataFolder implements AutoCloseable {
     }
     store = new RocksStore(catalog, salt, loop, stopNode);
     var headroom = new Headroom(Headroom.freeBytesOf(folder), store);
+    headroom.reviewCompactions();
     archive = new FileArchive(folder.resolve(ARCHIVE), headroom::spareBytes, loop, stopNode);
   }
 

@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether the disk is so short of room that what the node has taken on may need the rest, and
- * meanwhile has the store give back what is deleted. For one thread, which may block.
+ * meanwhile has the store give back what is deleted, and take no room that is not there (F1). For
+ * one thread, which may block.
  */
 public final class Headroom {
   private static final Logger log = LoggerFactory.getLogger(Headroom.class);
@@ -20,6 +21,9 @@ public final class Headroom {
 
   /** What tidying leaves alone, for the timers, messages and calls that go on meanwhile. */
   static final long UNTOUCHED_BYTES = WRITING_BYTES / 4;
+
+  /** What no entry or snapshot gets, so that the node can stay up and start again. */
+  static final long LAST_BYTES = UNTOUCHED_BYTES / 2;
 
   /** Writes still get in for a few seconds, and tidying could not tell what room they leave. */
   private static final int CHECKS_BEFORE_TIDYING = 10;
@@ -38,6 +42,8 @@ public final class Headroom {
   private final LongSupplier freeBytes;
   private final RocksStore store;
   private long checksShort;
+  private int checksUntilTidying;
+  private long copiesRetired;
   private boolean isNearlyShort;
   private boolean isExhausted;
 
@@ -52,7 +58,7 @@ public final class Headroom {
 
   /** Call it in turn with {@link #awaitNextCheck}. */
   public boolean isShort() {
-    long free = freeBytes.getAsLong();
+    long free = look();
     long wanted = wantedBytes();
     isNearlyShort = free >= wanted && free - wanted < NEAR_BYTES;
     leastStoredBytes =
@@ -72,15 +78,13 @@ public final class Headroom {
       checksShort = 0;
       return false;
     }
-    long phase = checksShort++ % CHECKS_PER_TIDYING;
-    if (phase == 0) {
+    reviewTidying(isExhausted && !wasExhausted);
+    if (checksShort++ % CHECKS_PER_TIDYING == 0) {
       log.warn(
           "The disk has {} MB free, and should have {} MB. A shard refuses its clients' writes"
               + " unless a majority of its replicas have room",
           free >> 20,
           wanted >> 20);
-    } else if (phase == CHECKS_BEFORE_TIDYING) {
-      store.tidy(() -> freeBytes.getAsLong() - UNTOUCHED_BYTES);
     }
     return true;
   }
@@ -99,14 +103,14 @@ public final class Headroom {
    */
   public void awaitNextCheck() throws InterruptedException {
     boolean isShort = checksShort > 0;
-    if (isShort ? isExhausted : !isNearlyShort) {
+    if (!isShort && !isNearlyShort) {
       Thread.sleep(PERIOD);
       return;
     }
     for (int i = 0; i < GLANCES_PER_PERIOD; i++) {
       Thread.sleep(PERIOD.dividedBy(GLANCES_PER_PERIOD));
-      long free = freeBytes.getAsLong();
-      if (isShort ? isExhaustedWith(free) : free < wantedBytes()) {
+      long free = look();
+      if (isShort ? !isExhausted && isExhaustedWith(free) : free < wantedBytes()) {
         return;
       }
     }
@@ -121,6 +125,32 @@ public final class Headroom {
   public static LongSupplier freeBytesOf(Path folder) {
     File file = folder.toFile();
     return () -> file.getTotalSpace() == 0 ? Long.MAX_VALUE : file.getUsableSpace();
+  }
+
+  /** For a store that has just been opened. */
+  void reviewCompactions() {
+    store.fitCompactionsInto(freeBytes.getAsLong() - UNTOUCHED_BYTES);
+  }
+
+  /** Returns what is free, and keeps the store within that. */
+  private long look() {
+    long free = freeBytes.getAsLong();
+    store.fitCompactionsInto(free - UNTOUCHED_BYTES);
+    store.fitWritesInto(free - LAST_BYTES);
+    return free;
+  }
+
+  private void reviewTidying(boolean isNewlyExhausted) {
+    long retired = store.copiesRetired();
+    if (checksShort == 0) {
+      checksUntilTidying = CHECKS_BEFORE_TIDYING;
+    } else if (--checksUntilTidying == 0) {
+      checksUntilTidying = CHECKS_PER_TIDYING;
+      store.tidy(() -> freeBytes.getAsLong() - UNTOUCHED_BYTES);
+    } else if (isNewlyExhausted || retired > copiesRetired) {
+      checksUntilTidying = Math.min(checksUntilTidying, CHECKS_BEFORE_TIDYING);
+    }
+    copiesRetired = retired;
   }
 
   private boolean isExhaustedWith(long free) {

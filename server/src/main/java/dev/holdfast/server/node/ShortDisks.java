@@ -92,7 +92,7 @@ final class ShortDisks {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** A minority is left to fill up and stop, since its shard goes on without it. */
+  /** A minority holds up no write, since its shard goes on without it. */
   private boolean needsShortDisk(ShardStatus shard) {
     List<ReplicaId> voters = shard.record().voters();
     // A follower may be the owner before the next review, and cannot know who will be in step.

@@ -9,6 +9,7 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,22 +46,27 @@ final class SpareDisks {
             .filter(it -> !it.equals(self))
             .collect(Collectors.toSet());
     spareBytesByPeer.keySet().retainAll(followers);
-    for (NodeId follower : followers) {
-      if (network.speaks(follower, LINK_VERSION)) {
-        network.sendLingering(follower, new byte[] {PROTOCOL});
-      }
-    }
+    followers.forEach(this::ask);
     return shards.stream().mapToLong(this::spareBytesOfMajority).reduce(ownSpareBytes, Math::min);
   }
 
-  void onFrame(NodeId from, byte[] frame) {
+  void ask(NodeId node) {
+    if (network.speaks(node, LINK_VERSION)) {
+      network.sendLingering(node, new byte[] {PROTOCOL});
+    }
+  }
+
+  /** Returns what the sender has to spare, if this is its answer. */
+  OptionalLong onFrame(NodeId from, byte[] frame) {
     var in = new Decoder(frame);
     in.tag();
     if (in.hasMore()) {
-      spareBytesByPeer.put(from, in.number());
-    } else {
-      network.sendLingering(from, new Encoder().raw(frame).number(ownSpareBytes).toBytes());
+      long bytes = in.number();
+      spareBytesByPeer.put(from, bytes);
+      return OptionalLong.of(bytes);
     }
+    network.sendLingering(from, new Encoder().raw(frame).number(ownSpareBytes).toBytes());
+    return OptionalLong.empty();
   }
 
   private List<List<NodeId>> votersOfOwnShards() {

@@ -15,11 +15,14 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileWriter;
@@ -51,6 +54,7 @@ final class Database implements AutoCloseable {
 
   private volatile Consumer<Throwable> onFailure = _ -> {};
   private volatile boolean isCompacting;
+  private volatile boolean areCompactionsHeld;
   private boolean closed;
   private int triggerTables = CompactionTrigger.FEW_TABLES;
 
@@ -69,6 +73,7 @@ final class Database implements AutoCloseable {
     this.rocks = rocks;
     this.diagnosis = diagnosis;
     iterators = new IteratorPool(rocks);
+    areCompactionsHeld = tuning.options().disableAutoCompactions();
   }
 
   /** From now on, an error stops the node before any caller can catch it and carry on. */
@@ -97,6 +102,53 @@ final class Database implements AutoCloseable {
         return rocks;
       });
     }
+  }
+
+  /**
+   * While they are held, RocksDB begins no compaction by itself, slows no write for want of one,
+   * and frees dead tables at once. One thread calls it.
+   */
+  void holdCompactions(boolean held) {
+    if (held != areCompactionsHeld) {
+      areCompactionsHeld = held;
+      use(() -> {
+        rocks.setOptions(
+            MutableColumnFamilyOptions.builder().setDisableAutoCompactions(held).build());
+        tuning.setDeletingAtOnce(held || isCompacting);
+        return rocks;
+      });
+    }
+  }
+
+  /** The most that the compactions under way have yet to write. */
+  long compactingBytes() {
+    return use(() -> {
+      if (rocks.getLongProperty("rocksdb.num-running-compactions") == 0) {
+        return 0L;
+      }
+      long inputBytes =
+          rocks.getLiveFilesMetaData().stream()
+              .filter(LiveFileMetaData::beingCompacted)
+              .mapToLong(LiveFileMetaData::size)
+              .sum();
+      // Dead tables pass for output here, but they are about to give as much room back.
+      long outputBytes = tuning.fileBytes() - tableBytes(rocks);
+      return inputBytes - Math.clamp(outputBytes, 0, inputBytes);
+    });
+  }
+
+  /** About how much disk a space takes, or will take. */
+  long bytesWithin(Space space) {
+    return use(() -> {
+      try (var from = new Slice(space.start());
+          var to = new Slice(space.end())) {
+        return rocks
+            .getApproximateSizes(
+                List.of(new Range(from, to)),
+                SizeApproximationFlag.INCLUDE_FILES,
+                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      }
+    });
   }
 
   boolean wasFoundCorrupt() {
@@ -294,7 +346,7 @@ final class Database implements AutoCloseable {
       try {
         rocks.compactRange();
       } finally {
-        tuning.setDeletingAtOnce(false);
+        tuning.setDeletingAtOnce(areCompactionsHeld);
         isCompacting = false;
       }
       return rocks;

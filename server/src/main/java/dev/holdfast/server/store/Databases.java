@@ -31,6 +31,7 @@ public final class Databases {
     }
   }
 
+  /** Its compactions are held, since the disk may have no room for them. */
   static Database open(Path folder) throws IOException {
     var diagnosis = new Diagnosis(folder);
     if (Files.notExists(folder)) {
@@ -41,6 +42,7 @@ public final class Databases {
     }
     deleteUnfinishedTables(folder);
     var tuning = new Tuning(false);
+    tuning.options().setDisableAutoCompactions(true);
     RocksDB rocks = null;
     try {
       rocks = RocksDB.open(tuning.options(), folder.toString());

@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -49,6 +51,9 @@ public final class RocksStore implements Store, AutoCloseable {
   private final BlockingQueue<Runnable> chores = new ArrayBlockingQueue<>(1);
   private final BlockingQueue<Runnable> repairs = new LinkedBlockingQueue<>(QUEUED_MAX);
   private final List<Thread> threads;
+  private final AtomicLong roomBytes = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicLong copiesRetired = new AtomicLong();
+  private volatile @Nullable Tidying lastTidying;
   private volatile boolean closed;
   private boolean hasScanned;
   private long checkedAtNanos = System.nanoTime();
@@ -95,6 +100,10 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void apply(List<Apply> applies, Runnable done) {
+    for (Apply apply : applies) {
+      // The log has taken as much again.
+      roomBytes.addAndGet(-2 * apply.changes().stream().mapToLong(it -> it.length).sum());
+    }
     submit(() -> spaces.apply(applies), done);
   }
 
@@ -133,6 +142,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void stage(int shard, byte[] rows, boolean isLast, Runnable done) {
+    roomBytes.addAndGet(-rows.length);
     submit(() -> {
       Staging staging = spaces.staging(shard);
       submitRepair(() -> {
@@ -143,7 +153,25 @@ public final class RocksStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void isStagingSmall(int shard, Consumer<Boolean> answer) {
+    submit(() -> {
+      BooleanSupplier question = spaces.isStagingSmall(shard);
+      submitRepair(() -> {
+        boolean isSmall = question.getAsBoolean();
+        loop.execute(() -> answer.accept(isSmall));
+      });
+    });
+  }
+
+  /** What comes in is counted off at once, since the next look at the disk may be late. */
+  @Override
+  public long roomBytes() {
+    return roomBytes.get();
+  }
+
+  @Override
   public void install(int shard, LogPoint through, Runnable done) {
+    copiesRetired.incrementAndGet();
     submit(() -> {
       spaces.install(shard, through);
       afterFlush(done);
@@ -152,6 +180,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
   @Override
   public void drop(int shard, Runnable done) {
+    copiesRetired.incrementAndGet();
     submit(() -> {
       spaces.drop(shard);
       afterFlush(done);
@@ -173,7 +202,35 @@ public final class RocksStore implements Store, AutoCloseable {
    */
   public void tidy(LongSupplier spareBytes) {
     var tidying = new Tidying(database, spareBytes);
-    submit(() -> writeBack.filling().whenDrained(() -> chores.offer(tidying::run)));
+    Runnable run =
+        () -> {
+          lastTidying = tidying;
+          tidying.run();
+        };
+    submit(() -> writeBack.filling().whenDrained(() -> chores.offer(run)));
+  }
+
+  /** How many shards have been replaced or dropped, and left their rows for a compaction. */
+  public long copiesRetired() {
+    return copiesRetired.get();
+  }
+
+  /**
+   * Lets RocksDB begin compactions only while the largest fits in {@code spareBytes}. A store that
+   * was opened begins none before the first call. One thread calls it at a time, and it blocks.
+   */
+  public void fitCompactionsInto(long spareBytes) {
+    database.holdCompactions(spareBytes < owedBytes());
+  }
+
+  /** Sets {@link #roomBytes} to what the work under way will leave of so much. It blocks. */
+  public void fitWritesInto(long spareBytes) {
+    Tidying tidying = lastTidying;
+    long compactingBytes =
+        Math.min(
+            database.compactingBytes(),
+            tidying == null ? Long.MAX_VALUE : tidying.writtenBytesMax());
+    roomBytes.set(spareBytes - unwrittenBytes() - compactingBytes);
   }
 
   /**
@@ -181,14 +238,13 @@ public final class RocksStore implements Store, AutoCloseable {
    * take besides. Any thread may ask.
    */
   public long owedBytes() {
-    // In the order in which rows move, so that none is missed on its way.
-    long unwritten = writeBack.memoryBytes() + database.unflushedBytes();
+    long unwritten = unwrittenBytes();
     return unwritten + Math.min(unwritten + database.diskBytes(), COMPACTION_BYTES_MAX);
   }
 
   /** The size of the tables, and of the rows that are on their way there. Any thread may ask. */
   public long storedBytes() {
-    return writeBack.memoryBytes() + database.unflushedBytes() + database.diskBytes();
+    return unwrittenBytes() + database.diskBytes();
   }
 
   /** Any thread may ask. */
@@ -209,6 +265,11 @@ public final class RocksStore implements Store, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /** In the order in which rows move, so that none is missed on its way. */
+  private long unwrittenBytes() {
+    return writeBack.memoryBytes() + database.unflushedBytes();
   }
 
   private void submit(Runnable operation) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,14 @@ final class Spaces implements StoreReader {
   /** Returns the shard's staging area, which is begun if there is none. */
   Staging staging(int shard) {
     return staged.computeIfAbsent(shard, _ -> new Staging(database, newSpace()));
+  }
+
+  /** Returns what tells, on the staging thread, whether that has under half of the shard's size. */
+  BooleanSupplier isStagingSmall(int shard) {
+    Staging staging = staged.get(shard);
+    Space space = live.get(shard);
+    return () ->
+        staging != null && space != null && 2 * staging.diskBytes() < database.bytesWithin(space);
   }
 
   /** Forgets the shard's staging area. The caller must {@link #retire} its space. */

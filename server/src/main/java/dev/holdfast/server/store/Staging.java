@@ -51,6 +51,11 @@ final class Staging {
     }
   }
 
+  /** About how much disk it takes. */
+  long diskBytes() {
+    return database.bytesWithin(space) + (table == null ? 0 : table.fileBytes());
+  }
+
   /** Gives the copy up, and frees its tables, for which no compaction might ever come. */
   void closeTable() {
     discardTable();

@@ -13,6 +13,7 @@ final class Tidying {
   private final Database database;
   private final LongSupplier spareBytes;
   private long liveBytes;
+  private volatile long writtenBytesMax = Long.MAX_VALUE;
 
   Tidying(Database database, LongSupplier spareBytes) {
     this.database = database;
@@ -20,9 +21,18 @@ final class Tidying {
   }
 
   void run() {
-    if (fits(Long.MAX_VALUE) || fitsWithoutWhatIsDeleted()) {
+    if (fits(Long.MAX_VALUE)) {
       database.compact();
+    } else if (fitsWithoutWhatIsDeleted()) {
+      writtenBytesMax = liveBytes;
+      database.compact();
+      writtenBytesMax = Long.MAX_VALUE;
     }
+  }
+
+  /** While it runs, this may be far less than the size of the tables that it reads. */
+  long writtenBytesMax() {
+    return writtenBytesMax;
   }
 
   /** The tables' size says nothing of how much is deleted, so what is left must be counted. */

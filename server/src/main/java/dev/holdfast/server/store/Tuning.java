@@ -60,6 +60,11 @@ final class Tuning implements AutoCloseable {
     return cache.getUsage();
   }
 
+  /** The size of all table files, those that are not yet or no longer in use included. */
+  long fileBytes() {
+    return tables.getTotalSize();
+  }
+
   void setDeletingAtOnce(boolean atOnce) {
     tables.setDeleteRateBytesPerSecond(atOnce ? 0 : DELETED_BYTES_PER_SECOND);
   }

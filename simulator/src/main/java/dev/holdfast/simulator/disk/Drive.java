@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** How fast a machine's disk is. */
+/** How fast a machine's disk is, and whether it has room. */
 public final class Drive {
   private final Dice dice;
   private final long syncNanos;
@@ -14,6 +14,7 @@ public final class Drive {
   private final List<Worker> slowedWorkers = new ArrayList<>();
   private int slowdown = 1;
   private boolean stalled;
+  private boolean isFull;
   private boolean tablesStalled;
   private long tableNanos;
   private long extraSyncNanos;
@@ -53,6 +54,15 @@ public final class Drive {
   /** Each of the store's flushes takes this much longer. */
   public void slowTables(long nanos) {
     tableNanos = nanos;
+  }
+
+  /** A full disk has only the room that its node needs to stay up. */
+  public void setFull(boolean full) {
+    isFull = full;
+  }
+
+  boolean isFull() {
+    return isFull;
   }
 
   public void carryOn() {

@@ -28,6 +28,7 @@ public final class FakeStore implements Store {
   private final StoreReader reader = new Reader();
   private final NodeId node;
   private final DataFolder folder;
+  private final Drive drive;
   private final Story story;
   private final Inspector inspector;
   private final Runnable aroundReads;
@@ -50,6 +51,7 @@ public final class FakeStore implements Store {
     this.aroundReads = aroundReads;
     this.node = node;
     this.folder = folder;
+    this.drive = drive;
     this.story = story;
     this.inspector = inspector;
     worker = drive.new Worker(loop);
@@ -121,6 +123,7 @@ public final class FakeStore implements Store {
 
   @Override
   public void stage(int shard, byte[] rows, boolean isLast, Runnable done) {
+    NODES_STAY_SOUND.check(!drive.isFull(), () -> node + " staged a snapshot on a full disk");
     worker.submit(
         1,
         () -> {
@@ -128,6 +131,21 @@ public final class FakeStore implements Store {
           story.reach(Moment.SNAPSHOT_STAGED, node, () -> "a part of shard " + shard);
           callbacks.post(done);
         });
+  }
+
+  @Override
+  public void isStagingSmall(int shard, Consumer<Boolean> answer) {
+    worker.submit(
+        0,
+        () -> {
+          boolean isSmall = 2 * bytesOf(staging.get(shard)) < bytesOf(visible.shard(shard));
+          callbacks.post(() -> answer.accept(isSmall));
+        });
+  }
+
+  @Override
+  public long roomBytes() {
+    return drive.isFull() ? 0 : Long.MAX_VALUE;
   }
 
   @Override
@@ -158,6 +176,14 @@ public final class FakeStore implements Store {
           story.reach(Moment.REPLICA_DROPPED, node, () -> "shard " + shard);
         });
     flush(done);
+  }
+
+  private static long bytesOf(@Nullable ShardState state) {
+    return state == null
+        ? 0
+        : state.rows().entrySet().stream()
+            .mapToLong(row -> row.getKey().length + row.getValue().length)
+            .sum();
   }
 
   private void write(Consumer<StoreContents> operation) {
