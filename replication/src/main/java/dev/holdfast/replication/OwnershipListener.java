@@ -11,6 +11,9 @@ public interface OwnershipListener {
   /** How many requests have been taken on in this ownership, those in hand included. */
   long requestsTaken();
 
+  /** Whether a restore is loading the shard. Another owner would have to be sent all again. */
+  boolean isLoading();
+
   /** Nothing came of a pause, and the ownership goes on. */
   void resumed();
 

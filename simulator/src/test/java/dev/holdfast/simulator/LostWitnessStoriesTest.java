@@ -212,6 +212,19 @@ class LostWitnessStoriesTest extends Stories {
     assertShutOrHeldBy(hold);
   }
 
+  /** The second history could have given that very seat to somebody else. */
+  @Test
+  @KnownBug("020-a-rolled-back-coordinator")
+  void aRebuildOnOneHistoryKeepsWhatTheOtherHadConfirmed() {
+    String hold = moveOnAndPutTheFirstVotersBack();
+    overtake();
+    Stream.of(d, e).forEach(Machine::wipeDisk); // The runbook has one side moved away.
+
+    rebuild();
+
+    assertShutOrHeldBy(hold);
+  }
+
   /** Returns a hold that only d and e still have. They are down, and all else has gone back. */
   private String moveOnAndPutTheFirstVotersBack() {
     Runnable goBack = moveOn();

@@ -27,6 +27,41 @@ class RestoredMemoryStoriesTest extends Stories {
     assertThatAHoldOutlivesTheRestoreOfOneOfItsTwoCopies();
   }
 
+  /** To b, c and the coordinator, this is a run in which the hold was never asked for. */
+  @Test
+  @KnownBug("a-machine-restored-with-its-memory")
+  void norForOneThatWentBackBetweenTwoNotesWhileTheCoordinatorWasThere() {
+    omniscient = false;
+    givenReplicas(3);
+    c.kill();
+    pass(seconds(6));
+    Runnable restore = b.snapshotWithMemory();
+    hold(a, 14);
+    a.kill();
+
+    restore.run();
+    restart(b);
+    restart(c);
+    pass(seconds(10));
+
+    assertThat(world.cluster.service(0)).as("an owner without the hold").isEmpty();
+  }
+
+  /** So the shard cannot stay shut in the story above. */
+  @Test
+  void theSameMachinesMustTakeOverIfNoWriteCameAfterTheSnapshot() {
+    givenReplicas(3);
+    c.kill();
+    pass(seconds(6));
+    a.kill();
+
+    restart(b);
+    restart(c);
+
+    awaitOwnerOtherThan(a);
+    itEndsWell();
+  }
+
   /**
    * No running process can be copied here. A run whose start finds no note stands for one that
    * never restarted, and the coordinator is then given the note that it has forgotten.

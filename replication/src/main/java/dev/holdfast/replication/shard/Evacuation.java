@@ -152,7 +152,9 @@ final class Evacuation {
 
   /** Even a hot shard has moments with nothing in hand, but no tick without a write. */
   private boolean isQuiet() {
-    return !owner.hasWorkInHand() && replica.copy.log().end() == logEndAtLastTick;
+    return !owner.hasWorkInHand()
+        && !owner.isLoading()
+        && replica.copy.log().end() == logEndAtLastTick;
   }
 
   /** All that is shed would otherwise land on the few large nodes, which hot shards need. */

@@ -537,7 +537,7 @@ final class FollowerProgress {
       }
       sparing.endOffer();
       seeding = null;
-      probe();
+      stop(); // The next tick decides whether it is spared, before it is probed.
     } else if (hasSucceeded || isHopeless) {
       sparing.endOffer();
       endSeeding();

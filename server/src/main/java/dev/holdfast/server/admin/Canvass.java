@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 final class Canvass<A> {
   private static final Logger log = LoggerFactory.getLogger(Canvass.class);
   private static final int PLAIN_BYTES_MAX = 256 << 10;
-  private static final long ASK_AGAIN_NANOS = Duration.ofMillis(250).toNanos();
+  private static final Duration ASK_AGAIN = Duration.ofMillis(250);
 
   private enum Kind {
     QUESTION,
@@ -46,15 +46,26 @@ final class Canvass<A> {
 
   /**
    * @param protocol the first byte of its frames
-   * @param askingsMax how often a silent node is asked, four times a second
+   * @param askingsMax how often a silent node is asked
+   * @param slowness for how many quarters of a second it is waited for each time
    * @param answerer gives this node's answer, on the loop, now or later
    */
   record Question<A>(
       byte protocol,
       int askingsMax,
+      int slowness,
       Consumer<Consumer<A>> answerer,
       BiConsumer<A, Encoder> writer,
-      Function<Decoder, A> reader) {}
+      Function<Decoder, A> reader) {
+    Question(
+        byte protocol,
+        int askingsMax,
+        Consumer<Consumer<A>> answerer,
+        BiConsumer<A, Encoder> writer,
+        Function<Decoder, A> reader) {
+      this(protocol, askingsMax, 1, answerer, writer, reader);
+    }
+  }
 
   record Heard<A>(List<Member> members, SortedMap<NodeId, A> answers) {
     /** The nodes that might have had something to say. */
@@ -187,7 +198,7 @@ final class Canvass<A> {
         return;
       }
       awaited.forEach(node -> send(node, start(Kind.QUESTION, reach.self.run(), number)));
-      reach.loop.after(ASK_AGAIN_NANOS, this::ask);
+      reach.loop.after(ASK_AGAIN.toNanos() * question.slowness, this::ask);
     }
 
     void stopAwaiting(NodeId node) {

@@ -24,6 +24,14 @@ public final class Census {
 
   private static final int ASKINGS_MAX = 4;
 
+  /**
+   * A report takes longer with more shards, and a node that is late passes for one that is down.
+   */
+  private static final int SHARDS_PER_QUARTER_SECOND = 8192;
+
+  /** A request may wait for the census before its own, and has ten seconds in all. */
+  private static final int SLOWNESS_MAX = 4;
+
   private final ShardMap map;
   private final Canvass<Report> canvass;
   private volatile BooleanSupplier takesClients = () -> false;
@@ -47,6 +55,7 @@ public final class Census {
             new Canvass.Question<>(
                 PROTOCOL,
                 ASKINGS_MAX,
+                Math.min(1 + map.shardCount() / SHARDS_PER_QUARTER_SECOND, SLOWNESS_MAX),
                 done ->
                     done.accept(
                         new Report(
@@ -74,7 +83,10 @@ public final class Census {
     canvass.onLinkClosed(node);
   }
 
-  /** Any thread may call it. The answer comes within about two seconds. */
+  /**
+   * Any thread may call it. The answer comes within about two seconds, or eight with very many
+   * shards.
+   */
   CompletableFuture<Survey> take() {
     // A silent node draws the round out. A record from its end would discredit true answers from
     // its start, and so make a handover of milliseconds look like a shard without an owner.

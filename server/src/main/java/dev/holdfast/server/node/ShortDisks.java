@@ -40,6 +40,7 @@ final class ShortDisks {
   private static final int REVIEWS_REMEMBERED = 5;
 
   private final Degree degree;
+  private final NodeId self;
   private final Network network;
   private final Supplier<List<ShardStatus>> replicas;
   private final Consumer<Set<Integer>> refuseWritesIn;
@@ -48,10 +49,12 @@ final class ShortDisks {
   /** {@code refuseWritesIn} is given all the shards that must refuse writes from now on. */
   ShortDisks(
       Degree degree,
+      NodeId self,
       Network network,
       Supplier<List<ShardStatus>> replicas,
       Consumer<Set<Integer>> refuseWritesIn) {
     this.degree = degree;
+    this.self = self;
     this.network = network;
     this.replicas = replicas;
     this.refuseWritesIn = refuseWritesIn;
@@ -92,8 +95,14 @@ final class ShortDisks {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** A minority holds up no write, since its shard goes on without it. */
+  /**
+   * A minority holds up no write, since its shard goes on without it. But an owner writes all to
+   * its own disk until it has handed over, which it cannot while the coordinator is away.
+   */
   private boolean needsShortDisk(ShardStatus shard) {
+    if (degree == Degree.EXHAUSTED && reviewsLeft.containsKey(self)) {
+      return true;
+    }
     List<ReplicaId> voters = shard.record().voters();
     // A follower may be the owner before the next review, and cannot know who will be in step.
     List<NodeId> inSync =

@@ -23,12 +23,7 @@ class ShortDisksTest {
   private final List<NodeId> told = new ArrayList<>();
   private List<NodeId> inSync = List.of(A, B, C);
   private Set<Integer> refused = Set.of();
-  private final ShortDisks disks =
-      new ShortDisks(
-          ShortDisks.Degree.SHORT,
-          new Wire(),
-          () -> List.of(status(), status()),
-          shards -> refused = shards);
+  private final ShortDisks disks = seenFromA(ShortDisks.Degree.SHORT);
 
   @Test
   void aNodeTellsEachVoterOfItsShardsOnce() {
@@ -92,6 +87,20 @@ class ShortDisksTest {
     }
 
     assertThat(review()).isEmpty();
+  }
+
+  @Test
+  void anOwnerHoldsItsWritesIfItsOwnDiskIsExhaustedThoughTheOthersHaveRoom() {
+    ShortDisks exhausted = seenFromA(ShortDisks.Degree.EXHAUSTED);
+
+    exhausted.onAnnounced(A);
+
+    assertThat(refused).containsExactly(SHARD);
+  }
+
+  private ShortDisks seenFromA(ShortDisks.Degree degree) {
+    return new ShortDisks(
+        degree, A, new Wire(), () -> List.of(status(), status()), shards -> refused = shards);
   }
 
   private Set<Integer> review() {

@@ -93,6 +93,11 @@ final class ShardLifecycle implements OwnershipListener {
   }
 
   @Override
+  public boolean isLoading() {
+    return seal != null && seal.isLoading() && seal.chunksLogged() > 0;
+  }
+
+  @Override
   public void resumed() {
     node.forwarder().onServing(store.shard());
   }
