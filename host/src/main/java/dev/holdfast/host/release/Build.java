@@ -19,7 +19,7 @@ import java.util.Properties;
  */
 public record Build(String release, String commit, Versions links, Versions formats) {
   /** Frames changed within versions 8 and 9, which no release has as its newest. */
-  private static final Versions LINKS = new Versions(10, 17);
+  private static final Versions LINKS = new Versions(10, 18);
 
   private static final Versions FORMATS = new Versions(6, 14);
 

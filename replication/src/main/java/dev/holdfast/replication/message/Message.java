@@ -245,5 +245,17 @@ public sealed interface Message {
    * @param isMissing in answer to a query, it says instead that the part must be sent again
    */
   record SnapshotReceipt(int shard, long epoch, long transfer, long sequence, boolean isMissing)
-      implements AboutShard {}
+      implements AboutShard {
+    /** The sequence of no part, so link versions before 18 ignore it. */
+    private static final long REFUSED = Long.MAX_VALUE;
+
+    /** The receiver has thrown the whole snapshot away, for want of room. */
+    public static SnapshotReceipt refusal(int shard, long epoch, long transfer) {
+      return new SnapshotReceipt(shard, epoch, transfer, REFUSED, true);
+    }
+
+    public boolean refuses(long someTransfer) {
+      return transfer == someTransfer && sequence == REFUSED;
+    }
+  }
 }

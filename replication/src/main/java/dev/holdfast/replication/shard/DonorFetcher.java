@@ -54,7 +54,7 @@ final class DonorFetcher {
     NodeId donor = order.donor();
     if (transfer == null && donor != null && spentEpoch < replica.epoch()) {
       transfer = new Transfer(donor, order.request().through());
-    } else if (transfer != null && transfer.isStuck()) {
+    } else if (transfer != null && (transfer.isStuck() || transfer.receiver.hasRefused())) {
       end();
     }
     int shard = replica.shard();

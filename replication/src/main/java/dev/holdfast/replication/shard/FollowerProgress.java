@@ -506,7 +506,23 @@ final class FollowerProgress {
   }
 
   private void onReceipt(Message.SnapshotReceipt receipt) {
-    onRowsTaken(state instanceof Snapshot(var sender) ? sender.onReceipt(receipt) : 0);
+    if (!(state instanceof Snapshot(var sender))) {
+      return;
+    }
+    if (sender.isRefusedBy(receipt)) {
+      onRefused();
+    } else {
+      onRowsTaken(sender.onReceipt(receipt));
+    }
+  }
+
+  private void onRefused() {
+    if (!sparing.isOffering()) {
+      onMisfit();
+    }
+    sparing.endOffer();
+    seeding = null;
+    stop(); // The next tick decides whether it is spared, before it is probed.
   }
 
   private void onRowsTaken(long rowBytes) {
@@ -531,14 +547,7 @@ final class FollowerProgress {
       contact.isLeftBehind = true;
     }
     boolean isHopeless = underWay.isStuck() || areEntriesLost || isLeftBehind;
-    if (isCopying() && underWay.seemsRefused()) {
-      if (!sparing.isOffering()) {
-        onMisfit();
-      }
-      sparing.endOffer();
-      seeding = null;
-      stop(); // The next tick decides whether it is spared, before it is probed.
-    } else if (hasSucceeded || isHopeless) {
+    if (hasSucceeded || isHopeless) {
       sparing.endOffer();
       endSeeding();
       if (isCopying()) {

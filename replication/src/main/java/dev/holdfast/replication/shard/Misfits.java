@@ -31,7 +31,7 @@ public final class Misfits {
       return;
     }
     var copy = new Copy(shard, node);
-    Wait last = waits.getOrDefault(copy, new Wait(0, -1, 0));
+    Wait last = waits.getOrDefault(copy, new Wait(0, -1, host.settings.batchBytes()));
     int doublings = Math.min(last.doublings + 1, DOUBLINGS_MAX);
     long endsAt = host.now() + waitNanos(doublings);
     waits.put(copy, new Wait(endsAt, doublings, Math.max(takenBytes, last.wantedBytes)));
@@ -54,7 +54,7 @@ public final class Misfits {
   public void onSpareBytes(NodeId node, long bytes) {
     waits.replaceAll((copy, wait) ->
         copy.node.equals(node) && host.now() < wait.endsAt && bytes > wait.wantedBytes
-            ? new Wait(host.now(), wait.doublings, 2 * Math.min(bytes, Long.MAX_VALUE / 2))
+            ? new Wait(host.now(), wait.doublings, 2 * wait.wantedBytes)
             : wait);
   }
 

@@ -55,7 +55,6 @@ final class Seeding {
   private Phase phase = Phase.WAITING;
   private boolean isThrottling;
   private long allowanceBytes;
-  private boolean hasBeenOutOfDisk;
 
   /** What the member is doing. */
   enum Phase {
@@ -99,7 +98,6 @@ final class Seeding {
     long newlyWritten = log.totalWeight() - written;
     long newlyTaken = confirmedBytes + newlyWritten + backlog - newBacklog;
     phase = newPhase;
-    hasBeenOutOfDisk |= host.isOutOfDisk(node);
     written += newlyWritten;
     backlog = newBacklog;
     backlogMax = Math.max(backlogMax, backlog);
@@ -135,12 +133,6 @@ final class Seeding {
 
   long takenBytes() {
     return takenBytes;
-  }
-
-  /** Whether the member seems to have thrown its snapshot away for want of room. */
-  boolean seemsRefused() {
-    return hasBeenOutOfDisk
-        && host.hasPassed(Sparing.REFUSAL_SILENCES * settings.silenceNanos(), progressAt);
   }
 
   /** Whether the entries after a position were there when this began, and are not now. */

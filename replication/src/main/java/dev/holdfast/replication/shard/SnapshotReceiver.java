@@ -14,7 +14,7 @@ import java.util.Set;
  * Stages a snapshot's parts beside the copy, which stays whole, and stays a witness to all that it
  * has acknowledged, until the last part replaces it in one step.
  *
- * <p>A snapshot that the disk has no room for is thrown away, and its sender hears no more (F1). A
+ * <p>A snapshot that the disk has no room for is thrown away, and its sender is told so (F1). A
  * disk that is out of room already takes only one that will free some, unless its shard needs it.
  */
 final class SnapshotReceiver {
@@ -56,6 +56,7 @@ final class SnapshotReceiver {
       store.clearStaging(replica.shard());
     }
     if (isRefused && part.transfer() == transfer) {
+      refuse(sender, part);
       return;
     }
     LogPoint last = part.last();
@@ -78,7 +79,7 @@ final class SnapshotReceiver {
     if (part.sequence() < expected) {
       confirm(sender, receiptOf(part));
     } else if (part.sequence() == expected && !hasDiskFor(bytes)) {
-      refuse();
+      refuse(sender, part);
     } else if (part.sequence() == expected && room.tryStage(bytes)) {
       expected++;
       stagedBytes += bytes;
@@ -101,6 +102,10 @@ final class SnapshotReceiver {
   /** How many parts of the present transfer have been taken. */
   long partsTaken() {
     return expected;
+  }
+
+  boolean hasRefused() {
+    return isRefused;
   }
 
   /** Throws away what is staged, unless it is being installed. */
@@ -133,14 +138,16 @@ final class SnapshotReceiver {
           if (isSmall) {
             onStaged(sender, part);
           } else if (part.transfer() == transfer) {
-            refuse();
+            refuse(sender, part);
           }
         });
   }
 
-  private void refuse() {
+  private void refuse(NodeId sender, Message.SnapshotPart part) {
     isRefused = true;
     abandon();
+    replica.host.send(
+        sender, Message.SnapshotReceipt.refusal(part.shard(), part.epoch(), part.transfer()));
   }
 
   private void onStaged(NodeId sender, Message.SnapshotPart part) {

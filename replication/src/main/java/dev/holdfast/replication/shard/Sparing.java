@@ -8,9 +8,6 @@ import dev.holdfast.replication.cluster.NodeId;
  * snapshot, which it takes if that is much smaller than its copy ({@link SnapshotReceiver}).
  */
 final class Sparing {
-  /** A member that has no room for a snapshot falls silent, and is given so many silences. */
-  static final int REFUSAL_SILENCES = 10;
-
   private static final int DOUBLINGS_MAX = 4;
 
   /** Large shards are offered one at a time, or none might find room. Many shards are small. */

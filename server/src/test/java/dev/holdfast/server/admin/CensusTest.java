@@ -17,6 +17,7 @@ import dev.holdfast.replication.wire.MalformedException;
 import dev.holdfast.runtime.node.shard.Stage;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -38,7 +39,7 @@ class CensusTest {
   private final Loop loop = new Loop("test-loop");
   private final BlockingQueue<byte[]> questions = new LinkedBlockingQueue<>();
   private final BlockingQueue<byte[]> reports = new LinkedBlockingQueue<>();
-  private final ShardMap map = new ShardMap(1);
+  private ShardMap map = new ShardMap(1);
   private final Census asker = census(ASKER, questions);
   private final Census owner = census(OWNER, reports);
 
@@ -95,6 +96,18 @@ class CensusTest {
     asker.take();
 
     assertThat(questions.take()).isEqualTo(questions.take());
+  }
+
+  /** Only a lower bound is timed, so a slow machine cannot fail it. */
+  @Test
+  void aNodeWithVeryManyShardsHasLongerToReport() throws Exception {
+    map = new ShardMap(65_536);
+    long beganAtNanos = System.nanoTime();
+
+    census(ASKER, questions).take().get();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - beganAtNanos))
+        .isGreaterThan(Duration.ofSeconds(3));
   }
 
   @Test

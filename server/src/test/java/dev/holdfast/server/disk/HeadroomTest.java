@@ -3,11 +3,15 @@ package dev.holdfast.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.port.Store;
+import dev.holdfast.server.store.RocksStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -151,6 +155,64 @@ class HeadroomTest {
       run.checkpoint();
 
       assertThat(isExhaustedWith).accepts(Headroom.WRITING_BYTES).rejects(Long.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void theRoomForWritesIsWhatTheRowsInMemoryWillLeave() throws IOException {
+    try (var run = new Run(data, 1)) {
+      RocksStore store = run.folder.store();
+      var _ = isShortWith(Headroom.LAST_BYTES + 2 * KEPT_BYTES, run);
+      assertThat(store.roomBytes()).isPositive();
+
+      applyRows(run);
+      assertThat(store.roomBytes()).as("before the next look").isNotPositive();
+
+      var _ = isShortWith(Headroom.LAST_BYTES + KEPT_BYTES, run);
+      assertThat(store.roomBytes()).isNotPositive();
+      var _ = isShortWith(Headroom.LAST_BYTES + 4 * KEPT_BYTES, run);
+      assertThat(store.roomBytes()).isPositive();
+    }
+  }
+
+  /** RocksDB would merge these tables from the fourth on, and stop all writes at the 36th. */
+  @Test
+  void noCompactionBeginsUntilItFitsAndNoWriteWaitsForOne() throws Exception {
+    try (var run = new Run(data, 1)) {
+      var _ = isShortWith(Headroom.UNTOUCHED_BYTES, run);
+      for (int i = 0; i < 40; i++) {
+        run.apply(3, new Changes().put(new byte[] {1}, Damage.noise(i, 100_000)), 10 + i);
+        run.checkpoint();
+      }
+      assertThat(run.folder.store().counters().diskBytes()).isGreaterThan(4_000_000);
+
+      var _ = isShortWith(Long.MAX_VALUE, run);
+
+      while (run.folder.store().counters().diskBytes() > 1_000_000) {
+        Thread.sleep(1);
+      }
+    }
+  }
+
+  @Test
+  void aSnapshotIsSmallUntilItTakesHalfOfWhatItsShardDoes() throws Exception {
+    try (var run = new Run(data, 1)) {
+      keepRows(run);
+      RocksStore store = run.folder.store();
+      var export = new CompletableFuture<Store.Export>();
+      store.export(3, export::complete);
+      var verdicts = new ArrayList<Boolean>();
+
+      for (int third = 0; third < 2; third++) {
+        var part = new CompletableFuture<Store.Part>();
+        export.get().read(KEPT_BYTES / 3, part::complete);
+        run.await(done -> store.stage(3, part.join().rows(), false, done));
+        var isSmall = new CompletableFuture<Boolean>();
+        store.isStagingSmall(3, isSmall::complete);
+        verdicts.add(isSmall.get());
+      }
+
+      assertThat(verdicts).containsExactly(true, false);
     }
   }
 

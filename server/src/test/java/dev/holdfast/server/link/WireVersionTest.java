@@ -50,6 +50,7 @@ class WireVersionTest {
           "5ed08582",
           "5ed08582",
           "5ed08582",
+          "f78ad147",
           "f78ad147");
 
   private static final List<String> OTHER_FRAMES =
