@@ -24,6 +24,10 @@ knows better starts. No fix is possible for that. The machines that run are then
 To tell the two apart, every shard would have to wait for every node that ever joined, and even that misses a node which joined later.
 `LostWitnessStoriesTest.aShardDoesNotServeOldDataWhileEveryNodeThatKnowsBetterIsDown` shows it, and is expected to fail. The argument is not in the model, and no seed rolls the coordinator back.
 
+**Two histories cannot both be kept.** Once old data has been served, each side may have confirmed the same seat to another buyer, at the same version. No state of that object agrees with both answers, and the runtime cannot merge an application's rows.
+Nor can objects that only one side changed be carried over, since their messages and their keys tie them to others. So a rebuild refuses until the operator has chosen a side, and the other side's folders are kept.
+It takes the limit above, so nothing within the fault model leads here. `LostWitnessStoriesTest.aRebuildOnOneHistoryKeepsWhatTheOtherHadConfirmed` shows the loss, and is expected to fail.
+
 **A second history that overtakes the true one** in both numbers passed for its continuation, so the nodes that knew better deleted their copies and said nothing. That is fixed.
 Only the node itself writes its notes of progress (D9), so other nodes cannot make up for lost ones. It keeps their count in the file `receipt`. If the coordinator has fewer, and any record
 differs from the one that the node remembers, it leaves the notice and keeps its copies. We chose not to stop on lost notes alone, which would have made a harmless rollback cost a rebuild.

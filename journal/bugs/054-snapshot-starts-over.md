@@ -54,6 +54,9 @@ Then writes yielded to a voter that had needed snapshots for 32 s, as to a newco
 **Replacing it took minutes,** since a voter was given up only after its snapshot, and once half of its backlog was lost ground. It is now given up as soon as the shard has outrun it by more than a node retains.
 The test is `SeedingStoriesTest.thatDoesNotWaitForTheEndOfItsSnapshot`. The story before it had failed with the salt 5309, and now passes with that and five others. The cost is that a voter may be replaced which would still have caught up.
 
+**Why the rest is a limit.** A voter that is in sync has synced all but 4 MiB of the log. If its disk takes less than the shard writes, its backlog grows by the difference, and a snapshot leaves it the entries of that time to take. So either the shard writes less or the voter is not in sync.
+Likewise, the entries that are written during a snapshot must be kept until it is installed. If they exceed the owner's spare disk, some writes wait or the snapshot is in vain. Only a shard that overwrites its own rows could do with less, by sending the difference between two snapshots. That was not built.
+
 **Tried again on today's throttle.** We let writes yield to every member that is being seeded, voters too. `aVoterThatIsAlwaysSlowerThanItsShardCatchesUpAllTheSame` then passed.
 But the show made 94 versions in ten seconds where it makes over 1,500, and `aSlowVoterStopsNoWriteReadOrTimer` lost its writes from the seventh second. The second story still failed, since the voter falls behind again as soon as the writes are let go.
 So that was undone too. A disk that takes less than its shard writes can only catch up if the shard writes less, and those stories demand opposite things of the same cluster.

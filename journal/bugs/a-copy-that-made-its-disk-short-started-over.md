@@ -1,6 +1,6 @@
 # A copy that made its own disk short started over for ever
 
-**Fixed,** if the copy fits. Found by an independent test of the core, on real nodes. [The fix for short disks](timers-filled-a-short-disk.md) had caused it.
+**Fixed.** Found by an independent test of the core, on real nodes. [The fix for short disks](timers-filled-a-short-disk.md) had caused it.
 
 **How it showed.** A follower of a shard of 300 MB died, and the only spare had 800 MB free. Seven snapshots began in two minutes, and the shard stayed at two copies. Release 0.1.0 healed in 19 s.
 
@@ -12,7 +12,10 @@
 
 **The cost.** A move can leave its new node short of disk, which raises that node's alert.
 
-**What is left.** A copy that is called off is still tried again and again, since an owner knows neither its shard's size nor a spare's room. `status` does not name the disk, though that node's log does.
-We did not try to pass those sizes round. `AilingDiskStoriesTest.aCopyThatDidNotFitIsNotBegunAgain` is expected to fail.
+**A copy that did not fit** was still tried again after each grace period. Its owner now remembers how much it had taken, and asks that node each second what it has to spare. It tries again once that is more, or else after 2, 4, 8 and then every 16 minutes, since the shard may have shrunk (`Misfits`).
+Copies may share that room, so each early try doubles what the next waits for. The same holds for a voter's snapshot. `AilingDiskStoriesTest.aCopyThatDidNotFitIsNotBegunAgain` had been expected to fail. We did not run this part on real nodes.
+
+We first had only the waits, and a seed stayed a copy short for minutes after its disk was freed. We then doubled the room that had been reported, and a try that met a stale word of exhaustion waited for ever more.
+A new owner knows nothing of earlier tries. `status` still does not name the disk, though that node's log does.
 
 **The tests** are `AilingDiskStoriesTest.aCopyThatMakesItsDiskShortIsFinished`, which fails without the fix, and the two after it. The tester's case healed in 19 s, with one snapshot.

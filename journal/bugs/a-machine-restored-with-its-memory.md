@@ -44,6 +44,12 @@ The only way out is never to confirm such a write: `c` or the coordinator must h
 Every write would then wait for its slowest replica, or for the coordinator while a replica is away, and none could be confirmed while both are. A time-out on that wait brings the loss back, since a lagging `c` is this very case.
 So the loss cannot be ruled out while no write waits for the coordinator. It can only be made rarer. Heartbeats could carry a node's progress, which would narrow five seconds to a tenth unless `c` is cut off from `b`. That was not built.
 
+**Nor does it help to wait only while the coordinator is up,** or to note less than every write. A third member must hear of the write itself: whatever it heard before the snapshot, `b` remembers too. So a lease, or a record that `c` has left the set in sync, changes nothing.
+Waiting for the coordinator only while a replica is away would close the case above, and leave it open whenever the owner cannot reach the coordinator. It would put every write of a shard that is a copy short behind a write of ZooKeeper's, so one dead node could slow the whole cluster to the coordinator's pace.
+The two runs are told as `norForOneThatWentBackBetweenTwoNotesWhileTheCoordinatorWasThere`, which is expected to fail, and the story after it, which must pass.
+
+The argument assumes that the process cannot learn of its restore from below. Some hypervisors change a generation id when they restore a machine. Reading that might catch the case there. We had no such machine, and did not try.
+
 **The tests.** `RestoredMemoryStoriesTest` has the first case, and the last as an expected failure. `aResumedProcessAndAReplicaThatLagsDoNotTakeOver` has the third, with a note that the story plants; it lost the hold before D11. The simulator cannot copy a running process, so `RewindGuardTest` has the second, against a real ZooKeeper
 into which it writes the forgotten note. We saw its tests of the claim and of the overwritten note fail before the fix. We restored no real virtual machine.
 

@@ -6,6 +6,7 @@
 
 **The cause.** That work cannot be saved, and reads wait behind it.
 
-**Why it stays.** A read that passed an overdue timer would show a seat as held after its time, and we prefer a refusal to that. Letting reads pass only answers and messages was not tried. `status` now says that these reads wait.
+**Why it stays.** A read that passed an overdue timer would show a seat as held after its time, and we prefer a refusal to that. For a timer that adds to the store, no fix is possible. A read must show the timer's turn (A3), may show only what a majority has saved (G2), and the disks have no room to save it. A reserve for such turns would only put that off, since timers can set timers.
+Letting reads pass only answers and messages was not tried. `status` now says that these reads wait.
 
 **The test.** `ShortOfDiskTest.anObjectIsReadThoughItsTimerWaitsForRoom` is expected to fail.
