@@ -225,7 +225,9 @@ public final class Repair {
       if (lacksRoom && replica.hasBegunWith(newcomer)) {
         replica.onMisfit(newcomer);
       }
-      if (lacksRoom || host.misfits().includes(record.shard(), newcomer) || isMissing(newcomer, NEWCOMER_TIMEOUT * settings.silenceNanos())) {
+      if (lacksRoom
+          || host.misfits().includes(record.shard(), newcomer)
+          || isMissing(newcomer, NEWCOMER_TIMEOUT * settings.silenceNanos())) {
         shunnedSince.put(newcomer, host.now());
         replica.move(record.voters());
       }
