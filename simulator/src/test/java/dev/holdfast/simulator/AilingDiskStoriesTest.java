@@ -95,21 +95,14 @@ class AilingDiskStoriesTest extends Stories {
 
   @Test
   void aCopyThatDidNotFitIsNotBegunAgain() {
-    dIsInTheMiddleOfItsCopy();
-    c.destroy();
-    beShortEverywhere(d);
-    beOutOfDisk(d);
-
-    beShortEverywhere(); // Its copy has been deleted.
-    beOutOfDisk();
-    pass(2 * settings.repairGraceNanos());
+    dsCopyWasCalledOffAWhileAgo();
 
     assertThat(world.story.countOf(Moment.SNAPSHOT_STARTED)).isOne();
   }
 
   @Test
   void butItIsOnceItsDiskHasMoreRoomThanItTook() {
-    aCopyThatDidNotFitIsNotBegunAgain();
+    dsCopyWasCalledOffAWhileAgo();
 
     a.node().orElseThrow().replicator().onSpareBytes(d.id(), 1 << 20);
 
@@ -331,6 +324,17 @@ class AilingDiskStoriesTest extends Stories {
     holdSeats(a, 100);
     beginMove(a, b, d);
     awaitNext(Moment.SNAPSHOT_STAGED);
+  }
+
+  private void dsCopyWasCalledOffAWhileAgo() {
+    dIsInTheMiddleOfItsCopy();
+    c.destroy();
+    beShortEverywhere(d);
+    beOutOfDisk(d);
+
+    beShortEverywhere(); // Its copy has been deleted.
+    beOutOfDisk();
+    pass(2 * settings.repairGraceNanos());
   }
 
   private void cIsInTheMiddleOfItsSnapshot() {

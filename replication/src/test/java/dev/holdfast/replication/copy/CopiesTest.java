@@ -340,6 +340,9 @@ class CopiesTest {
         Proxy.newProxyInstance(
             port.getClassLoader(),
             new Class<?>[] {port},
-            (_, method, _) -> method.getReturnType() == long.class ? 0L : null));
+            (_, method, _) -> {
+              long answer = method.getName().equals("roomBytes") ? Long.MAX_VALUE : 0;
+              return method.getReturnType() == long.class ? answer : null;
+            }));
   }
 }
