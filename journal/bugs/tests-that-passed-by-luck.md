@@ -51,3 +51,6 @@ on a starved core, in shuffled order, and with an agent that put random sleeps o
 
 Three more stories failed under a few salts, and [were mended later](three-stories-failed-under-rare-salts.md). The new engine had [a search of its own](salts-on-the-new-engine.md).
 `SimulatorTest.aSeedTellsTheSameStoryInAnotherProcess` failed under every salt, since the salt was not passed to the other process. Now it is.
+
+**The hunt for a trusted old disk,** by outside checks alone, caught its plant so seldom that a change to the calls left it uncaught in 4,000 seeds. Its storms now have only old disks, isolation and kills.
+Seed 43 catches it, and the first 64 pass without the plant. The checks and the bound are the same, and the hunt with inside checks keeps the usual storm.

@@ -10,6 +10,7 @@ import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.faults.Deploys;
+import dev.holdfast.simulator.faults.Fault;
 import dev.holdfast.simulator.faults.Shortages;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.faults.Thefts;
@@ -54,6 +55,7 @@ final class Simulation {
   private final Optional<Thefts> thefts;
   private final Optional<Shortages> shortages;
   private final List<BoxOffice> onSale = new ArrayList<>();
+  private Optional<List<Fault>> onlyFaults = Optional.empty();
 
   private Simulation(long seed, Options options, boolean isShortOfDisk) {
     dice = new Dice(seed);
@@ -81,6 +83,15 @@ final class Simulation {
     return new Simulation(seed, options, true).outcome(seed);
   }
 
+  /** For a bug that takes a few kinds of fault together, which the usual storm seldom brings. */
+  static Sweep.Scenario among(Fault... faults) {
+    return (seed, options) -> {
+      var simulation = new Simulation(seed, options, false);
+      simulation.onlyFaults = Optional.of(List.of(faults));
+      return simulation.outcome(seed);
+    };
+  }
+
   private Outcome outcome(long seed) {
     return Outcome.of(seed, world.story, world.scheduler, this::play);
   }
@@ -103,6 +114,7 @@ final class Simulation {
     }
     var crowd = new Crowd(world.internet, onSale, world.accounts, dice.fork());
     var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());
+    onlyFaults.ifPresent(storm::keepTo);
     var onlookers =
         Optional.ofNullable(
             hasOnlookers ? new Onlookers(world.internet, onSale, dice.fork()) : null);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.holdfast.simulator.core.Promise;
+import dev.holdfast.simulator.faults.Fault;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
@@ -33,9 +34,15 @@ class PlantsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"own-sync", "no-g3", "trust-old-disk"})
+  @ValueSource(strings = {"own-sync", "no-g3"})
   void whatOutsidersSeeIsEnoughToCatch(String plant) throws Exception {
     assertThat(with(plant, "hunt", false)).startsWith("seed ");
+  }
+
+  /** Outsiders see it only if the other copy is away too, which few of the usual seeds bring. */
+  @Test
+  void andToCatchAnOldDiskThatIsTrusted() throws Exception {
+    assertThat(with("trust-old-disk", "huntAmongOldDisks", false)).startsWith("seed ");
   }
 
   @Test
@@ -144,6 +151,10 @@ class PlantsTest {
 
   static String hunt(boolean omniscient) throws InterruptedException {
     return hunt(omniscient, SAFETY);
+  }
+
+  static String huntAmongOldDisks(boolean omniscient) throws InterruptedException {
+    return hunt(Simulation.among(Fault.OLD_DISK, Fault.ISOLATION, Fault.KILL), omniscient, SAFETY);
   }
 
   static String huntIdempotency(boolean omniscient) throws InterruptedException {

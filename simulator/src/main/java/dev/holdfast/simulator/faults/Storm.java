@@ -49,7 +49,7 @@ public final class Storm {
   private final Cluster cluster;
   private final Dice dice;
   private final Saboteur saboteur;
-  private final List<Fault> faults;
+  private List<Fault> faults;
   private final long gapNanos;
   private final long longestNanos;
   private final double aim;
@@ -67,6 +67,11 @@ public final class Storm {
     longestNanos = gapNanos * dice.between(2, 8);
     aim = dice.pick(List.of(0.0, 0.5, 1.0));
     cluster.story().onMoment(this::spring);
+  }
+
+  /** Has only these strike, whichever were drawn. */
+  public void keepTo(List<Fault> some) {
+    faults = some;
   }
 
   public void begin() {
