@@ -44,7 +44,7 @@ async def main() -> int:
     app = jar(ORDER, BANK=await bank.listen(h2c=False), SECONDS="3600" if "--control" in sys.argv else "9")
     with await asyncio.to_thread(Rig, app, 21000, "--shards", 3) as rig:
         staged((await asyncio.to_thread(rig.ask, "n1", "POST", "/orders/o"))[0] == 200, "no order was made")
-        began, listed = now(), []
+        began, listed = now(), list[dict[str, str]]()
         while not listed or len(attempts) < 2:
             await asyncio.sleep(0.2)
             listed = (await asyncio.to_thread(rig.ask, "n1", "GET", "/calls", kind="admin"))[1]["calls"]
