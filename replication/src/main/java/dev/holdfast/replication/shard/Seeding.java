@@ -131,6 +131,10 @@ final class Seeding {
     return host.hasPassed(graces * settings.repairGraceNanos(), progressAt);
   }
 
+  long takenBytes() {
+    return takenBytes;
+  }
+
   /** Whether the entries after a position were there when this began, and are not now. */
   boolean hasLostEntriesAfter(long position) {
     return firstBase <= position && position < log.base().position();
