@@ -16,8 +16,25 @@
 | the show's thread for a hold, µs | 21.9; 22.7; 23.6 | 20.9; 22.6; 22.1 | 18 on a slow core: missed |
 | steal | 22; 29; 27 | 64; 84; 10 | |
 
-A starved sale's audit takes minutes, so there was time for only two pairs with half taken. `calm`, `triple`, `short-host`, `pause` and `majority` are not in this table.
-[The last two](connections-for-a-show-that-is-behind.md) were back in 25 and 29 s on a build between those, once each. [Among 33](the-best-host.md#among-33-hosts) and [309 hosts](the-full-size-with-ranking.md) the goals were met, once each.
+A starved sale's audit takes minutes, so there was time for only two pairs with half taken. [Among 33](the-best-host.md#among-33-hosts) and [309 hosts](the-full-size-with-ranking.md) the goals were met, once each.
+
+The calm sale had a p99 of 14.3, 41.2 and 35.1 at 2d95dd09, and of 10.6, 26.5 and 20.1 at e2ab53f2, so its goal of 10 is missed. One of the later three gave 1,143 answers of 429. The rest of those six runs' output, with their steal, was not kept.
+
+## Faults, and three times the rate
+
+A first run each of these four at e2ab53f2 missed its goal, and was worse than 2d95dd09's. But those had a steal of 200 to 433, against 1 to 109. So they ran again, in turn, with c623e1b5, whose product is nearly the same.
+
+| in turn | 2d95dd09 | c623e1b5 | the goal |
+|---|---|---|---|
+| **the owner is paused for 15 s:** back after, s | never; 39; 44 | 27; never; 27 | 30: met in two runs of three |
+| gave up | 10,291; 2,351; 7,409 | 69; 987,764; 212 | |
+| answers of 429 | 33; 37; 46 | 173,891; 3,768; 177,896 | |
+| steal | 113; 26; 69 | 3; 1,465; 10 | |
+| **a majority is paused for 10 s:** back after, s | 40; 42; 39 | 31; 28; 26 | 30: met in two runs of three |
+| gave up | 7,825; 7,658; 5,371 | 584; 3; 0 | |
+| steal | 44; 20; 11 | 15; 6; 6 | |
+@@MORE@@
+The run that never came back lost about half of the machine to its host, and granted 7,330 holds a second. The older commit had more steal in the other pairs, so they overstate the gain by an unknown amount.
 
 ## What each change gains by itself
 
@@ -37,6 +54,8 @@ A starved sale's audit takes minutes, so there was time for only two pairs with 
 | Half taken | The machine is full: the generator takes four of the 16 cores that are left. The show's thread gets 33 to 40% of a core, even pinned and first in line, and a hold takes 31 to 34 µs there. 14,000 a second need 26. |
 | A third taken, in its worst run | A hold took 36 µs, against 27 in the two that kept up. Two thirds of a core carry 19,000 only up to 35, and the thread gets less. We do not know why that run was slower. |
 | 18 µs, and with it 40,000 a second within 25 ms | At 22 µs the thread is 88% full, so any stolen moment makes a queue. Its profile is flat, and no timer at all would save only 8%. A show would have to be several objects. |
+| The calm sale within 10 ms | The slowest 1% wait for the show's thread: in [an earlier profile](what-undoes-a-rehearsal.md#what-stands-in-the-way) its mailbox had a p99 of 7.5, and the gate 5. That thread has since gained only 4%. The roofline's own program once had 15.7 on such a machine. |
+| 60,000 a second within 50 ms | That leaves 16.7 µs for a hold on one thread, which needs 21 to 23 at 40,000. |
 | Ten cores taken | The disk's own worker in the kernel stands still on a taken core, for all five nodes. Moving it takes a privilege. |
 
 ## Tests that became kinder
