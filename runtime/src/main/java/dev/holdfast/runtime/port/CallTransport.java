@@ -44,6 +44,11 @@ public interface CallTransport {
     return Integer.MAX_VALUE;
   }
 
+  /** Returns whether its service listens, but allows this node not even one connection. */
+  default boolean isShutOut(Destination destination) {
+    return false;
+  }
+
   /** Says that calls wait for want of {@link #capacity}, which may have risen unnoticed. */
   default void askForMore(Destination destination) {}
 

@@ -6,6 +6,7 @@ import dev.holdfast.runtime.object.turn.ExternalEvent;
 import dev.holdfast.runtime.object.turn.InternalEventSource;
 import dev.holdfast.runtime.object.turn.MailboxSender;
 import dev.holdfast.runtime.object.turn.Turn;
+import dev.holdfast.runtime.state.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -37,10 +38,13 @@ public final class ObjectQueues implements InternalEventSource {
   private long nanos;
   private @Nullable Event event;
   private boolean isCleaningUp;
-  private long timeOutMillis = Lane.NEVER;
+  private final List<TimeOut> timeOuts = new ArrayList<>(0);
 
   private @Nullable Call lastCall;
   private ItemNumber lastCallNumber = ItemNumber.NONE;
+
+  /** A timer that this turn has set, and the calls that it names. */
+  private record TimeOut(List<ItemNumber> calls, long inMillis) {}
 
   /** A lane, its consumer, and what the shard's tally has been told of it. */
   private static final class Open {
@@ -183,16 +187,22 @@ public final class ObjectQueues implements InternalEventSource {
   }
 
   /**
-   * Returns the shortest time that this turn has given to calls which a timer names, or {@link
-   * Lane#NEVER}.
+   * Returns the shortest time that this turn's timers have given to any call which it has added to
+   * an outbox, or {@link Lane#NEVER}.
    */
-  public long timeOutMillis() {
-    return timeOutMillis;
+  public long timeOutMillisOf(Outbox<?> outbox) {
+    long millis = Lane.NEVER;
+    for (TimeOut it : timeOuts) {
+      for (int i = 0; i < it.calls.size() && it.inMillis < millis; i++) {
+        millis = outbox.hasAdded(it.calls.get(i)) ? it.inMillis : millis;
+      }
+    }
+    return millis;
   }
 
-  /** Notes a timer for {@link #timeOutMillis}. */
-  public void onTimeOutSet(long inMillis) {
-    timeOutMillis = Math.min(timeOutMillis, inMillis);
+  /** Notes a timer for {@link #timeOutMillisOf}. */
+  public void onTimeOutSet(List<ItemNumber> calls, long inMillis) {
+    timeOuts.add(new TimeOut(calls, inMillis));
   }
 
   /** Returns the consumer of one of the object's lanes. */
@@ -274,12 +284,14 @@ public final class ObjectQueues implements InternalEventSource {
 
   @Override
   public boolean holdsBackWrites(long waitedMillis) {
+    boolean hasCalls = false;
     for (Open it : open) {
       if (it.consumer.holdsBackWrites(turn.wallMillis(), waitedMillis)) {
         return true;
       }
+      hasCalls |= it.lane.kind() == Lane.Kind.CALLS;
     }
-    return false;
+    return !hasCalls && shard.factoryOf(Lane.Kind.CALLS).holdsBackWrites(this, waitedMillis);
   }
 
   @Override
@@ -314,7 +326,7 @@ public final class ObjectQueues implements InternalEventSource {
   public void committed() {
     event = null;
     isCleaningUp = false;
-    timeOutMillis = Lane.NEVER;
+    Scratch.empty(timeOuts);
     if (queueSet.committed() && !isClosed()) {
       for (Open it : open) {
         it.updateTally();
@@ -325,7 +337,7 @@ public final class ObjectQueues implements InternalEventSource {
   @Override
   public void undone() {
     isCleaningUp = false;
-    timeOutMillis = Lane.NEVER;
+    Scratch.empty(timeOuts);
     queueSet.undone();
   }
 

@@ -192,6 +192,20 @@ public final class Outbox<T extends Outbox.Item> {
     return !added.isEmpty();
   }
 
+  /** Returns whether this is one of those items, which are in the order of their numbers. */
+  boolean hasAdded(ItemNumber number) {
+    int low = 0;
+    for (int high = added.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (number.isAfter(added.get(middle).number())) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low < added.size() && added.get(low).number().equals(number);
+  }
+
   /** Returns whether any ready item from before this turn has yet to be handed over. */
   public boolean hasOlderReady() {
     return ready.size() - readyInHand.size > added.size();

@@ -13,6 +13,11 @@ public interface QueueConsumer {
 
     /** Makes the consumer of a lane, which may not read or write yet. */
     QueueConsumer open(ObjectQueues queues, Lane lane, SendBudget sendBudget);
+
+    /** As a consumer's, for an object that has none of these. It must open the one that says so. */
+    default boolean holdsBackWrites(ObjectQueues queues, long waitedMillis) {
+      return false;
+    }
   }
 
   /**

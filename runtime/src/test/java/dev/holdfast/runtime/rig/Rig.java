@@ -90,6 +90,8 @@ public final class Rig implements Clock {
   /** How many attempts the transport says that it can carry. */
   public int capacity = Integer.MAX_VALUE;
 
+  public boolean isShutOut;
+
   public Runnable onRecall = () -> {};
   public Runnable onAskForMore = () -> {};
 
@@ -677,6 +679,11 @@ public final class Rig implements Clock {
     @Override
     public int capacity(Destination destination) {
       return capacity;
+    }
+
+    @Override
+    public boolean isShutOut(Destination destination) {
+      return isShutOut;
     }
 
     @Override

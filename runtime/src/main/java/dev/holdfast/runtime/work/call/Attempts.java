@@ -278,7 +278,7 @@ final class Attempts {
     permits.refill(ranAtNanos);
     int before = underWay.size();
     int capacity = transport.capacity(destination);
-    slots.setCapacity(capacity);
+    slots.setCapacity(capacity, capacity == Integer.MAX_VALUE && transport.isShutOut(destination));
     if (before > capacity) {
       transport.recall(destination);
     }
@@ -289,7 +289,7 @@ final class Attempts {
       }
       start(new UnderWay(slot));
       Caller caller = slot.call().caller();
-      if (slot.from() == slot.kind().stale && slot.from().countOf(caller) == 0) {
+      if (slot.from().isBacklog() && !slot.call().isAside() && slot.from().countOf(caller) == 0) {
         // Any turn has the lane read more of its backlog, and the next answer may be seconds away.
         tell(caller, (SystemEvent) _ -> {});
       }
@@ -406,7 +406,7 @@ final class Attempts {
         if (kind == CallTransport.Failure.SILENT) {
           attempt.call.caller().debt().onTimeOut(ranAtNanos);
         } else {
-          attempt.slot.kind().onRefusal(attempt.slot.from(), ranAtNanos);
+          attempt.slot.kind().onRefusal(attempt.slot, ranAtNanos);
         }
         onFailure(attempt, reason, kind != CallTransport.Failure.UNSENT, 0);
       }
@@ -435,7 +435,7 @@ final class Attempts {
           kindOf(attempt.call));
     }
     if (status == TOO_MANY_REQUESTS || status >= 500) {
-      attempt.slot.kind().onRefusal(attempt.slot.from(), ranAtNanos);
+      attempt.slot.kind().onRefusal(attempt.slot, ranAtNanos);
     }
     long notBeforeMillis = RetryAfter.notBeforeMillis(headers, clock.wallMillis());
     onFailure(attempt, "status " + status, CallResults.mayHaveActed(status), notBeforeMillis);
@@ -454,7 +454,7 @@ final class Attempts {
             ranAtNanos - attempt.startedAtNanos,
             attempt.leftAtNanos,
             lagAtTickNanos);
-    slot.kind().onAnswer(answer, ranAtNanos);
+    slot.kind().onAnswer(attempt.call.caller(), answer, ranAtNanos);
   }
 
   /** Returns false if the answer has no room. A stand-in needs none. */

@@ -45,7 +45,7 @@ final class BacklogWindow {
   private boolean isBehind;
 
   boolean isFull() {
-    return !isAssured() && underWay >= size;
+    return underWay >= size;
   }
 
   /** For any thread: returns how many attempts {@link #isAssured} allows. */
@@ -53,7 +53,7 @@ final class BacklogWindow {
     return assured;
   }
 
-  /** Returns whether a further attempt waits neither for spare time nor for spare slots. */
+  /** Returns whether a call that can be saved waits neither for spare time nor for spare slots. */
   boolean isAssured() {
     return underWay < assured;
   }

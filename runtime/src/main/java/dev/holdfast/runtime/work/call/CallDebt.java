@@ -34,6 +34,7 @@ final class CallDebt {
   private final int openCallsMin;
   private final Pace pace;
   private final Slots slots;
+  private final Shortage shortage;
 
   /** The routes that have been seen to add to it. Only those are refused. */
   private final Set<String> routes = ConcurrentHashMap.newKeySet();
@@ -42,7 +43,6 @@ final class CallDebt {
   private long timeOutMillis = Lane.NEVER;
   private long timeOutAtNanos;
 
-  private long fullUntilNanos;
   private int calls;
   private int sent;
   private int callers;
@@ -52,6 +52,10 @@ final class CallDebt {
     private int calls;
     private int sent;
     private boolean isClosed;
+
+    // Whether its calls are being refused with no answer between, and since when.
+    private boolean isRefused;
+    private long refusedSinceNanos;
 
     // For the object's worker.
     private int answersLeft;
@@ -66,7 +70,7 @@ final class CallDebt {
             Math.max(OPEN_CALLS_MIN, destination.concurrency()),
             destination.backlog() / BACKLOG_PART);
     this.slots = slots;
-    fullUntilNanos = nowNanos;
+    shortage = new Shortage(nowNanos);
   }
 
   static CallDebt none() {
@@ -124,7 +128,7 @@ final class CallDebt {
     double ahead = Math.max((double) Math.min(calls, fair), inTurn);
     double room = pace.callsWithin(waitNanos, slots.ofOneKind(), nowNanos) - ahead;
     if (room <= 0) {
-      fullUntilNanos = nowNanos + Pace.SILENCE_NANOS / 5;
+      shortage.onNoRoom(nowNanos);
       pace.onFull(nowNanos);
     }
     return room;
@@ -135,6 +139,13 @@ final class CallDebt {
     return timeOutMillis != Lane.NEVER && ageMillis / 2 < timeOutMillis;
   }
 
+  /** An object that has just been loaded knows no time-out, and goes by its kind's. */
+  synchronized boolean isInTime(long ageMillis, long ownTimeOutMillis) {
+    long millis = ownTimeOutMillis == Lane.NEVER ? timeOutMillis : ownTimeOutMillis;
+    return millis <= CallRoom.NEAR_MILLIS_MAX
+        && ageMillis + 1.5 * pace.answerNanos() / 1e6 < millis;
+  }
+
   /**
    * Returns how many calls one object may have open, whatever became of their attempts: what its
    * service, as it last was, would answer in a third of their time-out.
@@ -143,9 +154,16 @@ final class CallDebt {
     return Math.max(openCallsMin, (long) (pace.lastPerSecond() * timeOutMillis / 3_000));
   }
 
-  /** Room comes and goes with each answer, so it counts as full for a moment longer. */
   synchronized boolean isFull(long nowNanos) {
-    return nowNanos - fullUntilNanos < 0;
+    return shortage.isFelt(nowNanos);
+  }
+
+  synchronized boolean isNewlyFull(long nowNanos) {
+    return shortage.isNew(nowNanos);
+  }
+
+  Slots slots() {
+    return slots;
   }
 
   Set<String> routes() {
@@ -190,13 +208,22 @@ final class CallDebt {
     account.isClosed = true;
   }
 
-  synchronized void onAnswer(Pace.Sample answer, int underWay, int waiting, long nowNanos) {
+  synchronized void onAnswer(
+      Account account, Pace.Sample answer, int underWay, int waiting, long nowNanos) {
+    account.isRefused = false;
     pace.onAnswer(answer, underWay + calls - sent, waiting, nowNanos);
   }
 
-  /** The first attempt of a call was turned away, for no fault of that call's. */
-  synchronized void onRefusal(long nowNanos) {
-    pace.onRefusal(waitNanos(), nowNanos);
+  /**
+   * The first attempt of a call was turned away. A service that goes on refusing all of one
+   * object's calls has something against that object, and may have room for the others'.
+   */
+  synchronized void onRefusal(Account account, long nowNanos) {
+    account.refusedSinceNanos = account.isRefused ? account.refusedSinceNanos : nowNanos;
+    account.isRefused = true;
+    if (nowNanos - account.refusedSinceNanos < Pace.SILENCE_NANOS) {
+      pace.onRefusal(waitNanos(), shortage.isFelt(nowNanos), nowNanos);
+    }
   }
 
   synchronized void onTimeOut(long nowNanos) {

@@ -60,6 +60,9 @@ final class CallLane implements QueueConsumer {
   /** The last inherited call that has been read. */
   private ItemNumber readThrough = ItemNumber.NONE;
 
+  /** The time that a timer gave to the calls of its last turn that made any. */
+  private long addedTimeOutMillis = Lane.NEVER;
+
   /** Whether its last call was one that no request and no time-out waits for. */
   private boolean isForCleaningUp;
 
@@ -164,7 +167,7 @@ final class CallLane implements QueueConsumer {
 
   @Override
   public boolean holdsBackWrites(long nowMillis, long waitedMillis) {
-    return dispatcher != null && room.holdsBackWrites(nowMillis, waitedMillis);
+    return dispatcher != null && room.holdsBackWrites(nowMillis, queues.nanos(), waitedMillis);
   }
 
   @Override
@@ -176,9 +179,10 @@ final class CallLane implements QueueConsumer {
   public void beforeCommit() {
     guard.observeClock(turn.wallMillis());
     if (outbox.hasAdded()) {
-      caller.setTimeOutMillis(queues.timeOutMillis());
+      addedTimeOutMillis = queues.timeOutMillisOf(outbox);
+      caller.setTimeOutMillis(addedTimeOutMillis);
       isForCleaningUp = queues.isCleaningUp();
-      room.onCallsMade(queues);
+      room.onCallsMade(queues, addedTimeOutMillis != Lane.NEVER);
       // An outage's time-outs go on firing after it. As new calls, theirs would double the load.
       boolean joinsBacklog =
           isForCleaningUp && destinationHas(other -> other.outbox.hasOlderReady());
@@ -382,12 +386,12 @@ final class CallLane implements QueueConsumer {
    */
   boolean waitsOutOtherAttempts(PendingCall call) {
     long timeOutMillis = dispatcher().destination().timeout().toMillis();
+    boolean isEnded = call.stored().deadlineMillis() == CallOptions.ENDED;
     long lastBeganMillis =
-        call.stored().deadlineMillis() == CallOptions.ENDED
-            ? Trouble.of(call.entry()).notBeforeMillis()
-            : call.stored().deadlineMillis();
+        isEnded ? Trouble.of(call.entry()).notBeforeMillis() : call.stored().deadlineMillis();
     long leftMillis = lastBeganMillis + timeOutMillis + PASSING_ON_MILLIS - turn.wallMillis();
-    boolean waits = leftMillis > 0 && former.mayHaveTried(call.number());
+    boolean waits =
+        leftMillis > 0 && (former.mayHaveTried(call.number()) || (isEnded && isInDoubt(call)));
     if (waits) {
       rows.rest(call, leftMillis);
     }
@@ -445,7 +449,7 @@ final class CallLane implements QueueConsumer {
   /** A7: returns whether the present turn must be refused, since it would make one more call. */
   boolean refusesTurn() {
     return dispatcher != null
-        && room.isOut(turn.wallMillis(), dispatcher.slots().hasFewConnections())
+        && room.isOut(turn.wallMillis(), queues.nanos())
         && caller.debt().routes().contains(queues.handler());
   }
 
@@ -459,7 +463,7 @@ final class CallLane implements QueueConsumer {
     outbox.handOver(call);
     if (!caller.isGone()) {
       queues.queueSet().onUndo(call::settle);
-      call.owe(queues.timeOutMillis(), queues.nanos());
+      call.owe(addedTimeOutMillis, queues.nanos());
     }
     return true;
   }
@@ -540,8 +544,8 @@ final class CallLane implements QueueConsumer {
     }
     // More than a round trip's worth would wait in memory for longer than its head start.
     int underWay = caller.backlogUnderWay();
-    long ahead =
-        Math.min(caller.window().assured(), live.isOvertaken() ? underWay : Long.MAX_VALUE);
+    long assured = live.hasUnread() ? caller.window().assured() : 0;
+    long ahead = live.isOvertaken() ? Math.min(assured, underWay) : assured;
     return !live.hasHadCalls() || inHand < underWay + Math.max(ahead, READ_AHEAD);
   }
 

@@ -12,16 +12,28 @@ import java.util.function.Predicate;
 /** Calls that wait for an attempt. Their callers take turns. For the calls' thread only. */
 final class CallQueue {
   private final SequencedMap<Caller, ArrayDeque<PendingCall>> callers = new LinkedHashMap<>();
-  private final boolean isBacklog;
+  private final Sort sort;
   private int inFlight;
 
-  /** The calls of a backlog keep within their callers' {@linkplain BacklogWindow windows}. */
-  CallQueue(boolean isBacklog) {
-    this.isBacklog = isBacklog;
+  enum Sort {
+    PROMPT,
+    /** Its calls keep within their callers' {@linkplain BacklogWindow windows}. */
+    BACKLOG,
+    /** So do these, beyond the attempts that those assure to calls which can be saved. */
+    LIVE_BACKLOG
+  }
+
+  CallQueue(Sort sort) {
+    this.sort = sort;
   }
 
   boolean isBacklog() {
-    return isBacklog;
+    return sort != Sort.PROMPT;
+  }
+
+  /** Returns whether a caller's next call may go without spare time or spare slots. */
+  boolean isAssured(Caller caller) {
+    return sort == Sort.PROMPT || (sort == Sort.LIVE_BACKLOG && caller.window().isAssured());
   }
 
   /** Returns how many of the attempts that began here are under way. */
@@ -31,7 +43,7 @@ final class CallQueue {
 
   void addInFlight(PendingCall call, int change) {
     inFlight += change;
-    if (isBacklog) {
+    if (isBacklog()) {
       call.caller().addBacklogUnderWay(change);
       call.setInWindow(change > 0);
     }
@@ -75,7 +87,7 @@ final class CallQueue {
     for (int left = callers.size(); left > 0 && !isEmpty(); left--) {
       var first = callers.firstEntry();
       Caller caller = first.getKey();
-      if (!(isBacklog && caller.window().isFull()) && caller.isConfirmed()) {
+      if ((isAssured(caller) || !caller.window().isFull()) && caller.isConfirmed()) {
         return true;
       }
       callers.putLast(first.getKey(), first.getValue());
@@ -84,8 +96,8 @@ final class CallQueue {
   }
 
   /** {@link #hasNext} must just have said yes. */
-  Caller nextCaller() {
-    return callers.firstEntry().getKey();
+  PendingCall peek() {
+    return callers.firstEntry().getValue().getFirst();
   }
 
   /** Takes out the calls that were here at the last review too. */

@@ -6,14 +6,15 @@ import dev.holdfast.runtime.queue.Outbox;
 
 /**
  * A7: whether a lane could send one more call in time. While it could not, its object's writes wait
- * for a moment, and those that would make one are then refused. For the object's worker.
+ * for a moment, or through a new {@link Shortage}, and those that would make one are then refused.
+ * For the object's worker.
  */
 final class CallRoom {
   /** Less than the queue at which credits end. Reads would otherwise wait in line with a crowd. */
   private static final long WAIT_MILLIS_MAX = 150;
 
   /** Calls that have longer than this can wait on disk, as those with no time-out do. */
-  private static final long NEAR_MILLIS_MAX = 120_000;
+  static final long NEAR_MILLIS_MAX = 120_000;
 
   private static final long SILENCE_MILLIS = Pace.SILENCE_NANOS / 1_000_000;
 
@@ -25,6 +26,7 @@ final class CallRoom {
   private final Lane lane;
   private final Caller caller;
   private final Outbox<PendingCall> outbox;
+  private final Shortage shortage;
   private final long beganAtMillis;
   private boolean isStarting;
 
@@ -40,26 +42,38 @@ final class CallRoom {
     this.lane = lane;
     this.caller = caller;
     this.outbox = outbox;
+    shortage = new Shortage(caller.nanos());
     beganAtMillis = nowMillis;
     isStarting = lane.isInherited() && lane.backlog() >= CALLS_ON_TRUST;
     caller.setCountsDepartures(isStarting);
   }
 
-  boolean holdsBackWrites(long nowMillis, long waitedMillis) {
+  boolean holdsBackWrites(long nowMillis, long nowNanos, long waitedMillis) {
     boolean outruns = outrunsDepartures(nowMillis);
-    boolean isFull = outruns || isSpent(nowMillis);
-    fullSinceMillis = isFull ? Math.min(fullSinceMillis, nowMillis) : Lane.NEVER;
-    return isFull
-        && nowMillis - fullSinceMillis < SILENCE_MILLIS / 2
-        && (outruns || waitedMillis < WAIT_MILLIS_MAX);
+    boolean isSpent = isSpent(nowMillis);
+    if (isSpent) {
+      shortage.onNoRoom(nowNanos);
+    }
+    boolean lacksRoom = isSpent || !caller.hasRoom();
+    fullSinceMillis = outruns || lacksRoom ? Math.min(fullSinceMillis, nowMillis) : Lane.NEVER;
+    if (lacksRoom && (isSpent ? shortage.isNew(nowNanos) : caller.debt().isNewlyFull(nowNanos))) {
+      return true;
+    }
+    return nowMillis - SILENCE_MILLIS / 2 < fullSinceMillis
+        && (outruns || (lacksRoom && waitedMillis < WAIT_MILLIS_MAX));
   }
 
   /**
    * For a write that is held back no longer. Connections that neither open nor are denied are a
    * service that is down.
    */
-  boolean isOut(long nowMillis, boolean hasFewConnections) {
-    boolean isOut = isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis));
+  boolean isOut(long nowMillis, long nowNanos) {
+    Slots slots = caller.debt().slots();
+    boolean hasFewConnections = slots.hasFewConnections() || slots.isShutOut();
+    // Another thread may have taken the room since this write was let through.
+    boolean isFull = !caller.hasRoom() && !caller.debt().isNewlyFull(nowNanos);
+    boolean isOut =
+        isFull || isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis));
     needsRoute |= isOut;
     return isOut;
   }
@@ -69,11 +83,11 @@ final class CallRoom {
   }
 
   /** A route is looked up only now and then. One that gives something back is always served. */
-  void onCallsMade(ObjectQueues turn) {
+  void onCallsMade(ObjectQueues turn, boolean areTimed) {
     if (needsRoute || caller.debt().isFull(turn.nanos())) {
       needsRoute = false;
       String route = turn.handler();
-      if (turn.timeOutMillis() != Lane.NEVER || !route.startsWith("DELETE ")) {
+      if (areTimed || !route.startsWith("DELETE ")) {
         caller.debt().routes().add(route);
       }
     }
@@ -91,18 +105,20 @@ final class CallRoom {
   /** A timed call that found no memory would join the backlog, where newer ones pass it. */
   private boolean isSpent(long nowMillis) {
     long timeOutMillis = caller.timeOutMillis();
-    return !caller.hasRoom()
-        || (timeOutMillis <= NEAR_MILLIS_MAX
-            && (lane.backlog() >= caller.debt().openMax(timeOutMillis)
-                || (isAnswered(nowMillis) && outbox.awaitsRoomForNew())));
+    return timeOutMillis <= NEAR_MILLIS_MAX
+        && (lane.backlog() >= caller.debt().openMax(timeOutMillis)
+            || (isAnswered(nowMillis) && outbox.awaitsRoomForNew()));
   }
 
   /**
    * A new owner knows no pace yet, so it takes on calls only as they are seen to leave. The last
    * may be frozen with most of the service's connections, and a crowd has waited for the takeover.
+   * If it has left none, that lasts until it wakes.
    */
   private boolean outrunsDepartures(long nowMillis) {
-    if (isStarting && Math.abs(nowMillis - beganAtMillis) >= 2 * SILENCE_MILLIS) {
+    if (isStarting && answered == 0 && caller.debt().slots().isShutOut()) {
+      return made >= CALLS_ON_TRUST;
+    } else if (isStarting && Math.abs(nowMillis - beganAtMillis) >= 2 * SILENCE_MILLIS) {
       isStarting = false;
       caller.setCountsDepartures(false);
     }

@@ -10,7 +10,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A5: a node's send budget for each kind of call. Any thread may use it. */
 final class CallSendBudgets {
@@ -21,11 +20,9 @@ final class CallSendBudgets {
   private final Set<String> retired;
   private final long sendBudgetBytes;
   private final AtomicLong freeBytes;
-  private final Map<Kind, SendBudget> ofKinds = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, SendBudget>> ofTypes = new ConcurrentHashMap<>();
   private final Map<String, Integer> kindCounts = new HashMap<>();
   private final Map<String, SendBudget> shared = new TreeMap<>();
-
-  private record Kind(String type, String lane) {}
 
   CallSendBudgets(Set<String> declared, Set<String> retired, Limits limits) {
     this.declared = declared;
@@ -35,14 +32,13 @@ final class CallSendBudgets {
   }
 
   SendBudget of(String type, String lane) {
-    var kind = new Kind(type, lane);
-    SendBudget sendBudget = ofKinds.get(kind);
-    return sendBudget != null ? sendBudget : open(kind);
+    SendBudget sendBudget = ofType(type).get(lane);
+    return sendBudget != null ? sendBudget : open(type, lane);
   }
 
-  /** Returns null unless the kind has been used, and has one of its own. */
-  @Nullable SendBudget find(String type, String lane) {
-    return ofKinds.get(new Kind(type, lane));
+  /** Returns those of a type's kinds that have been used and have their own, by their lanes. */
+  Map<String, SendBudget> ofType(String type) {
+    return ofTypes.getOrDefault(type, Map.of());
   }
 
   /** Returns one for each destination that calls are stored for, and that this jar lacks. */
@@ -52,19 +48,21 @@ final class CallSendBudgets {
   }
 
   synchronized void checkAtRest() {
-    ofKinds.values().forEach(SendBudget::checkAtRest);
+    ofTypes.values().forEach(kinds -> kinds.values().forEach(SendBudget::checkAtRest));
     shared.values().forEach(SendBudget::checkAtRest);
   }
 
-  private synchronized SendBudget open(Kind kind) {
-    String destination = LaneName.parse(kind.lane).destination();
-    if (!ofKinds.containsKey(kind)
+  private synchronized SendBudget open(String type, String lane) {
+    String destination = LaneName.parse(lane).destination();
+    if (!ofType(type).containsKey(lane)
         && declared.contains(destination)
         && kindCounts.getOrDefault(destination, 0) < KINDS_PER_DESTINATION_MAX) {
       kindCounts.merge(destination, 1, Integer::sum);
-      ofKinds.put(kind, newSendBudget(destination));
+      ofTypes
+          .computeIfAbsent(type, _ -> new ConcurrentHashMap<>())
+          .put(lane, newSendBudget(destination));
     }
-    SendBudget own = ofKinds.get(kind);
+    SendBudget own = ofType(type).get(lane);
     return own != null ? own : shared.computeIfAbsent(destination, this::newSendBudget);
   }
 

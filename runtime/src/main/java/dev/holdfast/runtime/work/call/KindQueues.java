@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.work.call;
 
+import dev.holdfast.runtime.work.call.CallQueue.Sort;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -36,20 +37,27 @@ final class KindQueues {
   private static final double CROWD_DOUBLING_NANOS = 10e9;
   private static final int CROWD_MIN = 5;
 
-  final CallQueue newCalls = new CallQueue(false);
-  final CallQueue repeats = new CallQueue(true);
+  /** The rest of a backlog has one in so many of its turns, or it might never end. */
+  private static final int LIVE_TURNS = 8;
+
+  final CallQueue newCalls = new CallQueue(Sort.PROMPT);
+  final CallQueue repeats = new CallQueue(Sort.BACKLOG);
 
   /** The repeats that block a timer, which go before the others. */
-  final CallQueue urgent = new CallQueue(false);
+  final CallQueue urgent = new CallQueue(Sort.PROMPT);
 
   /** Calls that have waited on disk, and have not failed. They share the repeats' turns. */
-  final CallQueue stale = new CallQueue(true);
+  final CallQueue stale = new CallQueue(Sort.BACKLOG);
+
+  /** The calls of those two that can still beat their time-outs, which take most of their turns. */
+  final CallQueue live = new CallQueue(Sort.LIVE_BACKLOG);
 
   private final List<CallQueue> turns = List.of(newCalls, repeats, newCalls, stale);
 
   private final Permits permitsWhileDown;
   private final CallDebt debt;
   private int turn;
+  private int liveTurns;
   private long failuresInARow;
   private long failureNanos;
   private long attemptedAtNanos;
@@ -77,7 +85,14 @@ final class KindQueues {
       isTimed = true;
       stale.takeAll().forEach(this::add);
     }
-    (call.isAside() ? repeats : call.countsAsNew() ? newCalls : stale).add(call);
+    queueOf(call).add(call);
+  }
+
+  private CallQueue queueOf(PendingCall call) {
+    if (!call.isAside() && call.countsAsNew()) {
+      return newCalls;
+    }
+    return call.canBeatTimeOut() ? live : call.isAside() ? repeats : stale;
   }
 
   /** Returns the next queue that has a call and may start it, and ends its turn. */
@@ -85,6 +100,10 @@ final class KindQueues {
     permitsWhileDown.refill(nowNanos);
     if (isDown() && permitsWhileDown.isEmpty()) {
       return null;
+    }
+    while (live.hasNext() && !live.peek().canBeatTimeOut()) {
+      PendingCall late = live.take();
+      (late.isAside() ? repeats : stale).add(late);
     }
     for (int i = 0; i < turns.size(); i++) {
       CallQueue queue = inPlaceOf(turns.get(turn));
@@ -114,8 +133,13 @@ final class KindQueues {
     }
   }
 
-  void onAnswer(Pace.Sample answer, long nowNanos) {
-    debt.onAnswer(answer, inFlight(), newCalls.isEmpty() ? 0 : newCalls.callers().size(), nowNanos);
+  void onAnswer(Caller caller, Pace.Sample answer, long nowNanos) {
+    debt.onAnswer(
+        caller.account(),
+        answer,
+        inFlight(),
+        newCalls.isEmpty() ? 0 : newCalls.callers().size(),
+        nowNanos);
     if (isDown()) {
       wasDown = true;
       recoveredAtNanos = nowNanos;
@@ -126,13 +150,17 @@ final class KindQueues {
   }
 
   /** The service turned an attempt away, for no fault of its call's. */
-  void onRefusal(CallQueue from, long nowNanos) {
-    if (from == newCalls) {
-      debt.onRefusal(nowNanos);
+  void onRefusal(Slots.Slot slot, long nowNanos) {
+    if (slot.from() == newCalls) {
+      debt.onRefusal(slot.call().caller().account(), nowNanos);
     }
   }
 
+  /** An attempt that began before the last answer says nothing of the service since then. */
   void onFailure(long startedAtNanos, long nowNanos) {
+    if (startedAtNanos - answeredAtNanos < 0) {
+      return;
+    }
     failuresInARow++;
     failureNanos = nowNanos - startedAtNanos;
     hasFailedSinceReview |= startedAtNanos - reviewedAtNanos >= 0;
@@ -158,11 +186,19 @@ final class KindQueues {
   }
 
   int inFlight() {
-    return newCalls.inFlight() + repeats.inFlight() + urgent.inFlight() + stale.inFlight();
+    return newCalls.inFlight()
+        + repeats.inFlight()
+        + urgent.inFlight()
+        + stale.inFlight()
+        + live.inFlight();
   }
 
   boolean isEmpty() {
-    return newCalls.isEmpty() && repeats.isEmpty() && urgent.isEmpty() && stale.isEmpty();
+    return newCalls.isEmpty()
+        && repeats.isEmpty()
+        && urgent.isEmpty()
+        && stale.isEmpty()
+        && live.isEmpty();
   }
 
   /**
@@ -184,7 +220,7 @@ final class KindQueues {
   }
 
   void purge(Predicate<PendingCall> ends) {
-    List.of(newCalls, repeats, urgent, stale).forEach(queue -> queue.purge(ends));
+    List.of(newCalls, repeats, urgent, stale, live).forEach(queue -> queue.purge(ends));
   }
 
   boolean isAnswering(long nowNanos) {
@@ -192,7 +228,7 @@ final class KindQueues {
   }
 
   private boolean mustWait(CallQueue queue, long nowNanos) {
-    return (queue.isBacklog() && isCrowded(nowNanos))
+    return (queue.isBacklog() && queue != live && isCrowded(nowNanos))
         || (queue != newCalls && debt.isCrowdedBy(inFlight() - newCalls.inFlight(), nowNanos));
   }
 
@@ -210,7 +246,7 @@ final class KindQueues {
     } else if (urgent.hasNext()) {
       return urgent;
     }
-    CallQueue other = due == repeats ? stale : repeats;
-    return due.hasNext() ? due : other;
+    CallQueue other = due.hasNext() ? due : due == repeats ? stale : repeats;
+    return live.hasNext() && (++liveTurns % LIVE_TURNS != 0 || !other.hasNext()) ? live : other;
   }
 }

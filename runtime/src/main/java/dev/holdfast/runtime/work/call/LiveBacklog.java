@@ -45,6 +45,10 @@ final class LiveBacklog {
     return isOvertaken && Math.abs(nowMillis - wasLateAtMillis) < WHILE_MILLIS;
   }
 
+  boolean hasUnread() {
+    return first != null;
+  }
+
   /** If not, any backlog that the lane has was there before its object was loaded. */
   boolean hasHadCalls() {
     return !last.equals(ItemNumber.NONE);
@@ -88,7 +92,6 @@ final class LiveBacklog {
   }
 
   void forgetAll() {
-    savable = isOvertaken ? 0 : savable;
     first = null;
     isOvertaken = false;
   }

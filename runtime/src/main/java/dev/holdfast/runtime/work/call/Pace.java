@@ -16,20 +16,24 @@ final class Pace {
   /** The shortest time over which answers are averaged. */
   private static final long SPAN_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A queue that has just emptied, as after a stall, must not let the whole crowd in again. */
-  private static final long MEMORY_NANOS = MILLISECONDS.toNanos(5_000);
-
   /** No answer is late by less than this. */
   private static final long JITTER_NANOS = MILLISECONDS.toNanos(50);
 
   private static final int ANSWERS_AVERAGED = 64;
 
   /** So four attempts in seven are refused, and about one call in a hundred for ten seconds. */
-  private static final double ANSWERS_PER_REFUSAL = 1.75;
+  private static final double ANSWERS_PER_REFUSAL_MAX = 1.75;
+
+  /** So a service may fail four attempts in five, if it does so at any load. */
+  private static final double ANSWERS_PER_REFUSAL_MIN = 0.5;
 
   private final int ratePerSecond;
   private final long attemptNanos;
   private final AnswerTime time = new AnswerTime(MILLISECONDS.toNanos(200));
+
+  /** A queue that has just emptied, as after a stall, must not let the whole crowd in again. */
+  private final Shortage shortage;
+
   private long heardAtNanos;
 
   /** Whether any answer has come since its calls last began. Failures alone begin nothing. */
@@ -54,12 +58,17 @@ final class Pace {
 
   private boolean callsQueue;
   private boolean hasQueueOnTheWay;
-  private long fullUntilNanos;
+  private boolean isNonePrompt;
   private long newTakenAtNanos;
   private long repeatTakenAtNanos;
 
   /** When the service will have worked off the attempts that have failed for want of room. */
   private long busyUntilNanos;
+
+  // The work that a refusal stands for, and the pace and time at which that was last weighed.
+  private double answersPerRefusal = ANSWERS_PER_REFUSAL_MAX;
+  private double weighedPace;
+  private long weighedAtNanos;
 
   /**
    * An attempt that has been answered.
@@ -76,7 +85,7 @@ final class Pace {
     attemptNanos = destination.timeout().toNanos();
     frontNanos = nowNanos;
     busyUntilNanos = nowNanos;
-    fullUntilNanos = nowNanos;
+    shortage = new Shortage(nowNanos);
     newTakenAtNanos = nowNanos - SILENCE_NANOS;
     repeatTakenAtNanos = newTakenAtNanos;
   }
@@ -104,9 +113,9 @@ final class Pace {
         && !isSilent(nowNanos);
   }
 
-  /** Returns whether calls queue where objects take no turns. */
+  /** Returns whether calls queue where objects take no turns, and no call passes another. */
   boolean hasQueueBeyond(long nowNanos) {
-    return hasQueueOnTheWay || isBusy(nowNanos);
+    return (hasQueueOnTheWay && isNonePrompt) || isBusy(nowNanos);
   }
 
   /** Otherwise a lone call is always taken on, since only its answer can show a change. */
@@ -116,7 +125,9 @@ final class Pace {
 
   /** A call had no room. */
   void onFull(long nowNanos) {
-    fullUntilNanos = callsQueue ? nowNanos + MEMORY_NANOS : fullUntilNanos;
+    if (callsQueue) {
+      shortage.onNoRoom(nowNanos);
+    }
   }
 
   long answerNanos() {
@@ -175,7 +186,7 @@ final class Pace {
     }
     // In a queue no answer is prompt. On a link that drops packets some are, so that takes longer.
     double behindNanos = nowNanos - calmAtNanos - overdueNanos;
-    boolean isNonePrompt = nowNanos - it.lagNanos - frontNanos > 1.5 * time.best() + JITTER_NANOS;
+    isNonePrompt = nowNanos - it.lagNanos - frontNanos > 1.5 * time.best() + JITTER_NANOS;
     hasQueueOnTheWay =
         behindNanos >= SPAN_NANOS ? isNonePrompt || isSlow() : behindNanos >= 0 && isNonePrompt;
     callsQueue = hasQueueOnTheWay || (behindNanos >= SPAN_NANOS && waiting > 0);
@@ -187,11 +198,32 @@ final class Pace {
    * is full. One that takes only repeats may just need time for each, and one that takes only new
    * calls has something against the rest.
    */
-  void onRefusal(long waitNanos, long nowNanos) {
-    if (Math.max(nowNanos - newTakenAtNanos, nowNanos - repeatTakenAtNanos) < SILENCE_NANOS
-        && busyNanos(nowNanos) < waitNanos + SPAN_NANOS) {
+  void onRefusal(long waitNanos, boolean limitsWrites, long nowNanos) {
+    boolean isHeldToIt = isBusy(nowNanos) && answersPerRefusal > ANSWERS_PER_REFUSAL_MIN;
+    if (nowNanos - repeatTakenAtNanos >= SILENCE_NANOS
+        || (nowNanos - newTakenAtNanos >= SILENCE_NANOS && !isHeldToIt)) {
+      return;
+    }
+    if (nowNanos - busyUntilNanos > 5 * SILENCE_NANOS) {
+      answersPerRefusal = ANSWERS_PER_REFUSAL_MAX;
+    }
+    if (!limitsWrites) {
+      weighedAtNanos = nowNanos;
+      weighedPace = measured;
+    } else if (nowNanos - weighedAtNanos >= SILENCE_NANOS) {
+      // A full service keeps its pace while calls are kept from it. Any other's follows the calls.
+      boolean isSteady = Math.abs(measured - weighedPace) < measured / 4;
+      answersPerRefusal =
+          Math.clamp(
+              answersPerRefusal * (isSteady ? 2 : 0.5),
+              ANSWERS_PER_REFUSAL_MIN,
+              ANSWERS_PER_REFUSAL_MAX);
+      weighedAtNanos = nowNanos;
+      weighedPace = measured;
+    }
+    if (busyNanos(nowNanos) < waitNanos + SPAN_NANOS) {
       // The first few answers show too low a pace, so a lone refusal must hold up nothing.
-      addWork(Math.min(ANSWERS_PER_REFUSAL, measured * SPAN_NANOS / 2), nowNanos);
+      addWork(Math.min(answersPerRefusal, measured * SPAN_NANOS / 2), nowNanos);
     }
   }
 
@@ -215,7 +247,7 @@ final class Pace {
   }
 
   private boolean showsPace(long nowNanos) {
-    return callsQueue || isBusy(nowNanos) || nowNanos - fullUntilNanos < 0;
+    return callsQueue || isBusy(nowNanos) || shortage.lasts(nowNanos);
   }
 
   private boolean isSlow() {

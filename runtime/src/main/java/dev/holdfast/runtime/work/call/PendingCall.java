@@ -140,6 +140,13 @@ final class PendingCall extends Outbox.Item {
     return isOwed;
   }
 
+  /** For the calls' thread: returns whether an attempt now would be answered with time to spare. */
+  boolean canBeatTimeOut() {
+    return caller
+        .debt()
+        .isInTime(caller.millisSince(stored.madeAtMillis()), caller.timeOutMillis());
+  }
+
   void onSent() {
     if (isOwed && !isSent) {
       isSent = true;

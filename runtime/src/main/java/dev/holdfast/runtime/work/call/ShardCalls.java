@@ -72,10 +72,12 @@ public final class ShardCalls implements QueueConsumer.Factory {
       if (lane != null) {
         return lane.refusesTurn();
       }
-      SendBudget kind = node.sendBudgets().find(turn.address().type(), name);
+      SendBudget kind = node.sendBudgets().ofType(turn.address().type()).get(name);
       CallDebt debt = kind == null ? null : node.debtOf(kind, host.ports().clock());
+      long nowNanos = ObjectQueues.of(turn).nanos();
       return debt != null
-          && !debt.admitsNewcomer(ObjectQueues.of(turn).nanos())
+          && !debt.admitsNewcomer(nowNanos)
+          && !debt.isNewlyFull(nowNanos)
           && debt.routes().contains(ObjectQueues.of(turn).handler());
     }
   }
@@ -156,6 +158,20 @@ public final class ShardCalls implements QueueConsumer.Factory {
         node.dispatcherOf(sendBudget.destination()),
         node.debtOf(sendBudget, host.ports().clock()),
         host);
+  }
+
+  @Override
+  public boolean holdsBackWrites(ObjectQueues object, long waitedMillis) {
+    Turn turn = object.turn();
+    for (var kind : node.sendBudgets().ofType(turn.address().type()).entrySet()) {
+      CallDebt debt = node.debtOf(kind.getValue(), host.ports().clock());
+      if (!debt.admitsNewcomer(object.nanos())
+          && debt.isNewlyFull(object.nanos())
+          && CallLane.of(turn, kind.getKey()).holdsBackWrites(turn.wallMillis(), waitedMillis)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Keeps the ownership confirmed, and looks for objects whose calls cannot end by themselves. */

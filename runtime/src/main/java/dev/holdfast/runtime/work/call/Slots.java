@@ -49,9 +49,10 @@ final class Slots {
   private final SequencedMap<SendBudget, KindQueues> kinds = new LinkedHashMap<>();
 
   /** The calls that an operator wants sent now. */
-  private final CallQueue ordered = new CallQueue(false);
+  private final CallQueue ordered = new CallQueue(CallQueue.Sort.PROMPT);
 
   private volatile int capacity;
+  private volatile boolean isShutOut;
   private int inFlight;
   private boolean hasCallersBehind;
 
@@ -68,7 +69,8 @@ final class Slots {
   }
 
   /** Begins a round of takes, with the number of attempts that the transport can carry. */
-  void setCapacity(int attempts) {
+  void setCapacity(int attempts, boolean hasNoConnection) {
+    isShutOut = hasNoConnection;
     capacity = Math.min(concurrency, attempts);
     wasFull = false;
   }
@@ -76,6 +78,11 @@ final class Slots {
   /** For any thread. */
   boolean hasFewConnections() {
     return capacity < concurrency;
+  }
+
+  /** For any thread: returns whether the service listens, but allows no connection. */
+  boolean isShutOut() {
+    return isShutOut;
   }
 
   /** For any thread: returns how many a kind may have without borrowing. */
@@ -183,10 +190,7 @@ final class Slots {
     int untriedMax = Math.ceilDiv(capacity, hasCallersBehind ? TRICKLE_PART : RESERVED_PART);
     boolean hasItsShare =
         repeats >= BACKLOG_SLOTS_ASSURED || (queue == kind.stale && queue.inFlight() >= untriedMax);
-    if (queue.isBacklog()
-        && hasItsShare
-        && !queue.nextCaller().window().isAssured()
-        && hasNewCalls()) {
+    if (hasItsShare && !queue.isAssured(queue.peek().caller()) && hasNewCalls()) {
       return false;
     }
     return (kind.inFlight() < slots || mayBorrow(kind, nowNanos))

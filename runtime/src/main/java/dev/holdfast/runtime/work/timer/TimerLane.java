@@ -164,7 +164,7 @@ public final class TimerLane implements QueueConsumer, Guarded.Listener {
     Guards guards = named != null ? named : guardsAfter(old, dueMillis);
     queues.setCleaningUp(false);
     if (named != null && !named.calls().isEmpty()) {
-      queues.onTimeOutSet(dueMillis - turn.wallMillis());
+      queues.onTimeOutSet(named.calls(), dueMillis - turn.wallMillis());
     }
     if (old != null) {
       remove(old);

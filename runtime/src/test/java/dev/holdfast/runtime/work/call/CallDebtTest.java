@@ -1,26 +1,10 @@
 package dev.holdfast.runtime.work.call;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.holdfast.api.Calls;
-import dev.holdfast.api.Destination;
-import dev.holdfast.api.Timers;
-import dev.holdfast.runtime.port.CallTransport.Failed;
-import dev.holdfast.runtime.port.CallTransport.Failure;
-import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
-import dev.holdfast.runtime.rig.Thing;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assumptions;
@@ -34,59 +18,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A7 as an invariant. Each seed draws a service with a limit, a hold's time, a number of shows, and
  * spells in which the service is well, refuses, hangs, trickles, or fails a part of its calls.
  */
-class CallDebtTest {
-  private static final int STEP_MILLIS = 10;
-  private static final int ATTEMPT_MILLIS = 10_000;
-
+class CallDebtTest extends SaleFixture {
   /** Nobody can tell at once that a service has changed. */
   private static final int NOTICE_MILLIS = 4_000;
-
-  private final PriorityQueue<Reply> replies =
-      new PriorityQueue<>(Comparator.comparingDouble(Reply::atMillis));
-  private final List<Hold> holds = new ArrayList<>();
-  private final Map<String, Shop> shops = new HashMap<>();
-  private SplittableRandom random = new SplittableRandom(0);
-  private Rig rig;
-  private int capacity;
-  private int answerMillis;
-  private int holdMillis;
-  private int shows;
-  private int unpaid;
-  private Limit limit;
-  private Health health = Health.WELL;
-  private double linkIsFreeAtMillis;
-  private int scatterPercent;
-  private boolean servesTheAbandoned;
-  private boolean hasLongHolds;
-  private LongPredicate isDeafAt = _ -> false;
-
-  enum Limit {
-    CONCURRENCY,
-    CONNECTIONS,
-    RATE,
-    LINK
-  }
-
-  enum Health {
-    WELL,
-    REFUSING,
-    HANGING,
-    /** Its link carries a quarter of its capacity. */
-    TRICKLING,
-    /** It refuses a tenth of all attempts, and leaves another tenth unanswered. */
-    MIXED
-  }
-
-  private record Reply(double atMillis, Runnable end) {}
-
-  private record Shop(Timers expiry, Calls<String> charges) {}
-
-  private static final class Hold {
-    String show = "";
-    long askedAtMillis;
-    long paidAfterMillis = Long.MAX_VALUE;
-    Rig.Answer answer;
-  }
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("holdfast.seeds", 24));
@@ -313,36 +247,73 @@ class CallDebtTest {
   }
 
   @Test
+  void aShowOfShortHoldsLimitsNoOtherAtAServiceWhoseAnswersAreUneven() {
+    givenASale(Limit.LINK, 100_000, 50, 2_000, 2);
+    hasLongHolds = true;
+    hotPercent = 98;
+    tailPercent = 30;
+
+    List<Hold> asked = sell(100, 30).stream().filter(it -> isLong(it.show)).toList();
+
+    assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+  }
+
+  @Test
+  void norDoesOneWhoseCallsAreAllRefused() {
+    givenASale(Limit.LINK, 100_000, 50, 120_000, 3);
+    refuse(503, call -> !showOf(call).equals("show0") || random.nextInt(100) < 3);
+
+    List<Hold> asked = sell(300, 30).stream().filter(it -> it.show.equals("show0")).toList();
+
+    assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REFUSING, 280, 100, 1",
+    "HANGING, 280, 100, 1",
+    "REFUSING, 35000, 500, 300",
+    "HANGING, 35000, 500, 300"
+  })
+  void theHoldsThatOutlastAnOutageAreChargedBeforeThoseThatItHasCost(
+      Health outage, int carried, int offered, int manyShows) {
+    givenASale(Limit.CONCURRENCY, carried, 200, 10_000, manyShows);
+    sell(offered, 3);
+    health = outage;
+    sell(offered, 20);
+    List<Hold> open = grantedOf(sell(offered, 4));
+    health = Health.WELL;
+
+    List<Hold> later = sell(offered, 12);
+    rest();
+
+    assertThat(open.stream().filter(it -> it.paidAfterMillis >= holdMillis).count())
+        .as("but for those whose own attempts hang")
+        .isLessThanOrEqualTo(outage == Health.HANGING ? open.size() / 15 : 0);
+    assertThat(grantedOf(later).size()).isEqualTo(later.size());
+    assertPaidInTime(later, "after the outage");
+  }
+
+  /** It is taken for full until its answers are seen to follow the calls that it gets. */
+  @ParameterizedTest
+  @CsvSource({"60, 100", "70, 20", "70, 100", "70, 1000"})
+  void oneThatRefusesMostAttemptsAtAnyLoadLimitsASaleOnlyForAWhile(int percent, int offered) {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    refuse(503, _ -> random.nextInt(100) < percent);
+    sell(offered, 25);
+
+    List<Hold> asked = sell(offered, 20);
+
+    assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+  }
+
+  @Test
   void aServiceThatRefusesMostAttemptsAtAnyLoadLimitsNoSale() {
     givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
     refuse(503, _ -> random.nextInt(100) < 70);
 
     assertThat(grantedOf(sell(100, 20)).size()).as("the known bug still shows").isLessThan(2000);
     Assumptions.abort("known bug: journal/bugs/a-service-that-sheds-its-surplus.md");
-  }
-
-  private void refuse(int status, Predicate<Rig.Call> refuses) {
-    rig.service =
-        call -> {
-          if (refuses.test(call)) {
-            call.answer(status, "no");
-          } else {
-            serve(call);
-          }
-        };
-  }
-
-  private void assertPaidInTime(List<Hold> asked, String story) {
-    // Twice the time for which a call may queue, as if the pace had halved.
-    long limitMillis = 2L * Math.min(holdMillis / 3, 5_000) + answerMillis;
-    List<Hold> granted = grantedOf(asked);
-    assertThat(granted.stream().filter(it -> it.paidAfterMillis > limitMillis).count())
-        .as("paid late, of %d: %s", granted.size(), story)
-        .isLessThanOrEqualTo(granted.size() / 50);
-  }
-
-  private static List<Hold> grantedOf(List<Hold> asked) {
-    return asked.stream().filter(it -> it.answer.status == 200).toList();
   }
 
   private void open(long seed) {
@@ -353,124 +324,5 @@ class CallDebtTest {
         List.of(50, 200, 500).get(random.nextInt(3)),
         List.of(6_000, 10_000, 30_000, 120_000).get(random.nextInt(4)),
         List.of(1, 3, 50, 3000).get(random.nextInt(4)));
-  }
-
-  private void givenASale(Limit limit, int capacity, int answerMillis, int holdMillis, int shows) {
-    this.limit = limit;
-    this.capacity = capacity;
-    this.answerMillis = answerMillis;
-    this.holdMillis = holdMillis;
-    this.shows = shows;
-    int slots = Math.ceilDiv(capacity * answerMillis * 8, 1000 * 7);
-    Destination service = Rig.SERVICE.withConcurrency(limit == Limit.CONCURRENCY ? slots : 8192);
-    rig =
-        new Rig(
-            Limits.DEFAULTS, limit == Limit.RATE ? service.withRatePerSecond(capacity) : service);
-    rig.isStateChecked = false;
-    rig.capacity = limit == Limit.CONNECTIONS ? slots : Integer.MAX_VALUE;
-    rig.declarations =
-        self ->
-            shops.put(
-                self.id(),
-                new Shop(
-                    self.timers("expiry", _ -> {}),
-                    self.calls(
-                        "charges",
-                        "service",
-                        String.class,
-                        String.class,
-                        (hold, _) -> pay(self.id(), hold))));
-    rig.service = this::serve;
-  }
-
-  private List<Hold> sell(int perSecond, int seconds) {
-    int first = holds.size();
-    var others = new ArrayList<Rig.Answer>();
-    for (int millis = 0; millis < seconds * 1000; millis += STEP_MILLIS) {
-      while (holds.size() - first <= (long) perSecond * millis / 1000) {
-        var hold = new Hold();
-        String name = "" + holds.size();
-        holds.add(hold);
-        hold.askedAtMillis = rig.wallMillis();
-        hold.show = anyShow();
-        hold.answer = rig.turn(hold.show, show -> hold(show, name));
-      }
-      if (millis % 500 == 0) {
-        others.add(rig.owner().send(rig.get(anyShow(), _ -> "a read")));
-        others.add(rig.owner().send(rig.put(anyShow(), "1".getBytes(UTF_8))));
-      }
-      step();
-    }
-    for (int i = 0; i < 20; i++) {
-      step();
-    }
-    assertThat(others).as("reads, and writes that make no call").allMatch(it -> it.status == 200);
-    return List.copyOf(holds.subList(first, holds.size()));
-  }
-
-  private String anyShow() {
-    return "show" + random.nextInt(shows);
-  }
-
-  private void hold(Thing show, String name) {
-    unpaid++;
-    Shop shop = shops.get(show.self.id());
-    var time = isLong(show.self.id()) ? Duration.ofDays(1) : Duration.ofMillis(holdMillis);
-    shop.expiry.set(name, time, List.of(shop.charges.start("/", name)));
-  }
-
-  private boolean isLong(String show) {
-    return hasLongHolds && Integer.parseInt(show.substring("show".length())) % 2 == 0;
-  }
-
-  private void pay(String show, String name) {
-    shops.get(show).expiry.cancel(name);
-    unpaid--;
-    Hold hold = holds.get(Integer.parseInt(name));
-    hold.paidAfterMillis = rig.wallMillis() - hold.askedAtMillis;
-  }
-
-  /** Goes on until every call has been answered. */
-  private void rest() {
-    for (int millis = 0; unpaid > 0 || !replies.isEmpty(); millis += STEP_MILLIS) {
-      health = millis > 20_000 ? Health.WELL : health;
-      assertThat(millis).as("the time until all calls have ended").isLessThan(600_000);
-      step();
-    }
-    rig.passMillis(1000);
-  }
-
-  private void step() {
-    while (!isDeafAt.test(rig.wallMillis())
-        && !replies.isEmpty()
-        && replies.element().atMillis <= rig.wallMillis()) {
-      replies.remove().end.run();
-    }
-    rig.settle();
-    rig.passMillis(STEP_MILLIS);
-  }
-
-  private void serve(Rig.Call call) {
-    double nowMillis = (double) rig.wallMillis();
-    int luck = health == Health.MIXED ? random.nextInt(10) : -1;
-    double leavesAtMillis = nowMillis;
-    if (health == Health.TRICKLING || (limit == Limit.LINK && health != Health.REFUSING)) {
-      leavesAtMillis = Math.max(nowMillis, linkIsFreeAtMillis);
-    }
-    if (health == Health.REFUSING || luck == 0) {
-      replies.add(new Reply(nowMillis, () -> call.answer(503, "down")));
-    } else if (health == Health.HANGING
-        || luck == 1
-        || leavesAtMillis + answerMillis > nowMillis + ATTEMPT_MILLIS) {
-      linkIsFreeAtMillis += servesTheAbandoned ? 1000.0 / capacity : 0;
-      var silence = new Failed(Failure.SILENT, "timed out");
-      replies.add(new Reply(nowMillis + ATTEMPT_MILLIS, () -> call.done().accept(silence)));
-    } else {
-      linkIsFreeAtMillis =
-          leavesAtMillis + (health == Health.TRICKLING ? 4000.0 : 1000.0) / capacity;
-      int percent = scatterPercent == 0 ? 0 : random.nextInt(-scatterPercent, scatterPercent);
-      double atMillis = leavesAtMillis + answerMillis * (100.0 + percent) / 100;
-      replies.add(new Reply(atMillis, () -> call.answer(200, "ok")));
-    }
   }
 }

@@ -64,6 +64,27 @@ class DeadlinesTest {
     assertThat(rig.troubledCalls()).isEmpty();
   }
 
+  @Test
+  void aTimerThatFallsDueDoesNotExpireItUnderItsAttempt() {
+    rig.turn(
+        "x",
+        x ->
+            x.timers.set(
+                "expiry",
+                Duration.ofSeconds(3),
+                List.of(charges.start(CallRequest.post("/"), ""))));
+    rig.calls.removeFirst().answer(503, "down");
+    rig.passMillis(100);
+    Rig.Call attempt = rig.calls.removeFirst();
+
+    endTheCall();
+    rig.passMillis(6000);
+    attempt.done().accept(new Answered(200, "approved".getBytes(UTF_8)));
+    rig.passMillis(60_000);
+
+    assertThat(results).containsExactly("approved");
+  }
+
   @ParameterizedTest
   @CsvSource({"false, approved", "false, unknown", "true, approved", "true, unknown"})
   void butOnlyOnceAnAttemptThatIsUnderWayHasHadItsTime(boolean isTakenOver, String outcome) {

@@ -220,6 +220,26 @@ class FewConnectionsTest {
   }
 
   @Test
+  void oneThatIsLeftNoConnectionGrantsNoMoreUntilItHasOne() {
+    connections = 0;
+    rig.onRecall = () -> {};
+    takeOverWithOpenCalls();
+    rig.isShutOut = true;
+
+    int granted = 0;
+    for (int i = 0; i < 800; i++) {
+      granted += rig.isServedAtOnce(rig.turn("x", x -> x.calls.post("/", "0"))) ? 1 : 0;
+      rig.passMillis(STEP_MILLIS);
+    }
+    assertThat(granted).isEqualTo(64);
+
+    rig.isShutOut = false;
+    connections = 1000;
+    pass(1);
+    assertThat(sell(5)).hasSize(500);
+  }
+
+  @Test
   void aNewOwnerGrantsACrowdAsItsCallsLeave() {
     takeOverWithOpenCalls();
     List<Rig.Answer> crowd = crowd();

@@ -7,10 +7,13 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import dev.holdfast.runtime.port.CallTransport.Failed;
+import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,23 +64,21 @@ class StallsTest {
   }
 
   @Test
+  void attemptsThatHungWhileOthersWereAnsweredAreNotLoggedAsAnOutage() {
+    rig.turn("y", y -> IntStream.range(0, 100).forEach(i -> y.calls.post("/", "" + i)));
+    rig.passMillis(200);
+    rig.calls.removeLast().answer(200, "ok");
+    rig.passMillis(9800);
+
+    var silence = new Failed(Failure.SILENT, "late");
+    assertThat(loggedIn(() -> rig.calls.forEach(it -> it.done().accept(silence)))).isEmpty();
+  }
+
+  @Test
   void theLogNamesTheCauseOfDoubtOnceForAllCalls() {
     hold("another", 2000);
-    var log = (Logger) LoggerFactory.getLogger(Attempts.class);
-    var events = new ListAppender<ILoggingEvent>();
-    events.start();
-    log.addAppender(events);
-    log.setLevel(Level.INFO);
-    try {
-      rig.leap(STALL);
-      rig.passMillis(100);
-    } finally {
-      log.setLevel(null);
-      log.detachAppender(events);
-    }
 
-    assertThat(events.list)
-        .map(ILoggingEvent::getFormattedMessage)
+    assertThat(loggedIn(() -> rig.leap(STALL)))
         .singleElement(STRING)
         .contains("in doubt", "stood still");
   }
@@ -109,6 +110,22 @@ class StallsTest {
     rig.passMillis(20);
 
     assertThat(lines).containsExactly("charge=approved", "expiry");
+  }
+
+  private List<String> loggedIn(Runnable event) {
+    var log = (Logger) LoggerFactory.getLogger(Attempts.class);
+    var events = new ListAppender<ILoggingEvent>();
+    events.start();
+    log.addAppender(events);
+    log.setLevel(Level.INFO);
+    try {
+      event.run();
+      rig.passMillis(100);
+    } finally {
+      log.setLevel(null);
+      log.detachAppender(events);
+    }
+    return events.list.stream().map(ILoggingEvent::getFormattedMessage).toList();
   }
 
   private void hold(String name, int millis) {

@@ -47,4 +47,26 @@ class TwoServicesTest {
 
     assertThat(lines).containsExactly("first=ok", "second=ok", "expiry");
   }
+
+  @Test
+  void aCallThatNoTimerNamesLimitsNoTurnWhoseOtherCallHasATimeOut() {
+    rig.declarations =
+        self -> further = self.calls("it", "further", String.class, String.class, (_, _) -> {});
+    rig.restartWith(FURTHER.withRatePerSecond(20));
+    rig.service = call -> call.answer(200, "ok");
+
+    for (int hold = 0; hold < 1000; hold++) {
+      String name = "" + hold;
+      Rig.Answer answer =
+          rig.turn(
+              "x",
+              thing -> {
+                further.post("/", "a mail");
+                thing.timers.set(
+                    name, Duration.ofSeconds(9), List.of(thing.calls.start("/", name)));
+              });
+      assertThat(answer.status).as("hold %d", hold).isEqualTo(200);
+      rig.passMillis(10);
+    }
+  }
 }
