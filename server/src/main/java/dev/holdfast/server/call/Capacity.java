@@ -34,6 +34,8 @@ final class Capacity {
   /** Whether the last denial was the service's, and not for the node's own lack of sockets. */
   private boolean wasServiceFull;
 
+  private boolean isShutOut;
+
   // How many connections have been given back and not opened again, and how many more must be.
   private int givenBack;
   private int owed;
@@ -63,12 +65,18 @@ final class Capacity {
     return isLimited(nowNanos) && nowNanos - deniedAtNanos >= restNanos;
   }
 
+  /** Returns whether the service listens, but has closed every connection that this node opened. */
+  synchronized boolean isShutOut() {
+    return isShutOut;
+  }
+
   synchronized boolean hasConnections() {
     return open > 0;
   }
 
   synchronized void onOpened(int calls) {
     open++;
+    isShutOut = false;
     givenBack = Math.max(0, givenBack - 1);
     callsPerConnection = Math.max(1, calls);
     limit = limit == 0 ? 0 : Math.max(limit, open);
@@ -83,12 +91,14 @@ final class Capacity {
     limit = open;
     deniedAtNanos = nowNanos;
     wasServiceFull = false;
+    isShutOut = false;
     owed = 0;
   }
 
   synchronized void onServiceFull(long nowNanos) {
     onDenied(nowNanos);
     wasServiceFull = open > 0;
+    isShutOut = open == 0;
     leaveRoomIfFullSince(nowNanos);
   }
 

@@ -65,6 +65,7 @@ final class Pool {
   private final DialLimit dialLimit = new DialLimit(this::afterDialInterval);
   private final Failover failover = new Failover();
   private final Spares spares = new Spares(System.nanoTime());
+  private final Unheard unheard = new Unheard();
   private final Vetting vetting;
   private final NameWatch nameWatch;
   private final SoloCalls solo;
@@ -189,6 +190,7 @@ final class Pool {
 
   void onEnd(Call call) {
     sent.remove(call);
+    unheard.onEnd(call);
     InetAddress address = call.address();
     if (address != null) {
       solo.onEnd(call);
@@ -303,6 +305,7 @@ final class Pool {
     }
     call.goesBy(connection);
     sent.add(call);
+    unheard.onSent(call, connection);
     call.attempt().room().onSent(() -> cutOff(call));
     connection.send(call);
     connection.flush();
@@ -316,7 +319,7 @@ final class Pool {
     while ((long) (dialing - vetting.scouts()) * expectedCapacity < Math.max(unsent.size(), sought)
         && dialing < DIALS_MAX
         && open.size() + dialing < connectionsMax
-        && findsSocket()
+        && findsRoom()
         && dialLimit.tryDial()) {
       dialing++;
       sockets.take();
@@ -326,8 +329,10 @@ final class Pool {
     }
   }
 
-  private boolean findsSocket() {
-    boolean found = open.size() + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall();
+  private boolean findsRoom() {
+    boolean found =
+        unheard.allowsOneBeside(dialing)
+            && (open.size() + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall());
     if (!found) {
       capacity.onDenied(System.nanoTime());
     }
@@ -375,6 +380,7 @@ final class Pool {
       onRejected();
     } else {
       open.add(connection);
+      unheard.onOpened(connection);
       nameWatch.start();
       capacity.onOpened(connection.capacity());
       capacity.leaveRoomIfFullSince(dialedAtNanos);
@@ -414,6 +420,7 @@ final class Pool {
 
   private void onClosed(CallConnection connection) {
     open.remove(connection);
+    unheard.onClosed(connection);
     capacity.onClosed();
     looks.addSockets(-1);
     sockets.giveBack();

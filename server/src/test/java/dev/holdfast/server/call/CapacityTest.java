@@ -65,6 +65,46 @@ class CapacityTest {
   }
 
   @Test
+  void andOfOneThatIsTooSlowForThatOnceCallsHaveBeenLost() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      Destination service = serviceAt(provider);
+      provider.denialMillis = 1500;
+      provider.connectionsMax = 3;
+      var first = start(caller, service, 3);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
+      provider.release();
+      first.forEach(CompletableFuture::join);
+      var carried = start(caller, service, 3);
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
+      var lost =
+          IntStream.range(0, 20).mapToObj(i -> caller.start(service, "/", "k" + i, "{}")).toList();
+      assertThat(lost).map(CompletableFuture::join).allMatch(it -> it.startsWith("failed"));
+      provider.release();
+      carried.forEach(CompletableFuture::join);
+      assertThat(caller.start(service, "/", "k0", "{}").join()).startsWith("200");
+
+      start(caller, service, 100);
+
+      await().atMost(PATIENCE).until(() -> caller.capacity(service) <= 3 + 2);
+    }
+  }
+
+  @Test
+  void aServiceThatClosesEveryConnectionShutsANodeOutUntilItLetsOneIn() {
+    var capacity = new Capacity();
+    capacity.onDenied(0);
+    assertThat(capacity.isShutOut()).as("one that does not listen").isFalse();
+
+    capacity.onServiceFull(0);
+    assertThat(capacity.isShutOut()).isTrue();
+
+    capacity.onOpened(1);
+    capacity.onServiceFull(0);
+    assertThat(capacity.isShutOut()).isFalse();
+  }
+
+  @Test
   void aNodeThatFillsAServiceLeavesRoomForItsSuccessor() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var owner = new Caller();

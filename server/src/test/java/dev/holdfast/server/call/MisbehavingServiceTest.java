@@ -151,6 +151,27 @@ class MisbehavingServiceTest {
     }
   }
 
+  @Test
+  void aConnectionWhosePingIsNoSlowerThanItsAnswersGetsNoRival() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_2, certificate);
+        var caller = caller()) {
+      Destination patient = provider.destination().withTimeout(PATIENCE);
+      var _ = caller.kindOf(patient.withTimeout(Duration.ofSeconds(8)), "/held");
+      var slow = caller.kindOf(patient, "/held");
+      await().atMost(PATIENCE).until(() -> provider.held.size() == 2);
+      provider.stopReading();
+      provider.held.remove();
+      Thread.sleep(5_000);
+      provider.release();
+      assertThat(slow.join()).isEqualTo("200");
+      Thread.sleep(4_000);
+
+      var _ = caller.kindOf(patient, "/held");
+
+      await().during(Duration.ofMillis(500)).until(() -> provider.accepted.get() == 1);
+    }
+  }
+
   /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void allOfAConnectionsCallsEndAtTheirTimeOut() throws Exception {

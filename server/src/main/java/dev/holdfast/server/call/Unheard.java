@@ -1,0 +1,61 @@
+package dev.holdfast.server.call;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A pool's HTTP/1.1 connections on which the service has yet to say anything. A full service may
+ * leave those unaccepted, or close them later than {@link Vetting} waits. So once several in a row
+ * have lost their calls, and an old connection has served one of those, only a few are tried at a
+ * time. For the pool's thread only.
+ */
+final class Unheard {
+  private static final int LOSSES_IN_A_ROW = 8;
+  private static final int LOSSES_REMEMBERED = 256;
+  private static final int TRIED_WHILE_FULL = 2;
+
+  /** Each that is served allows so many more, as in TCP's slow start. */
+  private static final int GROWTH = 3;
+
+  private final Set<CallConnection> unused = new HashSet<>();
+  private final Set<Call> firstCalls = new HashSet<>();
+
+  /** The keys of the calls that have been lost since a new connection was last heard. */
+  private final Set<String> lost = new HashSet<>();
+
+  private long allowed = Integer.MAX_VALUE;
+
+  boolean allowsOneBeside(int dialing) {
+    return unused.size() + firstCalls.size() + dialing < allowed;
+  }
+
+  void onOpened(CallConnection connection) {
+    if (connection instanceof Http1Connection) {
+      unused.add(connection);
+    }
+  }
+
+  void onClosed(CallConnection connection) {
+    unused.remove(connection);
+  }
+
+  void onSent(Call call, CallConnection connection) {
+    if (!unused.isEmpty() && unused.remove(connection)) {
+      firstCalls.add(call);
+    }
+  }
+
+  void onEnd(Call call) {
+    String key = call.attempt().idempotencyKey();
+    if (firstCalls.isEmpty() || !firstCalls.remove(call)) {
+      if (lost.size() >= LOSSES_IN_A_ROW && call.wasServed() && lost.contains(key)) {
+        allowed = TRIED_WHILE_FULL;
+      }
+    } else if (call.hasStatus()) {
+      lost.clear();
+      allowed += GROWTH;
+    } else if (lost.size() < LOSSES_REMEMBERED) {
+      lost.add(key);
+    }
+  }
+}
