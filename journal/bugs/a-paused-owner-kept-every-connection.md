@@ -11,15 +11,17 @@
 **Fix.** A node that the service denies closes a sixteenth of its connections, and at most 16 (`Capacity`). The successor gets those, is answered, and so is paced. In one run of the same sale, 52 holds expired, and 140 of 3,767 were charged late.
 The test allows one in fifty, so it still fails.
 
+A successor that is left no connection at all, by a service that accepts and closes them, takes on 64 calls and then refuses until it has one (`CallRoom`, `FewConnectionsTest.oneThatIsLeftNoConnectionGrantsNoMoreUntilItHasOne`).
+A balancer with no live server looks the same. So a takeover of 64 open calls or more, in such an outage, also refuses that object's buyers until it is over.
+
 **Weighed, and not built.**
 
-- To take "accepted and closed, after a takeover" for a full service. A balancer with no live server does the same, and a show must take holds then.
 - To give more back at every denial. A client that gives nothing back would end up with nearly all.
 
 **What is left.**
 
 - The successor takes 64 calls on trust (`SlowStart`) and inherits those that were waiting, which is more than so few connections carry in 3 s. That probably explains the 140.
-- A node can find that a limit has risen only by filling the service again. One that is short of connections does so twice a second, for as long as it vets a connection. By arithmetic that is a twentieth of the time, or a fifth if a denial takes 50 ms. A pause then is as bad as before.
+- A node can find that a limit has risen only by filling the service again. One that is short of connections does so twice a second, for as long as it vets a connection. By arithmetic that is a twentieth of the time, or a fifth if a denial takes 50 ms. A pause then leaves the successor none.
 - So it is if the owner has under 16 connections, or has exactly all and was never denied, or if others have taken what it left.
 
 The outside case of a paused owner met this in two runs of three, on a machine so busy that the owner was short of connections. The successor had 4 or 5, and 66 of its 66 holds expired, and 7 of 46. In the third, none of 1,820 did.

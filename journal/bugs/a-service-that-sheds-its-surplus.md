@@ -23,7 +23,11 @@ On real nodes, with 400 buyers a second and a provider of 100, on a busy machine
 | answers the surplus with 429 | 5,924 of 7,500 | 21 of 2,316, 6 of 2,360, and with the last build 14 of 2,275 |
 | closes connections beyond 20 after 1.5 s | 7,317 of 7,976 | 32 of 1,668, and with the last build 95 of 1,643. None expired, but that run **failed** the script, which allows one in twenty |
 
-**Cost: a service that refuses over four attempts in seven at any load is taken for full.** At 70%, about nine buyers in ten get 429, though 96% of holds would have been paid. At 45% none does. That is better than the holds that were lost, so the fix stays.
+**Cost: a service that refuses over four attempts in seven at any load is taken for full, for 5 to 20 s.** It used to be for good, with nine buyers in ten refused.
+Only refusing buyers tells the two apart: a full service keeps its pace, and the other's follows the calls. So in each second of that, a refusal counts double if the pace is steady, and half if it is not.
+At 70% and 100 buyers a second, 256 were refused, and none after ten seconds. At 80% it took half a minute. A service whose room falls from 1,000 to 100 a second lost 728 holds that way, where it lost 685.
+
+Refusals also go on counting when no new call has been taken for a second. At a service of 20 a second that was common, and let hundreds of buyers in each time.
 
 **What failed** (0a9d1887). To learn a service's own part of refusals as [its own time](a-slower-provider-gets-buyers-refused.md) is learned. The sale shrinks within two seconds, and at that rate the part is too noisy to be seen to stay the same: 1,043 of 3,000 were granted, and with slower averages 780 of 6,000.
 

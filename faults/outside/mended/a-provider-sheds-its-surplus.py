@@ -2,7 +2,8 @@
 """A provider that takes 100 charges a second, and turns the rest away, must get no holds that it cannot charge.
 
 400 buyers a second ask for holds of 10 s. The provider answers the surplus with 429. With --hangs-up it allows 20 connections,
-and closes each further one unread after 1.5 s. See journal/bugs/a-service-that-sheds-its-surplus.md.
+and closes each further one unread after 1.5 s. With --ignores it leaves those open and unread, and the first 15 s are excused.
+See journal/bugs/a-service-that-sheds-its-surplus.md.
 Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
 """
 
@@ -15,7 +16,8 @@ from staging.checkout import Buyers, Name, Provider, now
 from staging.lib import Cluster
 
 PACE, RATE, HOLD_SECONDS, JUDGED_SECONDS, ANSWER_SECONDS = 100, 400, 10, 25, 0.2
-HANGS_UP = "--hangs-up" in sys.argv
+IGNORES = "--ignores" in sys.argv
+HANGS_UP = "--hangs-up" in sys.argv or IGNORES
 
 
 class FewLines(Provider):
@@ -23,7 +25,7 @@ class FewLines(Provider):
 
     async def serve1(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         if HANGS_UP and self.lines >= PACE * ANSWER_SECONDS:
-            await asyncio.sleep(1.5)
+            await asyncio.sleep(20 if IGNORES else 1.5)
             writer.close()
             return
         self.lines += 1
@@ -49,7 +51,7 @@ async def main() -> int:
         buyers = Buyers([cluster.port(it) for it in cluster.nodes])
         await buyers.send("PUT", "/shows/gala", {"seats": 100_000, "holdMillis": HOLD_SECONDS * 1000})
         await buyers.crowd("gala", PACE / 4, 5)
-        await buyers.crowd("gala", RATE, 5)
+        await buyers.crowd("gala", RATE, 15 if IGNORES else 5)
         asks = await buyers.crowd("gala", RATE, JUDGED_SECONDS)
         await asyncio.sleep(HOLD_SECONDS + 2)
         states = await buyers.states("gala")
