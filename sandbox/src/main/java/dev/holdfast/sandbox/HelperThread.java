@@ -43,6 +43,9 @@ public final class HelperThread {
    */
   private static final Duration GRACE = Duration.ofSeconds(30);
 
+  /** A task takes on further calls only this early, so that each has nearly all of the patience. */
+  private static final long EARLY_NANOS = Duration.ofMillis(5).toNanos();
+
   private static final long IDLE_SECONDS = 60;
   private static final ThreadLocal<HelperThread> OWN = ThreadLocal.withInitial(HelperThread::new);
   private static final ThreadLocal<List<HelperThread>> ABANDONED =
@@ -85,6 +88,12 @@ public final class HelperThread {
     return Thread.currentThread() instanceof StoppableThread thread && thread.isOver();
   }
 
+  /** Whether the calling task may begin another call of the application, or must leave it. */
+  public static boolean hasTimeForMore() {
+    return Thread.currentThread() instanceof StoppableThread thread
+        && thread.taskNanos() < EARLY_NANOS;
+  }
+
   /** Whether the calling task will end as {@link Outcome#SPOILED}. */
   public static boolean hasSpoiled() {
     return Thread.currentThread() instanceof StoppableThread thread && thread.hasSpoiled();
@@ -110,7 +119,7 @@ public final class HelperThread {
           done.countDown();
         };
     helper.executor.execute(() -> helper.runAndReport(task, report));
-    Outcome outcome = await(done) ? reported.get() : Outcome.LATE;
+    Outcome outcome = helper.await(done) ? reported.get() : Outcome.LATE;
     switch (outcome) {
       case ENDED, SPOILED -> {}
       case OUT_OF_MEMORY, PAUSED -> helper.retire();
@@ -147,11 +156,16 @@ public final class HelperThread {
     report.accept(self.hasAborted() ? Outcome.OUT_OF_MEMORY : unstopped);
   }
 
-  private static boolean await(CountDownLatch done) {
+  private boolean await(CountDownLatch done) {
     try {
-      for (int i = 0; i < WAITS; i++) {
+      int waits = 0;
+      while (waits < WAITS) {
         if (done.await(PATIENCE.toNanos() / WAITS, TimeUnit.NANOSECONDS)) {
           return true;
+        }
+        StoppableThread running = thread;
+        if (running == null || !running.isExcused()) {
+          waits++;
         }
       }
     } catch (InterruptedException stopping) {

@@ -34,6 +34,12 @@ final class StoppableThread extends CheckedThread {
 
   private static final int CAUSES_MAX = 8;
 
+  /** Its caller waits out so many collections. A task that keeps causing more is no modest one. */
+  private static final int EXCUSED_COLLECTIONS_MAX = 4;
+
+  private volatile boolean isExcused;
+  private int collections;
+  private long beganAtNanos;
   private volatile boolean givenUp;
   private volatile boolean unawaited;
   private Runnable onPause = () -> {};
@@ -66,6 +72,8 @@ final class StoppableThread extends CheckedThread {
     leastUsedBytes = HEAP_BYTES;
     largestStepBytes = 0;
     growths = 0;
+    collections = 0;
+    beganAtNanos = System.nanoTime();
     hasSpoiled = false;
     allocatedAtReading = METER.getCurrentThreadAllocatedBytes();
     allocatedAtCollection = allocatedAtReading;
@@ -101,6 +109,16 @@ final class StoppableThread extends CheckedThread {
   /** Whether its task has spoiled a load. */
   boolean hasSpoiled() {
     return hasSpoiled;
+  }
+
+  /** Call it on this thread. */
+  long taskNanos() {
+    return System.nanoTime() - beganAtNanos;
+  }
+
+  /** Whether its task has been made to wait for the collector, which is not its own time. */
+  boolean isExcused() {
+    return isExcused;
   }
 
   /** Any thread may call it. */
@@ -189,11 +207,18 @@ final class StoppableThread extends CheckedThread {
     if (usedBytes <= USED_BYTES_MAX) {
       return false;
     }
-    System.gc();
+    awaitCollection(System::gc);
     allocatedAtCollection = allocated;
     long keptBytes = keptBytes();
     leastUsedBytes = Math.min(leastUsedBytes, keptBytes);
     return keptBytes > KEPT_BYTES_MAX && keptBytes + askedBytes - leastUsedBytes > MODEST_BYTES;
+  }
+
+  /** Call it on this thread. On a host that is short of CPU, a collection takes seconds. */
+  void awaitCollection(Runnable collection) {
+    isExcused = ++collections <= EXCUSED_COLLECTIONS_MAX;
+    collection.run();
+    isExcused = false;
   }
 
   /** The heap as a whole also holds the garbage that was made while the collector ran. */

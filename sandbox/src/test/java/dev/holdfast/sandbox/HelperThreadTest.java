@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.holdfast.host.log.Halt;
+import dev.holdfast.sandbox.HelperThread.Outcome;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,33 @@ class HelperThreadTest {
 
     assertThat(started).hasValue(100);
     assertThat(halted).isFalse();
+  }
+
+  @Test
+  void theWaitForACollectionIsNotHeldAgainstATask() {
+    Outcome outcome =
+        HelperThread.run(() -> awaitCollectionOf(HelperThread.PATIENCE.multipliedBy(2)));
+
+    assertThat(outcome).isEqualTo(Outcome.ENDED);
+  }
+
+  @Test
+  void butATaskThatCausesOneAfterAnotherIsGivenUp() {
+    Outcome outcome =
+        HelperThread.run(() -> {
+          for (int i = 0; i < 60 && !HelperThread.isStopped(); i++) {
+            awaitCollectionOf(Duration.ofMillis(500));
+          }
+        });
+
+    assertThat(outcome).isEqualTo(Outcome.LATE);
+  }
+
+  private static void awaitCollectionOf(Duration time) {
+    var collection = new CompletableFuture<Boolean>();
+    ((StoppableThread) Thread.currentThread())
+        .awaitCollection(
+            collection.completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS)::join);
   }
 
   private void onAThrowAwayNode(Runnable work) throws InterruptedException {

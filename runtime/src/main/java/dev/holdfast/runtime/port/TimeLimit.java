@@ -39,6 +39,11 @@ public interface TimeLimit {
     return call(object, name, code);
   }
 
+  /** Asked within a call: whether a further piece of work would have nearly all of its time. */
+  default boolean hasTimeForMore() {
+    return true;
+  }
+
   /** Returns the code that took too long, and has still not returned. The loop may ask. */
   List<StoppedObject> overdue();
 }

@@ -77,6 +77,11 @@ public final class FeedTimeLimit implements TimeLimit {
   }
 
   @Override
+  public boolean hasTimeForMore() {
+    return HelperThread.hasTimeForMore();
+  }
+
+  @Override
   public List<StoppedObject> overdue() {
     long now = System.nanoTime();
     return late.entrySet().stream()

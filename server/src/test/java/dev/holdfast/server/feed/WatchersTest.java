@@ -50,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,7 +62,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WatchersTest {
   /** A sign, which shows whatever was last written on it. */
   private static final Feed<String, String> SIGN =
-      Feed.json("sign", String.class, String.class, (_, text) -> text);
+      Feed.json("sign", String.class, String.class, (_, text) -> painted(text));
+
+  private static final String SLOWLY = "slowly";
 
   private static final ObjectAddress OBJECT = new ObjectAddress("sign", "s");
   private static final Duration LONG = Duration.ofMinutes(5);
@@ -199,6 +202,19 @@ class WatchersTest {
 
     assertThat(new Client(UPGRADE).read(Frames.TEXT))
         .isEqualTo("{\"version\":1,\"view\":\"" + "a".repeat(900_000) + "\"}");
+  }
+
+  @Test
+  void slowFoldsThatHaveQueuedUpDoNotShareOneTimeLimit() throws Exception {
+    start();
+    var client = watching();
+
+    for (int i = 0; i < 15; i++) {
+      write(SLOWLY);
+      Thread.sleep(20);
+    }
+
+    await().atMost(LONG).until(() -> client.read(Frames.TEXT).contains("\"version\":15,"));
   }
 
   @Test
@@ -481,6 +497,13 @@ class WatchersTest {
     assertThat(new Client(UPGRADE.replace("Version: 13", "Version: 8")).head)
         .contains(" 400 ")
         .containsIgnoringCase("Sec-WebSocket-Version: 13\r\n");
+  }
+
+  private static String painted(String text) {
+    if (text.equals(SLOWLY)) {
+      LockSupport.parkNanos(Duration.ofMillis(250).toNanos());
+    }
+    return text;
   }
 
   private void start() throws IOException {

@@ -5,6 +5,7 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,8 +40,8 @@ final class Mirror {
   private static final int LARGEST_MESSAGE_BYTES_MIN = 32 << 20;
 
   /**
-   * Each call of the application's code wakes two threads, which costs more than folding a push.
-   * But a call has a time limit, which a long queue must not use up.
+   * Each call of the application's code wakes two threads, which costs more than folding a push. So
+   * quick folds share a call.
    */
   private static final int PUSHES_PER_CALL_MAX = 16;
 
@@ -410,9 +411,20 @@ final class Mirror {
   private void fold(List<Changes> changes) throws ApplicationException {
     FoldedCopy present = copy;
     if (present != null) {
-      run(() -> changes.forEach(it -> present.apply(it.push, it.atNanos)));
+      Iterator<Changes> rest = changes.iterator();
+      while (rest.hasNext()) {
+        run(() -> foldSome(present, rest));
+      }
       show(present);
     }
+  }
+
+  /** No push is charged for the time of those before it. */
+  private void foldSome(FoldedCopy present, Iterator<Changes> rest) {
+    do {
+      Changes next = rest.next();
+      present.apply(next.push, next.atNanos);
+    } while (rest.hasNext() && encoding.timeLimit().hasTimeForMore());
   }
 
   /**
