@@ -1,6 +1,6 @@
 # A backlog on a slow link never drained
 
-**Fixed,** but for the case at the end. Streams are held back from end to end (S4).
+**Fixed.** Streams are held back from end to end (S4).
 
 **How it showed.** An independent test of clients limited a node to 50 Mbit/s, sent its sockets 64% of that, and paused it once for 8 s. The link stayed full while the backlog grew. Sockets got 1013, and writes 429. One burst did the same. 0.1.0 caught up.
 
@@ -23,5 +23,5 @@
 
 **Tests.** `SocketStoriesTest.aBacklogBehindASlowLinkDrainsUnderLoadAndIsSentOnce`, `aBacklogBehindASlowLinkKeepsOutNoRequestAndNoOtherObjectsStream` and `aStreamOnADetourGoesNoFasterThanItsSecondHop`.
 
-**Still open for messages of 1 MB.** An independent test of the clients saved 50 such broadcasts for a node whose links each carried 600 kB a second. In 100 s, 117 MB crossed the wires, half by detours, and 17 MB were delivered. Nothing was lost.
-The same load in the simulator sends each byte once (`aLinkThatNeedsOverASecondForEachMessageIsNotTakenForBroken`), so no test shows it, and its cause is not known. It was seen before [a related fix](a-slow-link-was-taken-for-broken.md).
+**Messages of 1 MB.** An independent test of the clients saved 50 such broadcasts for a node whose links each carried 600 kB a second. In 100 s, 117 MB crossed the wires, half by detours, and 17 MB were delivered. Nothing was lost.
+The same load in the simulator sends each byte once (`aLinkThatNeedsOverASecondForEachMessageIsNotTakenForBroken`), so no test showed it. It was seen before [a related fix](a-slow-link-was-taken-for-broken.md), and [its cause was found later](large-messages-changed-ways-without-end.md).

@@ -33,4 +33,4 @@ We did not have the entry node hold early frames. The owner goes on at the detou
 | 2d95dd09 | 25 | 3 | 0 | |
 | with the fix | 27 | 0 | 5 | 2 |
 
-One more round at 2d95dd09 never ended, and was not examined. So the promise holds, but owners are now replaced under this load, and a takeover may lose unsaved messages. The likely cause is that the repeats fill the owner's second link, so that both followers hear its heartbeats late. That was not traced.
+One more round at 2d95dd09 never ended, and was not examined. So the promise holds, but owners are now replaced under this load, and a takeover may lose unsaved messages. The likely cause is that the repeats fill the owner's second link, so that both followers hear its heartbeats late. That was [traced and fixed later](large-messages-changed-ways-without-end.md).

@@ -9,6 +9,7 @@ import contextlib
 import subprocess
 
 import aiohttp
+from staging.narrows import narrow
 from staging.rig import Rig, staged, verdict
 from staging.versions import jar
 
@@ -17,20 +18,6 @@ HALL = """static final class Hall { Sockets guests;
     Hall(Context self) { guests = self.sockets("guests", (guest, said) -> {
       guests.send(guest, java.nio.ByteBuffer.allocate(1_000_000).putInt(Integer.parseInt(said.text())).array()); }, _ -> {}); } }
   public void define(Definition app) { app.type("hall", Hall::new).socket("/halls/{id}", (hall, _) -> hall.guests.accept()); }"""
-
-
-def narrow(ports: set[int]) -> None:
-    """Gives each way of each connection to one of these ports a queue of its own."""
-    lines = subprocess.run(["ss", "-Htn", "state", "established"], capture_output=True, text=True, check=True).stdout.splitlines()
-    ends = [[int(it.rsplit(":", 1)[1]) for it in line.split()[2:4]] for line in lines]
-    orders = ["qdisc add dev lo root handle 1: htb"]
-    for number, (near, far) in enumerate((it for it in ends if ports & set(it)), 1):
-        orders += [
-            f"class add dev lo parent 1: classid 1:{number} htb rate 4800kbit",
-            f"qdisc add dev lo parent 1:{number} pfifo limit 100",
-            f"filter add dev lo parent 1: protocol ip u32 match ip sport {near} 0xffff match ip dport {far} 0xffff flowid 1:{number}",
-        ]
-    staged(len(orders) > 1 and subprocess.run(["tc", "-batch", "-"], input="\n".join(orders), text=True).returncode == 0, "tc cannot narrow the links")
 
 
 async def fetch(guest: aiohttp.ClientWebSocketResponse, numbers: list[int]) -> list[int]:

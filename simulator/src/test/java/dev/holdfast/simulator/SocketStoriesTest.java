@@ -21,6 +21,7 @@ import dev.holdfast.simulator.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,6 +183,41 @@ class SocketStoriesTest {
     scheduler.runFor(seconds(70));
 
     assertThat(listener.heard).isEqualTo(numbersBelow(8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void burstsOfLargeMessagesKeepToOneWayAndOneOwnerWhereAllLinksAreSlow(boolean isAtAVoter) {
+    HallGuest guest = join(isAtAVoter ? followers().getFirst() : entry);
+    AtomicLong carriedBytes = slowLinksOf(cluster.machines());
+
+    for (int round = 0; round < 6; round++) {
+      fetchFromOneOwner(guest, "show", 6);
+    }
+
+    assertThat(carriedBytes).hasValueLessThan(37_000_000);
+  }
+
+  /** The log has each message too, so a voter's link carries it twice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void savedOnesKeepToOneWayToASlowNode(boolean isAVoter) {
+    Machine slow = isAVoter ? followers().getFirst() : entry;
+    HallGuest guest = join(slow);
+    AtomicLong carriedBytes = slowLinksOf(List.of(slow));
+
+    fetchFromOneOwner(guest, "post", 24);
+
+    assertThat(carriedBytes).hasValueLessThan(isAVoter ? 51_000_000 : 25_000_000);
+  }
+
+  @Test
+  @KnownBug("large-messages-changed-ways-without-end")
+  void andToOneOwnerWhereTheLogItselfIsLongBehind() {
+    HallGuest guest = join(entry);
+    var _ = slowLinksOf(cluster.machines());
+
+    fetchFromOneOwner(guest, "post", 24);
   }
 
   @Test
@@ -520,6 +556,34 @@ class SocketStoriesTest {
     HallGuest guest = knock(machine);
     scheduler.runFor(millis(100));
     return guest;
+  }
+
+  /** Returns a count of the bytes that are sent to those nodes from now on. */
+  private AtomicLong slowLinksOf(List<Machine> slow) {
+    for (Machine one : slow) {
+      for (Machine other : cluster.machines()) {
+        cluster.network().throttle(one.id(), other.id(), 570_000);
+        cluster.network().throttle(other.id(), one.id(), 570_000);
+      }
+    }
+    var carriedBytes = new AtomicLong();
+    cluster.network().intercept(frame -> {
+      if (slow.stream().anyMatch(it -> it.id().equals(frame.to()))) {
+        carriedBytes.addAndGet(frame.bytes().length);
+      }
+      return false;
+    });
+    return carriedBytes;
+  }
+
+  private void fetchFromOneOwner(HallGuest guest, String verb, int megabytes) {
+    long epoch = cluster.coordinator().record(0).epoch();
+    guest.heard.clear();
+    numbersBelow(megabytes).forEach(it -> guest.say(verb + " " + it + " 1000000"));
+    scheduler.runUntil(() -> guest.heard.size() == megabytes, seconds(5L * megabytes));
+
+    assertThat(guest.heard).isEqualTo(numbersBelow(megabytes));
+    assertThat(cluster.coordinator().record(0).epoch()).isEqualTo(epoch);
   }
 
   private void setLinkFull(boolean isFull) {

@@ -185,7 +185,7 @@ public final class Detours implements Network {
     way.via = helper;
     way.provenAtNanos = now;
     if (changes) {
-      flightTo(node).repeatStreams(frame -> transmit(node, Lane.LIVE, frame));
+      flightTo(node).recallStreams().forEach(frame -> stream(node, frame));
     }
   }
 
@@ -206,6 +206,7 @@ public final class Detours implements Network {
   private boolean hasFailed(NodeId node, long now) {
     Way way = ways.get(node);
     return (way == null || now - way.provenAtNanos >= TIMEOUT_NANOS)
+        && !flightTo(node).hasJustDelivered(now, TIMEOUT_NANOS)
         && !flightTo(node).isMoving(now, TIMEOUT_NANOS);
   }
 

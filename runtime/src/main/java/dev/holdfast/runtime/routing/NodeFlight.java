@@ -2,8 +2,8 @@ package dev.holdfast.runtime.routing;
 
 import dev.holdfast.runtime.admission.Budget;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
  * What has been sent to one node, and may not have come yet. A link knows only of its own queue,
@@ -31,6 +31,7 @@ final class NodeFlight {
   private long streamBytes;
   private long pingedAtNanos;
   private long movedAtNanos;
+  private long deliveredAtNanos = Long.MIN_VALUE / 2;
 
   // Since the last stretch.
   private int newBytes;
@@ -63,9 +64,17 @@ final class NodeFlight {
     }
   }
 
-  /** Gives the streams' frames that may not have come yet to {@code sender}, in their order. */
-  void repeatStreams(Consumer<byte[]> sender) {
-    kept.forEach(it -> sender.accept(it.frame));
+  /**
+   * Returns the streams' frames that may not have come yet, in their order, to be sent as new. All
+   * that went the former way is forgotten, or an early answer by the new one would vouch for it.
+   */
+  List<byte[]> recallStreams() {
+    List<byte[]> frames = kept.stream().map(Kept::frame).toList();
+    forgetThrough(Long.MAX_VALUE);
+    streamBytes = 0;
+    newBytes = 0;
+    newStreamBytes = 0;
+    return frames;
   }
 
   /** Returns a ping to send at once. No two have the same time, since that is all an answer has. */
@@ -81,7 +90,11 @@ final class NodeFlight {
 
   /** Takes an answer that has come by the way that frames go. */
   void onAnswer(DetourFrame.Ping answer, long nowNanos) {
+    int before = stretches.size();
     forgetThrough(answer.sentAtNanos());
+    if (stretches.size() < before) {
+      deliveredAtNanos = nowNanos;
+    }
     movedAtNanos = nowNanos;
   }
 
@@ -105,6 +118,11 @@ final class NodeFlight {
         && nowNanos - next.pingedAtNanos < LATE_NANOS
         && nowNanos - Math.max(movedAtNanos, next.pingedAtNanos)
             < timeoutNanos + next.bytes * NANOS_PER_BYTE;
+  }
+
+  /** The far end's pings waited behind what has just arrived, so it may still doubt the way. */
+  boolean hasJustDelivered(long nowNanos, long timeoutNanos) {
+    return nowNanos - deliveredAtNanos < timeoutNanos;
   }
 
   private long nextPingNanos(long nowNanos) {
