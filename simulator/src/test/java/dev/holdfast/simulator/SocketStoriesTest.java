@@ -567,12 +567,14 @@ class SocketStoriesTest {
       }
     }
     var carriedBytes = new AtomicLong();
-    cluster.network().intercept(frame -> {
-      if (slow.stream().anyMatch(it -> it.id().equals(frame.to()))) {
-        carriedBytes.addAndGet(frame.bytes().length);
-      }
-      return false;
-    });
+    cluster
+        .network()
+        .intercept(frame -> {
+          if (slow.stream().anyMatch(it -> it.id().equals(frame.to()))) {
+            carriedBytes.addAndGet(frame.bytes().length);
+          }
+          return false;
+        });
     return carriedBytes;
   }
 
