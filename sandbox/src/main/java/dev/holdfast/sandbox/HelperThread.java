@@ -43,9 +43,6 @@ public final class HelperThread {
    */
   private static final Duration GRACE = Duration.ofSeconds(30);
 
-  /** A task takes on further calls only this early, so that each has nearly all of the patience. */
-  private static final long EARLY_NANOS = Duration.ofMillis(5).toNanos();
-
   private static final long IDLE_SECONDS = 60;
   private static final ThreadLocal<HelperThread> OWN = ThreadLocal.withInitial(HelperThread::new);
   private static final ThreadLocal<List<HelperThread>> ABANDONED =
@@ -86,12 +83,6 @@ public final class HelperThread {
    */
   public static boolean isStopped() {
     return Thread.currentThread() instanceof StoppableThread thread && thread.isOver();
-  }
-
-  /** Whether the calling task may begin another call of the application, or must leave it. */
-  public static boolean hasTimeForMore() {
-    return Thread.currentThread() instanceof StoppableThread thread
-        && thread.taskNanos() < EARLY_NANOS;
   }
 
   /** Whether the calling task will end as {@link Outcome#SPOILED}. */

@@ -39,7 +39,6 @@ final class StoppableThread extends CheckedThread {
 
   private volatile boolean isExcused;
   private int collections;
-  private long beganAtNanos;
   private volatile boolean givenUp;
   private volatile boolean unawaited;
   private Runnable onPause = () -> {};
@@ -73,7 +72,6 @@ final class StoppableThread extends CheckedThread {
     largestStepBytes = 0;
     growths = 0;
     collections = 0;
-    beganAtNanos = System.nanoTime();
     hasSpoiled = false;
     allocatedAtReading = METER.getCurrentThreadAllocatedBytes();
     allocatedAtCollection = allocatedAtReading;
@@ -109,11 +107,6 @@ final class StoppableThread extends CheckedThread {
   /** Whether its task has spoiled a load. */
   boolean hasSpoiled() {
     return hasSpoiled;
-  }
-
-  /** Call it on this thread. */
-  long taskNanos() {
-    return System.nanoTime() - beganAtNanos;
   }
 
   /** Whether its task has been made to wait for the collector, which is not its own time. */

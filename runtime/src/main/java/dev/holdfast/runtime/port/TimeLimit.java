@@ -39,9 +39,9 @@ public interface TimeLimit {
     return call(object, name, code);
   }
 
-  /** Asked within a call: whether a further piece of work would have nearly all of its time. */
-  default boolean hasTimeForMore() {
-    return true;
+  /** A clock by which callers keep their work short. Where code takes no time, it stands still. */
+  default long nanos() {
+    return 0;
   }
 
   /** Returns the code that took too long, and has still not returned. The loop may ask. */

@@ -196,7 +196,7 @@ final class Pusher implements AutoCloseable {
       counters.skips().increment();
       watcher.isOutOfStep = true;
       returnToCohort(watcher, watcher.owesFirstFrame() ? 1 : stretch, now);
-    } else if (!watcher.watch.canShare(pass) && watcher.watch.needsWholeView()) {
+    } else if (!watcher.watch.canShare(pass) && watcher.watch.needsWholeView(pass)) {
       queueForWholeView(watcher, now);
     } else if (watcher.isOutOfStep) {
       needChanges.add(watcher);
@@ -223,10 +223,10 @@ final class Pusher implements AutoCloseable {
         continue;
       }
       long start = System.nanoTime();
-      boolean whole = watcher.watch.needsWholeView();
+      boolean whole = watcher.watch.needsWholeView(pass);
       Watch.Message pinned = null;
       if (!hasTurn && waitsForRoom(watcher, whole, pass.nowNanos())) {
-        pinned = whole ? watcher.watch.nextIfHeld(frames::holds) : null;
+        pinned = whole ? watcher.watch.nextIfHeld(pass, frames::holds) : null;
         if (pinned == null) {
           queue.add(watcher);
           continue;

@@ -8,6 +8,7 @@ import dev.holdfast.runtime.port.Response;
 import dev.holdfast.sandbox.HelperThread;
 import dev.holdfast.sandbox.HelperThread.Outcome;
 import dev.holdfast.server.metrics.Outcomes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 /** Asks the authenticator about many callers in one trip to the {@link HelperThread}. */
 public final class Verdicts {
   private static final Outcomes OUTCOMES = new Outcomes();
+
+  /** A batch is cut short after this long, so that the time limit is in effect for each caller. */
+  private static final long BATCH_NANOS = Duration.ofMillis(5).toNanos();
 
   static final int BATCH_MAX = 256;
 
@@ -76,13 +80,14 @@ public final class Verdicts {
   }
 
   private static <C> void judge(Queue<C> batch, Function<C, Routed> ask, Queue<Routed> verdicts) {
+    long beganAtNanos = System.nanoTime();
     for (C caller = batch.poll(); caller != null; caller = batch.poll()) {
       Routed verdict = ask.apply(caller);
       if (HelperThread.isStopped()) {
         return; // The thread that waits refuses this caller.
       }
       verdicts.add(verdict);
-      if (HelperThread.hasSpoiled() || !HelperThread.hasTimeForMore()) {
+      if (HelperThread.hasSpoiled() || System.nanoTime() - beganAtNanos >= BATCH_NANOS) {
         return;
       }
     }

@@ -77,8 +77,8 @@ public final class FeedTimeLimit implements TimeLimit {
   }
 
   @Override
-  public boolean hasTimeForMore() {
-    return HelperThread.hasTimeForMore();
+  public long nanos() {
+    return System.nanoTime();
   }
 
   @Override

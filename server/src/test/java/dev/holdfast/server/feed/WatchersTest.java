@@ -217,6 +217,19 @@ class WatchersTest {
     await().atMost(LONG).until(() -> client.read(Frames.TEXT).contains("\"version\":15,"));
   }
 
+  /** To fold all of these would take longer than the test may. */
+  @Test
+  void aBurstThatOutrunsItsFoldsIsSkippedByAWholeView() throws Exception {
+    start();
+    var client = watching();
+
+    for (int i = 0; i < 1_000; i++) {
+      write(SLOWLY);
+    }
+
+    await().atMost(LONG).until(() -> client.read(Frames.TEXT).contains("\"version\":1000,"));
+  }
+
   @Test
   void aReaderThatStopsDelaysNoOneAndSkipsWhatItMissed() throws Exception {
     start();

@@ -51,6 +51,11 @@ record Encoding(Feed<?, ?> feed, Supplier<Feed<?, ?>> newest, TimeLimit timeLimi
     }
   }
 
+  /** Returns whether a time by the limit's clock has come. */
+  boolean isPast(long nanos) {
+    return timeLimit.nanos() - nanos >= 0;
+  }
+
   boolean isText() {
     return feed instanceof Feed.Json;
   }

@@ -238,7 +238,7 @@ public final class Feeds {
       if (!movedShards.isEmpty() && movedShards.get(topic.object().shard(map))) {
         subscription.probeSoon(now);
       }
-      subscription.noticeReload();
+      subscription.noticeUselessCopy();
       if (subscription.shouldProbe(now)) {
         stirred.add(topic);
       }

@@ -18,6 +18,9 @@ final class FoldedCopy {
    */
   private static final int HISTORY_BYTES_PER_VIEW_BYTE = 4;
 
+  /** Half of a call's time. Past that, a whole view is the cheaper way for watchers. */
+  private static final long TRYING_NANOS_MAX = 1_000_000_000;
+
   final Encoding encoding;
   final Feed.Copy<Object> copy;
   private final Stamp stamp;
@@ -51,11 +54,12 @@ final class FoldedCopy {
     return history.isEmpty() ? version : history.start();
   }
 
-  /** A push that does not fit the copy comes with a newer view, or has one queued behind it. */
-  void apply(Push push, long atNanos) {
-    if (push.stamp().equals(stamp)) {
-      fold(push, push.version(), atNanos);
-    }
+  /**
+   * Returns whether it is done with the push, or must go on with it later. One that does not fit
+   * the copy comes with a newer view, or has one queued behind it.
+   */
+  boolean apply(Push push, long atNanos, long untilNanos) {
+    return !push.stamp().equals(stamp) || fold(push, push.version(), atNanos, untilNanos);
   }
 
   /**
@@ -66,10 +70,12 @@ final class FoldedCopy {
    * may also be those of a build that has taken the place of the view's own.
    */
   Optional<byte[]> tryToReach(long wanted, List<Push> changes, long atNanos) {
+    long untilNanos = encoding.timeLimit().nanos() + TRYING_NANOS_MAX;
     try {
       for (Push push : changes) {
-        if (encoding.isText() ? push.stamp().equals(stamp) : push.stamp().isKinOf(stamp)) {
-          fold(push, Math.min(push.version(), wanted), atNanos);
+        boolean fits = encoding.isText() ? push.stamp().equals(stamp) : push.stamp().isKinOf(stamp);
+        if (fits && !fold(push, Math.min(push.version(), wanted), atNanos, untilNanos)) {
+          break;
         }
       }
       return version == wanted ? Optional.of(encodeWhole()) : Optional.empty();
@@ -86,12 +92,22 @@ final class FoldedCopy {
     return copy.encodeChanges(from, version, history.changesAfter(from, encoding));
   }
 
-  private void fold(Push push, long through, long atNanos) {
-    if (push.from() <= version && through > version) {
-      // The view may keep a change and alter it in a later fold, so the history decodes its own.
-      Codec.changeable(() -> encoding.changes(push, version, through)).forEach(copy::apply);
-      history.add(push, version, through, atNanos, historyBytesMax);
-      version = through;
+  /** Returns false if time ran out first. It gets at least one change further. */
+  private boolean fold(Push push, long through, long atNanos, long untilNanos) {
+    if (push.from() > version || through <= version) {
+      return true;
     }
+    long reached = version;
+    // The view may keep a change and alter it in a later fold, so the history decodes its own.
+    for (Object change : Codec.changeable(() -> encoding.changes(push, version, through))) {
+      copy.apply(change);
+      reached++;
+      if (encoding.isPast(untilNanos)) {
+        break;
+      }
+    }
+    history.add(push, version, reached, atNanos, historyBytesMax);
+    version = reached;
+    return reached == through;
   }
 }

@@ -5,7 +5,6 @@ import dev.holdfast.runtime.guard.ApplicationException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * <p>The loop only queues bytes here, and never takes the lock. The threads that serve watchers
  * apply and encode them, so the application's code costs the loop nothing.
  *
+ * <p>A {@link Pass} folds only for so long. A copy that loses ground by that is <em>outrun</em>,
+ * and skips to the owner's view.
+ *
  * <p>Watchers are shown a change only on top of a copy with that change's own {@link Stamp}, or
  * once it has been seen to lead to the owner's view. Otherwise they are sent the whole view.
  */
@@ -44,6 +46,8 @@ final class Mirror {
    * quick folds share a call.
    */
   private static final int PUSHES_PER_CALL_MAX = 16;
+
+  private static final long LAG_NANOS_MAX = 2_000_000_000;
 
   /**
    * A whole view is encoded anew only this long, for each of its bytes, after the last: a quarter
@@ -89,6 +93,7 @@ final class Mirror {
   private final AtomicInteger watchers = new AtomicInteger();
   private volatile int fetchedBytes;
   private volatile boolean ended;
+  private volatile boolean isOutrun;
   private volatile @Nullable String failure;
 
   // Changed only under the lock.
@@ -107,6 +112,7 @@ final class Mirror {
   private final List<Push> unfolded = new ArrayList<>(); // since the copy's code was replaced
   private @Nullable FoldedCopy copy;
   private long copysBuild; // this node's, as the copy's view came
+  private long lagNanos = Long.MAX_VALUE; // when time last ran out, until the queue is empty
   private long foldedBytes; // since the copy was last weighed
   private long weighedAtNanos;
   private long messageBytes;
@@ -130,18 +136,14 @@ final class Mirror {
       long weightBytes,
       List<Push> changes,
       long nowNanos) {
-    boolean isBackedUp =
-        queuedBytes.get() > QUEUED_BYTES_MAX || queue.stream().anyMatch(View.class::isInstance);
+    boolean isBackedUp = isOutrun || queuedBytes.get() > QUEUED_BYTES_MAX || hasQueuedView();
     List<Update> superseded = isBackedUp ? List.copyOf(queue) : List.of();
     fetchedBytes = view.length;
     // Add before removing, or a joiner could find the queue empty and be given the old copy.
     undecodedBytes.addAndGet(weightBytes);
     queue.add(new View(madeIn, relaysBuild, viewVersion, view, weightBytes, changes, nowNanos));
-    for (Update stale : superseded) {
-      if (queue.remove(stale)) {
-        dequeued(stale);
-      }
-    }
+    superseded.forEach(this::dequeue);
+    isOutrun = false;
   }
 
   /** Returns false if too much is queued, since no watcher is reading. */
@@ -152,6 +154,10 @@ final class Mirror {
     queuedBytes.addAndGet(push.changes().length);
     queue.add(new Changes(push, nowNanos));
     return true;
+  }
+
+  boolean isOutrun() {
+    return isOutrun;
   }
 
   /** Tells the watchers to go. */
@@ -202,8 +208,8 @@ final class Mirror {
   }
 
   /** Returns whether a watcher at {@code from} can go on without a whole view. */
-  boolean hasChangesAfter(Watch.Place from) {
-    catchUp();
+  boolean hasChangesAfter(Watch.Place from, Pass pass) {
+    catchUp(pass);
     return isInHistory(from);
   }
 
@@ -213,7 +219,7 @@ final class Mirror {
    * @param atLeast the lowest version that the watcher may be shown
    */
   Watch.@Nullable Message messageAfter(Watch.Place from, long atLeast, Pass pass) {
-    catchUp();
+    catchUp(pass);
     Crossing passing = crossing.get();
     if (passing != null && passing.isOver(pass.nowNanos())) {
       crossing.compareAndSet(passing, null);
@@ -229,7 +235,7 @@ final class Mirror {
 
   /** Gives {@code pass} the changes after each of the places that needs no whole view. */
   synchronized void encodeToOneVersion(Set<Watch.Place> places, Pass pass) {
-    catchUp();
+    catchUp(pass);
     for (Watch.Place from : places) {
       if (version > from.version() && isInHistory(from)) {
         var _ = encode(from, version, pass);
@@ -239,14 +245,14 @@ final class Mirror {
 
   /** Returns the last whole view, if it is held and may follow {@code from}. */
   Watch.@Nullable Message heldView(
-      Watch.Place from, long atLeast, Predicate<Watch.Message> isHeld) {
+      Watch.Place from, long atLeast, Pass pass, Predicate<Watch.Message> isHeld) {
     Watch.Message view = whole;
     if (view == null
         || view.version() < Math.max(atLeast, leastAfter(from))
         || !isHeld.test(view)) {
       return null;
     }
-    catchUp();
+    catchUp(pass);
     synchronized (this) { // Another thread may be replacing the copy that it was made from.
       return view == whole && !ended ? view : null;
     }
@@ -266,10 +272,20 @@ final class Mirror {
   }
 
   /** The lock is taken only when there is work, since another thread may be encoding at length. */
-  private void catchUp() {
-    if (!queue.isEmpty()) {
-      applyQueued();
+  private void catchUp(Pass pass) {
+    if (queue.isEmpty()) {
+      return;
     }
+    long nanosLeft = pass.foldingNanosLeft(this);
+    if (nanosLeft > 0 || hasQueuedView()) {
+      long beganAtNanos = encoding.timeLimit().nanos();
+      applyQueued(beganAtNanos + nanosLeft, pass.nowNanos());
+      pass.onFolded(this, encoding.timeLimit().nanos() - beganAtNanos);
+    }
+  }
+
+  private boolean hasQueuedView() {
+    return queue.stream().anyMatch(View.class::isInstance);
   }
 
   private synchronized Watch.@Nullable Message encode(Watch.Place from, long atLeast, Pass pass) {
@@ -360,71 +376,68 @@ final class Mirror {
     return whole.version() >= atLeast ? whole : null;
   }
 
-  private synchronized void applyQueued() {
-    for (List<Update> next = takeQueued(); !next.isEmpty() && !ended; next = takeQueued()) {
-      messagesByFrom.clear();
-      try {
-        apply(next);
-      } catch (ApplicationException e) {
-        fail(e);
-      } finally {
-        next.forEach(this::dequeued); // Only now, since a view takes its memory as it is decoded.
+  /** A view is taken whatever the time, or a joiner could be given the copy that it replaces. */
+  private synchronized void applyQueued(long untilNanos, long nowNanos) {
+    try {
+      for (Update next = queue.peek(); next != null && !ended; next = queue.peek()) {
+        switch (next) {
+          case View view -> apply(view);
+          case Changes changes when encoding.isReplaced() -> {
+            unfolded.add(changes.push); // The subscription offers no more, and fetches a new view.
+            dequeue(changes);
+          }
+          case Changes _ when copy != null && !encoding.isPast(untilNanos) -> fold(untilNanos);
+          case Changes changes when copy == null || hasQueuedView() -> dequeue(changes);
+          case Changes changes -> {
+            isOutrun |= nowNanos - changes.atNanos > Math.max(LAG_NANOS_MAX, lagNanos);
+            lagNanos = nowNanos - changes.atNanos;
+            return;
+          }
+        }
       }
+      lagNanos = Long.MAX_VALUE;
+    } catch (ApplicationException e) {
+      fail(e);
     }
   }
 
-  /** Returns some changes, a view, or changes and then a view. */
-  private List<Update> takeQueued() {
-    var taken = new ArrayList<Update>();
-    for (Update update = queue.poll(); update != null; update = queue.poll()) {
-      taken.add(update);
-      if (update instanceof View || taken.size() == PUSHES_PER_CALL_MAX) {
-        break;
-      }
+  private void apply(View view) throws ApplicationException {
+    if (!queue.remove(view)) {
+      return; // It has just been superseded.
     }
-    return taken;
-  }
-
-  private void apply(List<Update> updates) throws ApplicationException {
-    var changes = new ArrayList<Changes>();
-    for (Update update : updates) {
-      if (update instanceof Changes more) {
-        changes.add(more);
-      }
-    }
-    if (encoding.isReplaced()) {
-      // The subscription offers no more of them, and fetches a new view.
-      changes.forEach(it -> unfolded.add(it.push));
-    } else if (!changes.isEmpty()) {
-      fold(changes);
-      weighIfDue(changes);
-    }
-    if (updates.getLast() instanceof View view) {
+    messagesByFrom.clear();
+    try {
       if (encoding.isReplaced()) {
         takeInNewestLoad(view);
       } else {
         run(() -> take(view));
       }
+    } finally {
+      dequeued(view); // Only now, since it takes its memory as it is decoded.
     }
   }
 
-  private void fold(List<Changes> changes) throws ApplicationException {
-    FoldedCopy present = copy;
-    if (present != null) {
-      Iterator<Changes> rest = changes.iterator();
-      while (rest.hasNext()) {
-        run(() -> foldSome(present, rest));
-      }
-      show(present);
+  private void fold(long untilNanos) throws ApplicationException {
+    FoldedCopy present = copy();
+    messagesByFrom.clear();
+    List<Changes> folded = encoding.call(topic.object(), () -> foldSome(present, untilNanos));
+    show(present);
+    if (!folded.isEmpty()) {
+      weighIfDue(folded);
     }
   }
 
-  /** No push is charged for the time of those before it. */
-  private void foldSome(FoldedCopy present, Iterator<Changes> rest) {
-    do {
-      Changes next = rest.next();
-      present.apply(next.push, next.atNanos);
-    } while (rest.hasNext() && encoding.timeLimit().hasTimeForMore());
+  /** Returns the pushes that it has finished. The next may be partly folded. */
+  private List<Changes> foldSome(FoldedCopy present, long untilNanos) {
+    var folded = new ArrayList<Changes>();
+    while (folded.size() < PUSHES_PER_CALL_MAX
+        && !encoding.isPast(untilNanos)
+        && queue.peek() instanceof Changes next
+        && present.apply(next.push, next.atNanos, untilNanos)) {
+      folded.add(next);
+      dequeue(next);
+    }
+    return folded;
   }
 
   /**
@@ -523,6 +536,12 @@ final class Mirror {
           code.run();
           return true;
         });
+  }
+
+  private void dequeue(Update update) {
+    if (queue.remove(update)) {
+      dequeued(update);
+    }
   }
 
   private void dequeued(Update update) {

@@ -14,9 +14,15 @@ import org.jspecify.annotations.Nullable;
  * them at different versions, each of which costs the next pass an encoding, and so slows it more.
  */
 public final class Pass {
+  /**
+   * Other feeds' watchers wait while one's changes are folded, so the rest wait for a later pass.
+   */
+  private static final long FOLDING_NANOS_MAX = 200_000_000;
+
   private record Start(Mirror mirror, Watch.Place place) {}
 
   private final Map<Start, Watch.Message> changes = new HashMap<>();
+  private final Map<Mirror, Long> foldingNanos = new HashMap<>();
   private final long nowNanos;
 
   /** Begins a pass. */
@@ -46,6 +52,14 @@ public final class Pass {
   /** Returns when the pass began. */
   public long nowNanos() {
     return nowNanos;
+  }
+
+  long foldingNanosLeft(Mirror mirror) {
+    return FOLDING_NANOS_MAX - foldingNanos.getOrDefault(mirror, 0L);
+  }
+
+  void onFolded(Mirror mirror, long nanos) {
+    foldingNanos.merge(mirror, nanos, Long::sum);
   }
 
   Watch.@Nullable Message changesAfter(Mirror mirror, Watch.Place place) {

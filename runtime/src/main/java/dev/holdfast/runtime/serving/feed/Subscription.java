@@ -101,9 +101,9 @@ final class Subscription {
     probeAtNanos = nowNanos;
   }
 
-  /** A copy that replaced classes have made is of no more use, but its watchers may stay. */
-  void noticeReload() {
-    outdated |= encoding.isReplaced();
+  /** Replaced classes have made it, or it cannot keep up with its changes. Watchers may stay. */
+  void noticeUselessCopy() {
+    outdated |= encoding.isReplaced() || mirror.isOutrun();
   }
 
   boolean isBehind() {

@@ -63,8 +63,8 @@ public final class Watch implements AutoCloseable {
    * Like {@link #next(Pass)}, for a watcher that {@link #needsWholeView}, but encodes nothing. It
    * returns null unless the last whole view is new enough, and the caller holds that already.
    */
-  public @Nullable Message nextIfHeld(Predicate<Message> isHeld) {
-    Message message = mirror.heldView(place, freshVersion, isHeld);
+  public @Nullable Message nextIfHeld(Pass pass, Predicate<Message> isHeld) {
+    Message message = mirror.heldView(place, freshVersion, pass, isHeld);
     if (message != null) {
       place = message.place();
     }
@@ -77,8 +77,8 @@ public final class Watch implements AutoCloseable {
   }
 
   /** Returns whether the next message is a whole view, which may be large. */
-  public boolean needsWholeView() {
-    return !mirror.hasChangesAfter(place);
+  public boolean needsWholeView(Pass pass) {
+    return !mirror.hasChangesAfter(place, pass);
   }
 
   /** Returns how many watch the same feed of the same object through this node. */

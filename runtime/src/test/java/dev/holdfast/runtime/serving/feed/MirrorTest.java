@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MirrorTest {
@@ -39,6 +40,7 @@ class MirrorTest {
       Feed.json("words", Letters.class, String.class, (_, n) -> Letters.of(Integer.parseInt(n)));
 
   private TimeLimit timeLimit = TimeLimit.NONE;
+  private long foldedNanos;
   private Mirror mirror;
   private Watch watch;
 
@@ -172,6 +174,70 @@ class MirrorTest {
   }
 
   @Test
+  void aPassFoldsOnlyForSoLongEvenWithinOnePushAndTheNextGoesOn() {
+    givenASlowCopy();
+    offerInOnePush(0, 5);
+    var pass = new Pass(0);
+
+    assertThat(textOf(watch.next(pass))).isEqualTo("{'from':0,'version':2,'changes':['0','1']}");
+    assertThat(watch.next(pass)).isNull();
+    assertThat(textOf(watch.next(0))).isEqualTo("{'from':2,'version':4,'changes':['2','3']}");
+    assertThat(textOf(new Watch(mirror, 5).next(1_000_000_000)))
+        .isEqualTo("{'version':5,'view':'01234'}");
+  }
+
+  @Test
+  void aCopyThatLosesGroundAsksForTheOwnersViewAndSkipsToIt() {
+    givenASlowCopy();
+    offerInOnePush(0, 1_000);
+
+    var _ = watch.next(1_000_000_000);
+    var _ = watch.next(1_900_000_000);
+    assertThat(mirror.isOutrun()).isFalse();
+    var _ = watch.next(2_100_000_000);
+    assertThat(mirror.isOutrun()).isTrue();
+    offerView(1_000, "all", List.of());
+
+    assertThat(textOf(watch.next(0))).isEqualTo("{'version':1000,'view':'all'}");
+    assertThat(mirror.isOutrun()).isFalse();
+  }
+
+  @Test
+  void butNotOneThatGainsGroundAfterAStall() {
+    givenASlowCopy();
+    for (int second = 0; second < 10; second++) {
+      offer(FIRST, second, "x", second * 1_000_000_000L);
+    }
+
+    for (int pass = 0; pass < 5; pass++) {
+      assertThat(watch.next(10_000_000_000L + pass * 200_000_000L)).isNotNull();
+      assertThat(mirror.isOutrun()).isFalse();
+    }
+  }
+
+  @Test
+  void aJoinerIsNotGivenACopyWhoseSuccessorWaitsBehindSlowChanges() {
+    givenASlowCopy();
+    offerInOnePush(0, 1_000);
+    var pass = new Pass(0);
+    var _ = watch.next(pass);
+
+    offerView(1_000, "other", List.of());
+
+    assertThat(textOf(new Watch(mirror, 0).next(pass))).endsWith("'view':'other'}");
+  }
+
+  @Test
+  void slowChangesThatLeadToAViewAreTriedOnlyForASecond() {
+    givenASlowCopy();
+
+    offerView(1_000, "all", List.of(pushOf(0, 1_000)));
+
+    assertThat(textOf(watch.next(0))).isEqualTo("{'version':1000,'view':'all'}");
+    assertThat(foldedNanos).isEqualTo(1_000_000_000);
+  }
+
+  @Test
   void watchersWhoWereApartAreUnitedThoughPushesComeWhileTheyAreServed() {
     givenAnEmptyCopyOf(Newsroom.WORDS);
     offer(FIRST, 0, "a", 0);
@@ -191,7 +257,7 @@ class MirrorTest {
     assertThat(later.next(pass).bytes())
         .asString(StandardCharsets.UTF_8)
         .isEqualTo("{\"from\":1,\"version\":2,\"changes\":[\"b\"]}");
-    assertThat(newcomer.needsWholeView()).isTrue();
+    assertThat(newcomer.needsWholeView(pass)).isTrue();
   }
 
   @Test
@@ -282,6 +348,55 @@ class MirrorTest {
     }
     total[0] += change[0];
     return total;
+  }
+
+  /** Each fold takes a tenth of a second. */
+  private void givenASlowCopy() {
+    timeLimit =
+        new TimeLimit() {
+          @Override
+          public <R> R call(ObjectAddress object, String name, Supplier<R> code) {
+            return code.get();
+          }
+
+          @Override
+          public long nanos() {
+            return foldedNanos;
+          }
+
+          @Override
+          public List<StoppedObject> overdue() {
+            return List.of();
+          }
+        };
+    givenAnEmptyCopyOf(
+        Feed.json(
+            "words",
+            String.class,
+            String.class,
+            (text, word) -> {
+              foldedNanos += 100_000_000;
+              return text + word;
+            }));
+  }
+
+  private void offerView(long version, String view, List<Push> changes) {
+    mirror.offerView(FIRST, Newsroom.FIRST_BUILD, version, TEXT.encode(view), 0, changes, 0);
+  }
+
+  private void offerInOnePush(int from, int through) {
+    assertThat(mirror.offerChanges(pushOf(from, through), 0)).isTrue();
+  }
+
+  private static Push pushOf(int from, int through) {
+    var changes = new Encoder();
+    var header = new ChangeHeader(FIRST.lineage().changes());
+    IntStream.range(from, through).forEach(it -> changes.bytes(TEXT.encode("" + it, header)));
+    return new Push(TOPIC, FIRST, from, through, changes.toBytes());
+  }
+
+  private static String textOf(Watch.Message message) {
+    return new String(message.bytes(), StandardCharsets.UTF_8).replace('"', '\'');
   }
 
   private void givenAnEmptyCopyOf(Feed<String, String> feed) {
