@@ -110,7 +110,7 @@ public final class HelperThread {
           done.countDown();
         };
     helper.executor.execute(() -> helper.runAndReport(task, report));
-    Outcome outcome = await(done) ? reported.get() : Outcome.LATE;
+    Outcome outcome = helper.await(done) ? reported.get() : Outcome.LATE;
     switch (outcome) {
       case ENDED, SPOILED -> {}
       case OUT_OF_MEMORY, PAUSED -> helper.retire();
@@ -147,11 +147,16 @@ public final class HelperThread {
     report.accept(self.hasAborted() ? Outcome.OUT_OF_MEMORY : unstopped);
   }
 
-  private static boolean await(CountDownLatch done) {
+  private boolean await(CountDownLatch done) {
     try {
-      for (int i = 0; i < WAITS; i++) {
+      int waits = 0;
+      while (waits < WAITS) {
         if (done.await(PATIENCE.toNanos() / WAITS, TimeUnit.NANOSECONDS)) {
           return true;
+        }
+        StoppableThread running = thread;
+        if (running == null || !running.isExcused()) {
+          waits++;
         }
       }
     } catch (InterruptedException stopping) {

@@ -77,6 +77,11 @@ public final class FeedTimeLimit implements TimeLimit {
   }
 
   @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public List<StoppedObject> overdue() {
     long now = System.nanoTime();
     return late.entrySet().stream()
