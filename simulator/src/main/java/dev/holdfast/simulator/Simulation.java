@@ -10,6 +10,8 @@ import dev.holdfast.simulator.core.Promise;
 import dev.holdfast.simulator.core.Scheduler;
 import dev.holdfast.simulator.core.Story;
 import dev.holdfast.simulator.faults.Deploys;
+import dev.holdfast.simulator.faults.Fault;
+import dev.holdfast.simulator.faults.Shortages;
 import dev.holdfast.simulator.faults.Storm;
 import dev.holdfast.simulator.faults.Thefts;
 import dev.holdfast.simulator.users.BoxOffice;
@@ -51,9 +53,11 @@ final class Simulation {
   private final boolean hasOnlookers;
   private final Optional<Deploys> deploys;
   private final Optional<Thefts> thefts;
+  private final Optional<Shortages> shortages;
   private final List<BoxOffice> onSale = new ArrayList<>();
+  private Optional<List<Fault>> onlyFaults = Optional.empty();
 
-  private Simulation(long seed, Options options) {
+  private Simulation(long seed, Options options, boolean isShortOfDisk) {
     dice = new Dice(seed);
     Dice shaping = dice.fork();
     Layout layout = Layout.draw(shaping).drawSharing(shaping);
@@ -67,11 +71,29 @@ final class Simulation {
             : Optional.empty();
     thefts =
         seed % 7 < 3 ? Optional.of(new Thefts(world.cluster, new Dice(-seed))) : Optional.empty();
+    shortages =
+        isShortOfDisk ? Optional.of(new Shortages(world.cluster, dice.fork())) : Optional.empty();
   }
 
   static Outcome run(long seed, Options options) {
-    var simulation = new Simulation(seed, options);
-    return Outcome.of(seed, simulation.world.story, simulation.world.scheduler, simulation::play);
+    return new Simulation(seed, options, false).outcome(seed);
+  }
+
+  static Outcome runShortOfDisk(long seed, Options options) {
+    return new Simulation(seed, options, true).outcome(seed);
+  }
+
+  /** For a bug that takes a few kinds of fault together, which the usual storm seldom brings. */
+  static Sweep.Scenario among(Fault... faults) {
+    return (seed, options) -> {
+      var simulation = new Simulation(seed, options, false);
+      simulation.onlyFaults = Optional.of(List.of(faults));
+      return simulation.outcome(seed);
+    };
+  }
+
+  private Outcome outcome(long seed) {
+    return Outcome.of(seed, world.story, world.scheduler, this::play);
   }
 
   private void play() {
@@ -92,6 +114,7 @@ final class Simulation {
     }
     var crowd = new Crowd(world.internet, onSale, world.accounts, dice.fork());
     var storm = new Storm(world.cluster, world.provider, world.clocks, dice.fork());
+    onlyFaults.ifPresent(storm::keepTo);
     var onlookers =
         Optional.ofNullable(
             hasOnlookers ? new Onlookers(world.internet, onSale, dice.fork()) : null);
@@ -105,10 +128,12 @@ final class Simulation {
     storm.begin();
     deploys.ifPresent(Deploys::begin);
     thefts.ifPresent(Thefts::begin);
+    shortages.ifPresent(Shortages::begin);
     world.scheduler.runFor(dice.between(seconds(4), seconds(12)));
     storm.end();
     deploys.ifPresent(Deploys::end);
     thefts.ifPresent(Thefts::end);
+    shortages.ifPresent(Shortages::end);
     world.internet.setStraggling(0);
     world.clocks.agree();
 
