@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 final class Capacity {
   /** A limit that nothing has met for so long is no longer one. */
-  private static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
+  static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** A search for the limit opens connections that then lie idle, so it rests for each of them. */
   private static final long REST_NANOS_PER_IDLE = Duration.ofMillis(20).toNanos();

@@ -24,8 +24,13 @@ final class Unheard {
   private final Set<String> lost = new HashSet<>();
 
   private long allowed = Integer.MAX_VALUE;
+  private long lostAtNanos;
 
   boolean allowsOneBeside(int dialing) {
+    if (System.nanoTime() - lostAtNanos > Capacity.MEMORY_NANOS) {
+      allowed = Integer.MAX_VALUE;
+      lost.clear();
+    }
     return unused.size() + firstCalls.size() + dialing < allowed;
   }
 
@@ -54,8 +59,11 @@ final class Unheard {
     } else if (call.hasStatus()) {
       lost.clear();
       allowed += GROWTH;
-    } else if (lost.size() < LOSSES_REMEMBERED) {
-      lost.add(key);
+    } else {
+      lostAtNanos = System.nanoTime();
+      if (lost.size() < LOSSES_REMEMBERED) {
+        lost.add(key);
+      }
     }
   }
 }

@@ -68,12 +68,13 @@ final class CallRoom {
    * service that is down.
    */
   boolean isOut(long nowMillis, long nowNanos) {
-    Slots slots = caller.debt().slots();
-    boolean hasFewConnections = slots.hasFewConnections() || slots.isShutOut();
     // Another thread may have taken the room since this write was let through.
     boolean isFull = !caller.hasRoom() && !caller.debt().isNewlyFull(nowNanos);
     boolean isOut =
-        isFull || isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis));
+        isFull
+            || isSpent(nowMillis)
+            || (outrunsDepartures(nowMillis)
+                && (caller.debt().slots().hasFewConnections() || isShutOut()));
     needsRoute |= isOut;
     return isOut;
   }
@@ -110,13 +111,21 @@ final class CallRoom {
             || (isAnswered(nowMillis) && outbox.awaitsRoomForNew()));
   }
 
+  /** Only an open call finds out whether there is a connection again. */
+  private boolean isShutOut() {
+    return answered == 0
+        && caller.isTimed()
+        && !lane.isEmpty()
+        && caller.debt().slots().isShutOut();
+  }
+
   /**
    * A new owner knows no pace yet, so it takes on calls only as they are seen to leave. The last
    * may be frozen with most of the service's connections, and a crowd has waited for the takeover.
    * If it has left none, that lasts until it wakes.
    */
   private boolean outrunsDepartures(long nowMillis) {
-    if (isStarting && answered == 0 && caller.debt().slots().isShutOut()) {
+    if (isStarting && isShutOut()) {
       return made >= CALLS_ON_TRUST;
     } else if (isStarting && Math.abs(nowMillis - beganAtMillis) >= 2 * SILENCE_MILLIS) {
       isStarting = false;

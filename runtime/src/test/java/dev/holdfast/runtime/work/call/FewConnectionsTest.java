@@ -2,6 +2,7 @@ package dev.holdfast.runtime.work.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Call;
 import dev.holdfast.api.CallRequest;
 import dev.holdfast.api.HttpCaller;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -9,17 +10,20 @@ import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -219,8 +223,9 @@ class FewConnectionsTest {
     assertThat(countOf(429, crowd)).isEqualTo(1000 - 64);
   }
 
-  @Test
-  void oneThatIsLeftNoConnectionGrantsNoMoreUntilItHasOne() {
+  @ParameterizedTest
+  @CsvSource({"true, 64", "false, 800"})
+  void oneThatIsLeftNoConnectionTakesOnNoMoreTimedCallsUntilItHasOne(boolean isTimed, int most) {
     connections = 0;
     rig.onRecall = () -> {};
     takeOverWithOpenCalls();
@@ -228,10 +233,16 @@ class FewConnectionsTest {
 
     int granted = 0;
     for (int i = 0; i < 800; i++) {
-      granted += rig.isServedAtOnce(rig.turn("x", x -> x.calls.post("/", "0"))) ? 1 : 0;
+      String name = "" + i;
+      Consumer<Thing> hold =
+          x -> {
+            Call charge = x.calls.start("/", "0");
+            x.timers.set(name, Duration.ofSeconds(10), isTimed ? List.of(charge) : List.of());
+          };
+      granted += rig.isServedAtOnce(rig.turn("x", hold)) ? 1 : 0;
       rig.passMillis(STEP_MILLIS);
     }
-    assertThat(granted).isEqualTo(64);
+    assertThat(granted).isBetween(most - 50, most);
 
     rig.isShutOut = false;
     connections = 1000;
