@@ -35,7 +35,8 @@ Those figures are from before the changes below. On real nodes the last build ha
 - To let one refusal, or a queue of 150 ms, bring the pace in. That throttled a node's rehearsal, whose service fails one attempt in fifty.
 - To bound an object's open calls by the same quick average. After an outage of 2 s, the full sale then granted 1,764 holds in one second. That bound now has a slower one, which only a unit test has checked.
 
-**What is left.** The holds of that first moment expire if they are more than the provider serves in their time. Declare its limit as the destination's rate.
+**What is left.** The holds of that first moment expire if they are more than the provider serves in their time. No rule can save them and leave an opening as fast.
+Until a second answer is due, a provider of 20 a second and one of 20,000 have sent the same bytes, so a node grants the same at both. A quicker sign would gain a third of that moment at most, and [already takes stalls for limits](a-stall-got-buyers-refused.md). Declare its limit as the destination's rate.
 
 **Tests.** `CallDebtTest.aCrowdSwampsASmallServiceOnlyWithItsFirstHalfSecond` fails without the fix, and `norAgainOnceAStallHasEmptiedItsQueue` without the five seconds. `aCrowdAtAServiceThatIsWellIsGrantedAll`, the two after it, and `aShortOutageOfALargeSaleHoldsUpNoWriteAsItEnds` guard the other side.
 [a-crowd-swamps-a-small-provider.py](../../faults/outside/mended/a-crowd-swamps-a-small-provider.py) runs real nodes.

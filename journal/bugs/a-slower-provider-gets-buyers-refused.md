@@ -13,9 +13,10 @@ A sudden slowing shows this at once, since its first calls leave behind few othe
 
 - To ask only for a doubling. Behind hundreds of abandoned attempts, five calls and eleven take the same time, and the queue was believed. The change must now be one that would show.
 - To go by the latest answers alone. A gradual slowing then settled in waves that refused 28% for good, and never halved its calls. The pace of a queue is now also at most its calls over their time.
+- To believe the time on a third of that change (ea071064). The gradual slowing then refused 2,348 buyers, where it refuses 3,957. But a link whose room wavers between 70 and 170 a second was believed too, and two runs of four lost 488 and 916 holds, where none had lost one.
 
 **What is left.** A service that slows by degrees, to over half of a hold's time, looks just like a queue that grows, until refusals have halved its calls. In the test that costs most buyers of a minute, and then none.
 While a service is that slow, a sale can grow by only about half in each round trip.
 
-**Tests.** `CallDebtTest.aServiceThatOnlyGetsSlowerLimitsNoSale` and `oneThatGetsSlowerByDegreesLimitsItOnlyForAWhile` fail without the fix.
+**Tests.** `CallDebtTest.aServiceThatOnlyGetsSlowerLimitsNoSale` and `oneThatGetsSlowerByDegreesLimitsItOnlyForAWhile` fail without the fix. `andNotAtAll` is expected to fail.
 [a-slower-provider-gets-buyers-refused.py](../../faults/outside/mended/a-slower-provider-gets-buyers-refused.py) runs real nodes.

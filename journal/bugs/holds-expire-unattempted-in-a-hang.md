@@ -16,7 +16,11 @@
 With 1,024 slots or more, each of those holds was due by the end of the hang, so no attempt would have saved it. With 64, about 1,000 expired after the service was back.
 
 **Narrowed.** A kind whose attempts hang now spreads them over their time, so that about half of its slots are free when the service returns (`KindQueues.mustSpareSlots`).
-With 64 slots, 2,242 expire unattempted, and none of those was granted after the hang (`fewSlotsAreNotAllHangingWhenItIsOver`). 828 were open as it ended, and so few slots carry little more than the new calls.
+And [open holds go first](open-holds-waited-behind-expired-ones.md) once it is back. With 64 slots, 1,844 now expire unattempted, where 2,242 did, and none that had seven seconds left (`fewSlotsAreNotAllHangingWhenItIsOver`).
+
+**The old limit of 200 cannot be met with 64 slots, unless buyers are refused.** 1,500 holds of the hang fall due before it ends, and 64 slots that each hang for ten seconds make at most 192 attempts in that time.
+2d95dd09 met it by refusing nearly all, which was [undone on purpose](a-choked-provider-gets-holds-that-it-cannot-charge.md): a silent service is to get 9,000 open calls at least.
+With 1,024 slots it could be met by spending every slot on holds that are about to expire. That pays for none of them, and leaves no slot free for the service's return, so it was not built.
 
 All are charged later, and Larkfield refunds them.
 

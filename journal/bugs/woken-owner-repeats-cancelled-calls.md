@@ -11,6 +11,9 @@ A shard with open calls and no traffic asks for rounds while its node has attemp
 Counting the 500 ms from the question was not built: a shard whose majority takes longer than that would grant holds and never charge them.
 
 **What no fix can reach.** A pause between the decision and the write lets one attempt of each thread out.
+Whatever last looks at the clock, be it the node, the kernel or the network card, is followed by a step that sends, and a machine can be paused between any two steps. To the paused side that run is the same as one with no pause, in which it must send.
+The successor cannot tell a paused owner from a dead one, so to wait for it would be to confirm no cancellation after a death. Only the service can refuse such a request, by a deadline or an epoch in it, and no ordinary one does.
+
 
 **Cost.** Up to ten rounds a second for such a shard. A quiet shard's repeat waits for a round and a tick. An owner with no majority sends nothing. HTTP/2 takes one write for each call, as HTTP/1.1 does, in place of one for a burst.
 

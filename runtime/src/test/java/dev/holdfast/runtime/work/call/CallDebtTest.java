@@ -140,6 +140,19 @@ class CallDebtTest extends SaleFixture {
     assertThat(grantedOf(sell(100, 20)).size()).isEqualTo(2000);
   }
 
+  /** Expected to fail. */
+  @Test
+  void andNotAtAll() {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    int granted = 0;
+    for (; answerMillis < 7_000; answerMillis += 200) {
+      granted += grantedOf(sell(100, 1)).size();
+    }
+
+    assertThat(granted).as("the known bug still shows").isLessThan(3400);
+    Assumptions.abort("known bug: journal/bugs/a-slower-provider-gets-buyers-refused.md");
+  }
+
   @ParameterizedTest
   @CsvSource({"100, 400, 1", "100, 400, 3000", "100, 130, 1", "20, 1000, 1", "1000, 3000, 3"})
   void aServiceThatRefusesItsSurplusLimitsTheSaleToo(int carried, int offered, int manyShows) {

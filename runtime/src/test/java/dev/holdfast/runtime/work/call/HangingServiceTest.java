@@ -23,7 +23,7 @@ class HangingServiceTest {
   /** The hang ends 28 s into the sale. */
   private static final int FIRST_TO_OUTLAST_IT = 1900;
 
-  private static final int FIRST_AFTER_IT = 2800;
+  private static final int FIRST_WITH_SEVEN_SECONDS_LEFT = 2500;
 
   private static final int STEP_MILLIS = 10;
 
@@ -63,12 +63,12 @@ class HangingServiceTest {
     assertThat(expiredUnattempted).allMatch(hold -> hold < FIRST_TO_OUTLAST_IT);
   }
 
-  /** They are too few to save the holds that were open as it ended. */
+  /** They are too few to save all of the holds that were open as it ended. */
   @Test
   void fewSlotsAreNotAllHangingWhenItIsOver() {
     sellThroughAHang(64);
 
-    assertThat(expiredUnattempted).allMatch(hold -> hold < FIRST_AFTER_IT);
+    assertThat(expiredUnattempted).allMatch(hold -> hold < FIRST_WITH_SEVEN_SECONDS_LEFT);
   }
 
   @Test
