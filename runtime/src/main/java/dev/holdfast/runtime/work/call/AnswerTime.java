@@ -59,7 +59,7 @@ final class AnswerTime {
     fewestAhead = Math.min(fewestAhead, ahead);
     mostAhead = Math.max(mostAhead, ahead);
     // A few more would not show in a long queue of others' calls, or of abandoned ones.
-    if (mostAhead - fewestAhead > 1 + Math.max(fewestAhead, pace * usual / 2)) {
+    if (mostAhead - fewestAhead > 1 + Math.max(fewestAhead, pace * usual / 2) / 3) {
       own = usual;
     } else if (weight == 1 || usual > SAME * own) {
       own = best;
