@@ -11,4 +11,7 @@ The seven came 8 to 38 ms late, and three of the eighty that we looked at 6 to 8
 
 **Cause.** Not traced. They were due in the first ten seconds. The provider shared those cores, so it may have been slow to accept its connections. These runs do not tell whether it is new.
 
-**Test.** None. It needs a starved host.
+Since [writes outwait a stall](a-stall-got-buyers-refused.md), two runs on one core granted about 13,000 and 12,000 holds, and the audit found none charged late. That proves no fix, since half of the earlier runs had none either.
+Some of it no rule can prevent: a node that is denied the CPU for a hold's whole time, just after it has granted that hold, sends its charge late.
+
+**Test.** [A script](../../faults/outside/open/slow/a-starved-opening-charges-too-late.py), which shows it in some runs only.

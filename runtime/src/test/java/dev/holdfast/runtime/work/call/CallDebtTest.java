@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A7 as an invariant. Each seed draws a service with a limit, a hold's time, a number of shows, and
@@ -257,6 +258,33 @@ class CallDebtTest extends SaleFixture {
 
     assertPaidInTime(asked, "the short holds");
     assertThat(grantedOf(asked).size()).isGreaterThan(100 * 20 / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void norIfSomeCallsPassTheQueue(int percent) {
+    assertThat(shortHoldsLostIfSoManyPass(percent)).isZero();
+  }
+
+  /** Expected to fail. */
+  @Test
+  void norIfThoseAreMostOfTheAnswers() {
+    assertThat(shortHoldsLostIfSoManyPass(30)).as("the known bug still shows").isPositive();
+    Assumptions.abort("known bug: journal/bugs/prompt-answers-hid-a-queue.md");
+  }
+
+  private long shortHoldsLostIfSoManyPass(int percent) {
+    givenASale(Limit.LINK, 100, 200, 10_000, 2);
+    hasLongHolds = true;
+    hotPercent = 90;
+    passingPercent = percent;
+    sell(400, 15);
+
+    List<Hold> asked = sell(400, 20).stream().filter(it -> !isLong(it.show)).toList();
+    rest();
+
+    assertThat(grantedOf(asked)).hasSizeGreaterThan(100);
+    return grantedOf(asked).stream().filter(it -> it.paidAfterMillis >= holdMillis).count();
   }
 
   @Test

@@ -48,6 +48,9 @@ abstract class SaleFixture {
   /** So many answers in a hundred take four seconds. */
   int tailPercent;
 
+  /** So many calls in a hundred pass the queue on the way. */
+  int passingPercent;
+
   LongPredicate isDeafAt = _ -> false;
 
   /** While it is deaf, it still hears so many answers in a step. */
@@ -219,7 +222,9 @@ abstract class SaleFixture {
     if (health == Health.TRICKLING || (limit == Limit.LINK && health != Health.REFUSING)) {
       leavesAtMillis = Math.max(nowMillis, linkIsFreeAtMillis);
     }
-    if (health == Health.REFUSING || luck == 0) {
+    if (passingPercent > 0 && random.nextInt(100) < passingPercent) {
+      replies.add(new Reply(nowMillis + answerMillis, () -> call.answer(200, "ok")));
+    } else if (health == Health.REFUSING || luck == 0) {
       replies.add(new Reply(nowMillis, () -> call.answer(503, "down")));
     } else if (health == Health.HANGING
         || luck == 1
