@@ -1,6 +1,6 @@
 # A page's stuck watch keeps its healthy ones from connecting
 
-**Open.** An independent test of the clients in a browser found it at 2d95dd09, on unchanged nodes.
+**Fixed.** An independent test of the clients in a browser found it at 2d95dd09, on unchanged nodes.
 
 **How it showed.** Two of five nodes were dead, so some objects had no majority. A page in Chromium watched two of those, and five healthy objects, all through a healthy node.
 The healthy watches got their first views after 7 to 35 s. Without the stuck ones they took 0.3 s. A single stuck watch cost up to 20 s.
@@ -13,7 +13,12 @@ Behind HAProxy, or with TLS to the nodes, whose handshake nginx gives a second, 
 **Cause.** A browser opens one WebSocket at a time to an address (RFC 6455, section 4.1). A node sends its 101 only once it has the view (`Pusher.adopt`), so a stuck watch holds that turn for the client's whole 7 s.
 The 7 s of the watches behind it run meanwhile (`#follow`), so they all time out together, back off, and queue behind a stuck one again.
 
-**A fix to try.** The client could queue its own openings to each address, start a watch's time only at its turn, and put those that have just timed out last, or give them a short turn while others wait.
-Or a node could accept at once a watcher that asks for heartbeats, and close it with a reason if there is no view.
+**Fix.** In a browser the client has its own line for each host (`Openings`). A watch's 7 s begin at its turn. One that others wait for is cut short after a second, and those that were cut least go first.
+A watch that has itself been cut allows twice as long each time, so all get through a link that needs over a second for each.
 
-**Script.** [a-pages-stuck-watch-holds-up-its-others.py](../../faults/outside/open/slow/a-pages-stuck-watch-holds-up-its-others.py). It failed twice of two, and its control passed. The runs behind proxies were made once, by hand.
+**Not chosen.** A node could accept a watcher at once, and close it if there is no view. That changes what a 101 means, and is no help where a proxy holds the handshake for a paused node.
+
+**Cost.** Healthy watches still wait a second for each stuck one that is before them and has not yet been cut. On such a slow link, or during a takeover, a page with several watches has some cut, and hears of that by `onDisconnect`. A page must take the new client.
+
+**Tests.** In `holdfast.test.js`, "a page's stuck watches keep none of its others from connecting", which failed without the fix, and the one after it for slow links.
+[The script](../../faults/outside/mended/a-pages-stuck-watch-holds-up-its-others.py) PAGERESULT The runs behind proxies, which were made by hand, were not repeated.

@@ -17,4 +17,5 @@ On real nodes, readers of 30 kB a second then stayed for all of 80 s. One that w
 
 **Tests.** `SocketConnectionTest.aClientBeyondItsLimitStaysWhileOnlyItsPongsShowThatItGainsGround` and `aSlowReaderOfLargeMessagesStaysToo`, and for the other direction `aClientBeyondItsLimitIsDroppedIfItReadsLessThanItIsSent` and `butNotIfItIsSentMoreThanItCanHaveRead`. Only the run above asked a real kernel.
 
-**Still open for slower readers.** In an independent test of that fix, readers of 8 and 15 kB a second who had 16 MB to read were dropped after 15 and 23 s. That has no test.
+**Still open for slower readers.** In an independent test of that fix, readers of 8 and 15 kB a second who had 16 MB to read were dropped after 15 and 23 s. `SocketConnectionTest.andSoDoesOneWhoseMachineSeldomMakesRoom` is expected to fail.
+Such a client's machine makes room in steps of about 100 kB, and between two steps it cannot be told from one that has stopped, which must be dropped. A longer wait only moves the line.

@@ -20,3 +20,6 @@ On bare sockets, a slow reader that spoke after the close then got all of 100,00
 The script still shows the loss now that pipelined changes run one at a time.
 
 **A tester's attack, at 32e6737.** The tester reran the first case, whose slow reader now got both answers and a clean end, and none of the pipelining connections in its six stops was reset; the tester did not try TLS or a node without epoll.
+
+**Why no fix is possible.** A node must exit within 7 s (P50), and a reader can need any time. What it has not read by then lies only in the kernel, which answers any byte for a closed socket with a reset (RFC 1122, 4.2.2.13).
+So something of the node's must keep the socket open, which is not to have exited: a service manager or a container ends a child too. The change is saved, and a repeat under its key gets the answer.

@@ -24,3 +24,7 @@ Dating it again would let a late repeat, which brings the stored time, run twice
 [Nodes' own clocks](one-slow-clock-ran-a-repeat-twice.md) were dealt with later.
 
 **Tests.** `GreetingsTest`, the tests with `Doorstep` in `holdfast.test.js`, and `GatewayTest.aClientsKeyExpiresThoughAProxyHasStrippedItsTime`.
+
+**Why a reloaded page cannot know.** It has a key and a time that is an hour ahead of the cluster's. Either the page's clock was fast, and nothing ran. Or the cluster's was fast too, the change ran, and the cluster has been corrected.
+The stored order and every answer are the same in both, even if a guess is marked as one. `NotRun` would have the second buy twice, so `OutcomeUnknown` is the only true answer. In `holdfast.test.js`, one test of each history has the same inputs, and that of the first is expected to fail.
+Asking the owner for the key would settle the second, but not the first: an attempt that is still under way could run later.

@@ -6,3 +6,5 @@
 
 **What was tried.** We let a relay fold whatever the fingerprint. A watcher was then sent a change that leads to `a`, where the owner's view was `A` (`StaleCopiesTest.aRelayWithOtherCodeThanTheOwnersShowsOnlyViewsThatTheOwnerMade`).
 Leaving only some settings out has the same flaw: `define` may put any of them where a feed's code reads it, and a node cannot tell which.
+
+**Test.** `StaleCopiesTest.aRelayWithOtherSettingsThanTheOwnersFoldsItsPushes` is expected to fail.

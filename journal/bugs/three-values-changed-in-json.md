@@ -17,3 +17,7 @@ A reply is kept under its key, and a feed's message is shared, so neither can ha
 **Tests.** `WrittenFormsTest` sends each value both ways.
 
 **Cost.** A script sees `undefined` for such an empty optional, where it saw null. These bodies have other bytes than the last release's client sent, so a repeat across that upgrade ends in `OutcomeUnknown`. The client has a copy of `WrittenForms`.
+
+**Why a page's `Date` stays unable to read it.** Two releases have now given the same jar two forms. A page from 0.1.0's time needs a text without the region, and one that follows 2d95dd09's guide, or its Java client, needs the region.
+The two pages send the same request, so no node can serve both, and going back would lose the region with no error. Nor does one text suit both: of six ways to append the region, Node 20 reads only one that follows a NUL, which no released client reads.
+The same holds for a repeat across the client's upgrade, which must have the bytes of whichever release sent it first, and cannot know which. It ends in `OutcomeUnknown`, which is true. Two tests in `WrittenFormsTest` are expected to fail.

@@ -388,6 +388,48 @@ test("a watch leaves a node that falls silent, and stays with one that sends hea
   assert.deepEqual(visits, ["/w?token=t&heartbeat=true", "/w?token=t&heartbeat=true"]);
 });
 
+/** Opens one socket at a time, as a browser does. One to `/stuck` never opens, and any other after `millis`. */
+function pageOf(context, millis) {
+  globalThis.location = /** @type {any} */ ({ origin: "http://page" });
+  context.after(() => delete globalThis.location);
+  const line = [];
+  const leave = (socket) => {
+    const at = line.indexOf(socket);
+    if (at >= 0) line.splice(at, 1);
+    if (at === 0) line[0]?.connect();
+  };
+  const openSocket = (url) => {
+    let timer;
+    const open = () => (leave(socket), socket.onopen(), socket.onmessage({ data: "view" }));
+    const socket = { connect: () => url.includes("/stuck") || (timer = setTimeout(open, millis)), close: () => (clearTimeout(timer), leave(socket)) };
+    if (line.push(socket) === 1) socket.connect();
+    return socket;
+  };
+  const holdfast = clientOf({ url: `http://page${millis}` }, { openSocket, fetch: async () => assert.fail() });
+  /** Resolves at the first view, with the number of connections that failed before it. */
+  return (path) =>
+    new Promise((resolve) => {
+      let failures = 0;
+      context.after(holdfast.watch(path, { onMessage: () => resolve(failures), onDisconnect: () => failures++ }));
+    });
+}
+
+test("a page's stuck watches keep none of its others from connecting", { timeout: 60_000 }, async (t) => {
+  const watch = pageOf(t, 1);
+
+  ["/stuck/1", "/stuck/2", "/stuck/3"].forEach(watch);
+
+  assert.deepEqual(await Promise.all(["/a", "/b", "/c"].map(watch)), [0, 0, 0]);
+});
+
+test("all watches of a page connect over a link that needs over a second for each", { timeout: 60_000 }, async (t) => {
+  const watch = pageOf(t, 1_200);
+
+  const failures = await Promise.all(["/a", "/b", "/c"].map(watch));
+
+  assert.ok(failures.every((it) => it <= 3), String(failures));
+});
+
 test("a watch tells why a node closed it, and comes again", async (t) => {
   const { server, url } = await node(t);
   const causes = [];
@@ -532,6 +574,17 @@ for (const hours of [1, -1]) {
     await assert.rejects(holdfast.post("/a", {}, dated), OutcomeUnknown);
   });
 }
+
+test("after a reload, a change that ran while the cluster's clock was fast too is not said not to have run", async () => {
+  const door = new Doorstep();
+  const page = door.client();
+  const dated = { key: "k", keyTime: page.now() };
+  await page.post("/a", {}, dated);
+  door.time -= 3_600_000;
+
+  await assert.rejects(door.client().post("/a", {}, dated), OutcomeUnknown);
+  assert.deepEqual(door.ran, ["k"]);
+});
 
 // Expected to fail: it is skipped while the bug is there, and fails once it is not.
 test("after a reload, a change that a fast clock had dated is known not to have run", async (t) => {

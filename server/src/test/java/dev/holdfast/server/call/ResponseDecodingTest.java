@@ -73,6 +73,7 @@ class ResponseDecodingTest {
     for (int length = 0; length < bytes.length; length++) {
       openHttp1();
       receive(Arrays.copyOf(bytes, length));
+      assertThat(connection.hasRoom()).as("the rest could pass for the next answer").isFalse();
       assertThat(hangUp()).containsExactly(length < wholeLength(response) ? "failed" : "200 ok");
     }
 

@@ -38,19 +38,30 @@ class NameCacheTest {
   @Test
   void aServicesNameIsFollowedThoughAnAgentHasFixedTheJdksCache(@TempDir Path folder)
       throws Exception {
+    assertThat(lookUpEarly(folder, "-Dnothing"))
+        .containsExactly("127.0.1.1", "the JDK has 127.0.1.1", "127.0.1.2");
+  }
+
+  /** Links and the coordinator's client ask the JDK. */
+  @Test
+  void andUnderANodesFlagsSoIsAPeers(@TempDir Path folder) throws Exception {
+    assertThat(lookUpEarly(folder, "@../deploy/jvm/node.options"))
+        .containsExactly("127.0.1.1", "the JDK has 127.0.1.2", "127.0.1.2");
+  }
+
+  private static List<String> lookUpEarly(Path folder, String flags) throws Exception {
     Path services = Files.createDirectories(folder.resolve("META-INF/services"));
     Files.writeString(
         services.resolve(InetAddressResolverProvider.class.getName()), EarlyLookUp.class.getName());
     Process child =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                flags,
                 "-cp",
                 folder + File.pathSeparator + System.getProperty("java.class.path"),
                 EarlyLookUp.class.getName())
             .start();
-
-    assertThat(child.inputReader(UTF_8).readAllLines())
-        .containsExactly("127.0.1.1", "the JDK has 127.0.1.1", "127.0.1.2");
+    return child.inputReader(UTF_8).readAllLines();
   }
 
   /** Stands in for the system's name server, and like JMX's agent looks a name up too early. */

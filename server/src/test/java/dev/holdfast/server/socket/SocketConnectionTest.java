@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -175,6 +176,22 @@ class SocketConnectionTest {
 
     guest.letSecondsPass(30);
     assertThat(guest.channel().isOpen()).as("once it has stopped").isFalse();
+  }
+
+  /** Expected to fail. At 8 kB a second, a client's machine makes room about once in 16 s. */
+  @Test
+  void andSoDoesOneWhoseMachineSeldomMakesRoom() throws IOException {
+    giveThread(64 << 20);
+    var guest = new Guest();
+
+    guest.awaitSent(14, new byte[1_000_000]);
+    for (int i = 0; i < 3; i++) {
+      guest.haveTakenBytes();
+      guest.letSecondsPass(16);
+    }
+
+    assertThat(guest.channel().isOpen()).as("the known bug is gone").isFalse();
+    Assumptions.abort("known bug: journal/bugs/a-steady-reader-was-dropped.md");
   }
 
   @Test

@@ -58,8 +58,8 @@ final class Crossing {
   /** Returns nothing if the two loads disagree, and may then not be used again. */
   Optional<byte[]> changesAfter(ObjectAddress object, long from) throws ApplicationException {
     Optional<byte[]> witnessed =
-        former.encoding.callAsWitness(object, () -> Optional.of(former.encodeChanges(from)));
+        former.encoding.callAsWitness(object, () -> former.encodeChanges(from));
     return present.encoding.call(
-        object, () -> witnessed.filter(it -> Arrays.equals(it, present.encodeChanges(from))));
+        object, () -> witnessed.filter(it -> Arrays.equals(it, present.encodeChanges(from).orElse(null))));
   }
 }

@@ -88,8 +88,9 @@ final class FoldedCopy {
     return copy.encodeWhole(version);
   }
 
-  byte[] encodeChanges(long from) {
-    return copy.encodeChanges(from, version, history.changesAfter(from, encoding));
+  /** Returns nothing if they are too many. */
+  Optional<byte[]> encodeChanges(long from) {
+    return history.changesAfter(from, encoding).map(it -> copy.encodeChanges(from, version, it));
   }
 
   /** Returns false if time ran out first. It gets at least one change further. */

@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The changes that lead up to a {@link Mirror}'s copy, for watchers that have yet to see them.
@@ -20,6 +21,12 @@ final class History {
    * even weakly, since a young collection takes every reference for a strong one.
    */
   private static final int UNKEPT_DECODINGS_MAX = 4;
+
+  /** A quarter of a call's time, in which the changes must also be encoded. */
+  private static final long DECODING_NANOS_MAX = 500_000_000;
+
+  /** If so few take that long, it is the host that has stalled, and a whole view is no help. */
+  private static final int FEW_BYTES = 256 << 10;
 
   private static final WeakReference<List<Object>> NOT_DECODED = new WeakReference<>(null);
 
@@ -53,6 +60,13 @@ final class History {
     }
   }
 
+  /** Forgets the steps that begin at this version or before. */
+  void forgetThrough(long version) {
+    while (!steps.isEmpty() && start() <= version) {
+      bytes -= steps.removeFirst().push.changes().length;
+    }
+  }
+
   boolean isEmpty() {
     return steps.isEmpty();
   }
@@ -79,8 +93,11 @@ final class History {
     return 2L * bytes;
   }
 
-  /** Decoding runs the application's code. A watcher's version always lies between two steps. */
-  List<Object> changesAfter(long version, Encoding encoding) {
+  /**
+   * Returns nothing if they are too many to decode in time. Decoding runs the application's code. A
+   * watcher's version always lies between two steps.
+   */
+  Optional<List<Object>> changesAfter(long version, Encoding encoding) {
     var missed = new ArrayList<Step>();
     for (Step step : steps.reversed()) {
       if (step.from < version) {
@@ -89,8 +106,16 @@ final class History {
       missed.add(step);
     }
     var changes = new ArrayList<>((int) (steps.getLast().through - version));
-    missed.reversed().forEach(step -> changes.addAll(changesOf(step, encoding)));
-    return changes;
+    long untilNanos = encoding.timeLimit().nanos() + DECODING_NANOS_MAX;
+    long decodedBytes = 0;
+    for (Step step : missed.reversed()) {
+      if (decodedBytes > FEW_BYTES && encoding.isPast(untilNanos)) {
+        return Optional.empty();
+      }
+      changes.addAll(changesOf(step, encoding));
+      decodedBytes += step.push.changes().length;
+    }
+    return Optional.of(changes);
   }
 
   private List<Object> changesOf(Step step, Encoding encoding) {

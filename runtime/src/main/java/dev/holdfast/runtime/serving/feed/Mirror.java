@@ -318,12 +318,27 @@ final class Mirror {
   private Watch.@Nullable Message changesAfter(long from) throws ApplicationException {
     Watch.Message changes = messagesByFrom.get(from);
     if (changes == null) {
-      changes = from >= oldest ? message(version, () -> copy().encodeChanges(from)) : cross(from);
+      changes = from >= oldest ? merge(from) : cross(from);
       if (changes != null) {
         keepMessage(from, changes);
       }
     }
     return changes;
+  }
+
+  /**
+   * A watcher that has missed too much for one message is sent the whole view at its next turn. So
+   * are those near it, each of whom would cost another encoding in vain.
+   */
+  private Watch.@Nullable Message merge(long from) throws ApplicationException {
+    FoldedCopy present = copy();
+    Optional<byte[]> changes = encoding.call(topic.object(), () -> present.encodeChanges(from));
+    if (changes.isPresent() && changes.get().length <= largestMessageBytes) {
+      return new Watch.Message(new Watch.Place(generation.get(), version), changes.get());
+    }
+    present.history().forgetThrough(from + (version - from) / 2);
+    show(present);
+    return null;
   }
 
   /** Each of a thousand watchers may be at another version, and need most of the history. */

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,9 @@ class MirrorTest {
       Feed.json(
           "words", String.class, String.class, (text, n) -> text + "x".repeat(Integer.parseInt(n)));
 
+  private static final Feed<String, String> UNCHANGING =
+      Feed.json("words", String.class, String.class, (text, _) -> text);
+
   /** Each letter is 2 bytes when it is stored, 4 in a message, and about 50 when it is decoded. */
   record Letters(List<String> all) {
     static Letters of(int count) {
@@ -41,6 +45,7 @@ class MirrorTest {
 
   private TimeLimit timeLimit = TimeLimit.NONE;
   private long foldedNanos;
+  private boolean isCrawling;
   private Mirror mirror;
   private Watch watch;
 
@@ -115,11 +120,11 @@ class MirrorTest {
     history.add(push(FIRST, 0, "old"), 0, 1, 0, 1 << 20);
     history.add(push(FIRST, 1, "new"), 1, 2, 5_000_000_000L, 1 << 20);
     for (int thread = 0; thread < 4; thread++) {
-      history.changesAfter(0, encoding);
+      var _ = history.changesAfter(0, encoding);
     }
 
-    List<Object> forFirst = history.changesAfter(0, encoding);
-    List<Object> forSecond = history.changesAfter(0, encoding);
+    List<Object> forFirst = history.changesAfter(0, encoding).orElseThrow();
+    List<Object> forSecond = history.changesAfter(0, encoding).orElseThrow();
 
     assertThat(forSecond).containsExactly("old", "new");
     assertThat(forSecond.getFirst()).isSameAs(forFirst.getFirst());
@@ -131,9 +136,9 @@ class MirrorTest {
     var history = new History();
     history.add(push(FIRST, 0, "new"), 0, 1, 0, 1 << 20);
 
-    List<Object> forFirst = history.changesAfter(0, encoding);
+    List<Object> forFirst = history.changesAfter(0, encoding).orElseThrow();
 
-    assertThat(history.changesAfter(0, encoding).getFirst())
+    assertThat(history.changesAfter(0, encoding).orElseThrow().getFirst())
         .isEqualTo("new")
         .isNotSameAs(forFirst.getFirst());
   }
@@ -235,6 +240,41 @@ class MirrorTest {
 
     assertThat(textOf(watch.next(0))).isEqualTo("{'version':1000,'view':'all'}");
     assertThat(foldedNanos).isEqualTo(1_000_000_000);
+  }
+
+  /** Each of these letters takes six bytes as JSON. */
+  @Test
+  void aWatcherThatHasMissedTooMuchForOneMessageGetsTheWholeViewAndEndsNobodysWatch() {
+    givenACopyOf(UNCHANGING, "x".repeat(2 << 20));
+    var prompt = new Watch(mirror, 0);
+    var _ = prompt.next(0);
+    for (int version = 0; version < 12; version++) {
+      offer(FIRST, version, "\1".repeat(500_000), 0);
+      assertThat(prompt.next(0).version()).isEqualTo(version + 1);
+    }
+
+    assertThat(watch.next(1_000_000_000)).isNull();
+
+    assertThat(watch.hasEnded()).isFalse();
+    assertThat(textOf(watch.next(1_000_000_000))).startsWith("{'version':12,'view':'x");
+    offer(FIRST, 12, "a", 0);
+    assertThat(textOf(prompt.next(0))).isEqualTo("{'from':12,'version':13,'changes':['a']}");
+  }
+
+  /** Each look at this clock finds a tenth of a second gone. */
+  @Test
+  void soDoesOneThatHasMissedMoreThanCanBeDecodedInTime() {
+    timeLimit = timedBy(() -> foldedNanos += isCrawling ? 100_000_000 : 0);
+    givenACopyOf(UNCHANGING, "x".repeat(1 << 20));
+    for (int version = 0; version < 30; version++) {
+      offer(FIRST, version, "x".repeat(50_000), 0);
+    }
+    assertThat(watch.needsWholeView(new Pass(0))).isFalse();
+    isCrawling = true;
+
+    assertThat(watch.next(1_000_000_000)).isNull();
+
+    assertThat(textOf(watch.next(1_000_000_000))).startsWith("{'version':30,'view':'x");
   }
 
   @Test
@@ -352,23 +392,7 @@ class MirrorTest {
 
   /** Each fold takes a tenth of a second. */
   private void givenASlowCopy() {
-    timeLimit =
-        new TimeLimit() {
-          @Override
-          public <R> R call(ObjectAddress object, String name, Supplier<R> code) {
-            return code.get();
-          }
-
-          @Override
-          public long nanos() {
-            return foldedNanos;
-          }
-
-          @Override
-          public List<StoppedObject> overdue() {
-            return List.of();
-          }
-        };
+    timeLimit = timedBy(() -> foldedNanos);
     givenAnEmptyCopyOf(
         Feed.json(
             "words",
@@ -378,6 +402,25 @@ class MirrorTest {
               foldedNanos += 100_000_000;
               return text + word;
             }));
+  }
+
+  private static TimeLimit timedBy(LongSupplier clock) {
+    return        new TimeLimit() {
+          @Override
+          public <R> R call(ObjectAddress object, String name, Supplier<R> code) {
+            return code.get();
+          }
+
+          @Override
+          public long nanos() {
+            return clock.getAsLong();
+          }
+
+          @Override
+          public List<StoppedObject> overdue() {
+            return List.of();
+          }
+        };
   }
 
   private void offerView(long version, String view, List<Push> changes) {

@@ -8,6 +8,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.serving.feed.Newsroom.Reader;
 import java.util.List;
 import java.util.Locale;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,18 @@ class StaleCopiesTest {
 
     assertThat(joiner.read()).isIn("{'version':1,'view':'A'}", "{'version':2,'view':'AB'}");
     assertThat(nextMessage(reader)).isEqualTo("{'version':2,'view':'AB'}");
+  }
+
+  /** Expected to fail. Other settings make another build, though this feed's code reads none. */
+  @Test
+  void aRelayWithOtherSettingsThanTheOwnersFoldsItsPushes() {
+    room.upgrade(2, words -> words);
+    Reader reader = watching();
+
+    write("a");
+
+    assertThat(reader.read()).as("the known bug is gone").isNull();
+    Assumptions.abort("known bug: journal/bugs/other-settings-get-no-pushes.md");
   }
 
   @Test
