@@ -60,6 +60,7 @@ final class Crossing {
     Optional<byte[]> witnessed =
         former.encoding.callAsWitness(object, () -> former.encodeChanges(from));
     return present.encoding.call(
-        object, () -> witnessed.filter(it -> Arrays.equals(it, present.encodeChanges(from).orElse(null))));
+        object,
+        () -> witnessed.filter(it -> Arrays.equals(it, present.encodeChanges(from).orElse(null))));
   }
 }

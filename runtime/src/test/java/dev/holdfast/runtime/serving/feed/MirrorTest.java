@@ -405,22 +405,22 @@ class MirrorTest {
   }
 
   private static TimeLimit timedBy(LongSupplier clock) {
-    return        new TimeLimit() {
-          @Override
-          public <R> R call(ObjectAddress object, String name, Supplier<R> code) {
-            return code.get();
-          }
+    return new TimeLimit() {
+      @Override
+      public <R> R call(ObjectAddress object, String name, Supplier<R> code) {
+        return code.get();
+      }
 
-          @Override
-          public long nanos() {
-            return clock.getAsLong();
-          }
+      @Override
+      public long nanos() {
+        return clock.getAsLong();
+      }
 
-          @Override
-          public List<StoppedObject> overdue() {
-            return List.of();
-          }
-        };
+      @Override
+      public List<StoppedObject> overdue() {
+        return List.of();
+      }
+    };
   }
 
   private void offerView(long version, String view, List<Push> changes) {
