@@ -50,7 +50,7 @@ An independent review read all changed tests and judges. None was deleted. These
 - The benchmark's audit waits longer: for long holds, and for requests that buyers gave up.
 - `HangingServiceTest` was judged weaker than the `ChokedServiceTest` of 2d95dd09, by the author of admission.
 
-Nobody but their authors has checked the changes to `proxies.test.js`, `ChangesIT`, and the probes of `DeployOrdersIT` and `ProcessWideTest`.
+Nobody but their authors had checked the changes to `proxies.test.js`, `ChangesIT`, and the probes of `DeployOrdersIT` and `ProcessWideTest`. The first two, and three of those above, [were checked later](five-changed-tests-checked.md).
 
 ## Not checked, and leads
 

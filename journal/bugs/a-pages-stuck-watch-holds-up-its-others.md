@@ -21,4 +21,4 @@ A watch that has itself been cut allows twice as long each time, so all get thro
 **Cost.** Healthy watches still wait a second for each stuck one that is before them and has not yet been cut. On such a slow link, or during a takeover, a page with several watches has some cut, and hears of that by `onDisconnect`. A page must take the new client.
 
 **Tests.** In `holdfast.test.js`, "a page's stuck watches keep none of its others from connecting", which failed without the fix, and the one after it for slow links.
-[The script](../../faults/outside/mended/a-pages-stuck-watch-holds-up-its-others.py) PAGERESULT The runs behind proxies, which were made by hand, were not repeated.
+[The script](../../faults/outside/mended/a-pages-stuck-watch-holds-up-its-others.py) failed twice of two in Chromium, and now gives the healthy watches their views after 2.3 s. The runs behind proxies, which were made by hand, were not repeated.
