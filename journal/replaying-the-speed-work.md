@@ -6,11 +6,11 @@ An independent test of c623e1b5, on real nodes that shared four cores with their
 
 | what a user sees | control | cause | script |
 |---|---|---|---|
-| One feed's fold takes about 1 ms, and it has 2,000 changes a second. Watchers of **another object** on that node get no frame for 19 to 91 s. Three runs of three. | 50 a second: under 1.5 s | `Mirror.applyQueued` folds on a thread that serves watchers until the queue is empty, which it never is. A thread dump shows it. | [a-busy-fold-freezes-other-feeds.py](../faults/outside/open/slow/a-busy-fold-freezes-other-feeds.py) |
-| The same feed gets 40 requests of 250 changes at once. Its watcher is closed with 1011, and the node gives no view for 46 to 52 s. Three of three. | a second between the requests | Sixteen pushes, of any size, share one limit of two seconds. | [a-burst-fails-a-sound-feed.py](../faults/outside/open/slow/a-burst-fails-a-sound-feed.py) |
-| One watcher of a busy feed stops reading for 12 s. The watcher beside it, which kept reading, is closed with 1011 too. Three of three. | a pause of 2 s | All that it missed is merged into 43 MB, though the view has 12. A message over 32 MiB ends the mirror. | [one-late-watcher-closes-all.py](../faults/outside/open/slow/one-late-watcher-closes-all.py) |
+| One feed's fold takes about 1 ms, and it has 2,000 changes a second. Watchers of **another object** on that node get no frame for 19 to 91 s. Three runs of three. | 50 a second: under 1.5 s | `Mirror.applyQueued` folds on a thread that serves watchers until the queue is empty, which it never is. A thread dump shows it. | [a-busy-fold-freezes-other-feeds.py](../faults/outside/mended/a-busy-fold-freezes-other-feeds.py) |
+| The same feed gets 40 requests of 250 changes at once. Its watcher is closed with 1011, and the node gives no view for 46 to 52 s. Three of three. | a second between the requests | Sixteen pushes, of any size, share one limit of two seconds. | [a-burst-fails-a-sound-feed.py](../faults/outside/mended/a-burst-fails-a-sound-feed.py) |
+| One watcher of a busy feed stops reading for 12 s. The watcher beside it, which kept reading, is closed with 1011 too. Three of three. | a pause of 2 s | All that it missed is merged into 43 MB, though the view has 12. A message over 32 MiB ends the mirror. | [one-late-watcher-closes-all.py](../faults/outside/mended/one-late-watcher-closes-all.py) |
 
-They break P38, P39 and P89. In one run each, 2d95dd09 failed the second script too, after 15 s and not 3, and failed the third's control. Neither was traced.
+All three [are fixed](bugs/a-feeds-backlog-was-charged-as-one-call.md). They broke P38, P39 and P89. In one run each, 2d95dd09 failed the second script too, after 15 s and not 3, and failed the third's control. Neither was traced.
 The third showed only with a receive buffer of 1 MiB, since on loopback the kernel's own took in much of what the watcher had missed.
 
 ## What held

@@ -19,9 +19,9 @@
 
 | the tester's scripts | before | after |
 |---|---|---|
-| the burst | closed after 2.3 s | at the last version 0.8 s after it |
-| the other object's longest silence | 19 to 91 s | 0.3 s |
-| the laggard | both closed | LAGGARD |
+| [the burst](../../faults/outside/mended/a-burst-fails-a-sound-feed.py) | closed after 2.3 s | at the last version 0.8 s after it |
+| [the other object's longest silence](../../faults/outside/mended/a-busy-fold-freezes-other-feeds.py) | 19 to 91 s | 0.3 s |
+| [the laggard](../../faults/outside/mended/one-late-watcher-closes-all.py) | both closed | both stay open |
 
 **Cost.** A reading of the clock for each change that is folded. Watchers of a feed that its folds cannot follow get a whole view every few seconds, and others on their thread wait 200 ms for each such feed.
 A message that proves too large has been made in memory once.

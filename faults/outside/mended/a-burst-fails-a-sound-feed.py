@@ -3,7 +3,7 @@
 
 The fold copies its view, as the chat's does. Forty requests change 250 prices each: a second apart as a control, and then with no pause.
 A relay folds sixteen pushes under one limit of two seconds, so the burst has the feed blamed, and barred for half a minute.
-Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
+Run it from the root of a built checkout. See journal/bugs/a-feeds-backlog-was-charged-as-one-call.md.
 """
 import asyncio
 import importlib
@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, str(Path(__file__).parents[2] / "replay"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "replay"))
 prices: Any = importlib.import_module("prices")
 stage = prices.stage
 

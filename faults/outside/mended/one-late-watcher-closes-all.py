@@ -3,7 +3,7 @@
 
 A market has 120,000 quotes, which are 12 MB of JSON, and 40,000 changes a second. One of its two watchers stops reading: for 2 s as a control,
 and then for 12 s. The node merges all that it has missed into one message, which passes the limit of 32 MiB, and that ends the feed for everybody.
-Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
+Run it from the root of a built checkout. See journal/bugs/a-feeds-backlog-was-charged-as-one-call.md.
 """
 import asyncio
 import importlib
@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, str(Path(__file__).parents[2] / "replay"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "replay"))
 prices: Any = importlib.import_module("prices")
 stage = prices.stage
 

@@ -4,7 +4,7 @@
 A shop's fold takes about a millisecond. It has one watcher, and 50 changes a second as a control, and then 2,000.
 Eight watchers on the same node follow a tiny shop, which changes ten times a second. None may go without a frame for seven seconds,
 after which clients leave. But a thread that serves watchers folds until the busy feed's queue is empty, and it never is.
-Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
+Run it from the root of a built checkout. See journal/bugs/a-feeds-backlog-was-charged-as-one-call.md.
 """
 import asyncio
 import importlib
@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, str(Path(__file__).parents[2] / "replay"))
+sys.path.insert(0, str(Path(__file__).parents[1] / "replay"))
 prices: Any = importlib.import_module("prices")
 stage = prices.stage
 
