@@ -7,6 +7,7 @@ import dev.holdfast.server.loop.Transport;
 import dev.holdfast.server.process.SocketBudget;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
@@ -176,6 +177,7 @@ public final class HttpServer implements AutoCloseable {
       sockets.giveBack();
       return;
     }
+    acceptUpTo(channel.parent(), TURNED_AWAY_MAX - excess);
     int serial = accepted++;
     HttpThread home = ownThreadFor(serial);
     connections.incrementAndGet();
@@ -184,6 +186,18 @@ public final class HttpServer implements AutoCloseable {
     } else {
       home.loop().execute(() -> open(channel, serial, home, true));
     }
+  }
+
+  /**
+   * In a flood the listener has its turn only once all ready connections have had theirs. It then
+   * takes all that wait, as far as there is room, or newcomers would get neither answer nor
+   * refusal.
+   */
+  private static void acceptUpTo(Channel listener, int places) {
+    listener
+        .config()
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(Math.clamp(places, 1, Transport.BACKLOG));
   }
 
   /** Asks one thread after another to close an idle connection in favour of a new one. */

@@ -8,6 +8,7 @@ import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -24,8 +25,10 @@ import java.util.function.Consumer;
 
 /** Netty's epoll transport where it loads, and NIO elsewhere. */
 public final class Transport {
+  /** So many connections may wait to be accepted. */
+  public static final int BACKLOG = 4096;
+
   private static final boolean EPOLL = Epoll.isAvailable();
-  private static final int BACKLOG = 4096;
 
   private Transport() {}
 
@@ -55,6 +58,10 @@ public final class Transport {
             .channel(server())
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            // With epoll, Netty would otherwise accept one at a time, whatever it is allowed.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false))
             .handler(new Acceptor(loop, acceptor))
             .bind(address)
             .awaitUninterruptibly();
