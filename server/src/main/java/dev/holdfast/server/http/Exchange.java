@@ -36,6 +36,7 @@ public final class Exchange implements RequestHead {
   private HttpRequest head;
   private byte[] body;
   private boolean hasClientClosed;
+  private boolean isForOwnOrigin;
   private @Nullable HttpAnswer answer;
   private @Nullable String signer;
   private @Nullable Runnable onClientClosed;
@@ -101,6 +102,10 @@ public final class Exchange implements RequestHead {
     signer = cluster;
   }
 
+  void answerOwnOriginOnly() {
+    isForOwnOrigin = true;
+  }
+
   public void respond(Response response) {
     respond(HttpAnswer.of(response));
   }
@@ -108,7 +113,8 @@ public final class Exchange implements RequestHead {
   /** The first answer stands, since a server that stops gives one in its service's place. */
   public void respond(HttpAnswer given) {
     if (connection != null && answer == null) {
-      answer = connection.onAnswered(given.signedBy(signer));
+      HttpAnswer signed = given.signedBy(signer);
+      answer = connection.onAnswered(isForOwnOrigin ? signed.forOwnOrigin() : signed);
     }
   }
 

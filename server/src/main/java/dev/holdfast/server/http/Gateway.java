@@ -101,6 +101,9 @@ public final class Gateway implements Service {
             .route(
                 exchange.method(), exchange.target(), exchange.body(), keyOf(exchange), exchange);
     boolean isAuthenticated = authentication != null && !(routed instanceof Routed.Asset);
+    if (isAuthenticated && doorstep.origins().mayBeForgedUnseen(exchange.head().headers())) {
+      exchange.answerOwnOriginOnly();
+    }
     Response refusal = doorstep.refusalOf(exchange.head(), isAuthenticated);
     if (Problems.KEY_EXPIRED.equals(refusal)
         && routed instanceof Routed.ToObject(ObjectRequest change)

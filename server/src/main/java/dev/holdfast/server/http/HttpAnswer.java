@@ -23,6 +23,7 @@ public record HttpAnswer(
     int status, String contentType, byte[] body, String moreHeaders, Headers given) {
   private static final int HEAD_BYTES_EXPECTED = 280;
   private static final String SUCCESS_MARK = "holdfast-success: final\r\n";
+  private static final String RESOURCE_POLICY = "cross-origin-resource-policy";
   private static final byte[][] STATUS_LINES =
       IntStream.range(0, 600).mapToObj(HttpAnswer::statusLine).toArray(byte[][]::new);
 
@@ -97,14 +98,18 @@ public record HttpAnswer(
 
   /** Names the cluster in an error, so that a client can tell it from another server's. */
   public HttpAnswer signedBy(@Nullable String cluster) {
-    return cluster == null || status < 400
-        ? this
-        : new HttpAnswer(
-            status,
-            contentType,
-            body,
-            moreHeaders + "holdfast-answered-by: " + cluster + "\r\n",
-            given);
+    return cluster == null || status < 400 ? this : with("holdfast-answered-by: " + cluster);
+  }
+
+  /**
+   * Has a browser keep it from other origins' pages, unless its handler has said who may see it.
+   */
+  HttpAnswer forOwnOrigin() {
+    return lacks(RESOURCE_POLICY) ? with(RESOURCE_POLICY + ": same-origin") : this;
+  }
+
+  private HttpAnswer with(String header) {
+    return new HttpAnswer(status, contentType, body, moreHeaders + header + "\r\n", given);
   }
 
   /** What the head says about the connection. */

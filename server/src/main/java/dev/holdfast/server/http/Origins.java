@@ -31,10 +31,23 @@ public record Origins(boolean encrypted, Set<String> allowed) {
 
   /** Whether another site's page sent it with credentials that the browser added by itself. */
   boolean isForged(HttpHeaders headers) {
-    return (isForeign(headers) || isEmbeddedElsewhere(headers))
-        && (headers.contains(HttpHeaderNames.COOKIE)
-            || headers.getAll(HttpHeaderNames.AUTHORIZATION).stream()
-                .anyMatch(it -> !it.toLowerCase(Locale.ROOT).startsWith("bearer ")));
+    return (isForeign(headers) || isEmbeddedElsewhere(headers)) && hasVisitorsCredentials(headers);
+  }
+
+  /**
+   * Whether it may be forged, and nothing in it could show that. Over plain HTTP a browser does not
+   * say whose page asks for a script or an image, so only the browser can keep the answer from it.
+   */
+  boolean mayBeForgedUnseen(HttpHeaders headers) {
+    return hasVisitorsCredentials(headers)
+        && !headers.contains("sec-fetch-site")
+        && !isFromAnAllowedPage(headers);
+  }
+
+  private static boolean hasVisitorsCredentials(HttpHeaders headers) {
+    return headers.contains(HttpHeaderNames.COOKIE)
+        || headers.getAll(HttpHeaderNames.AUTHORIZATION).stream()
+            .anyMatch(it -> !it.toLowerCase(Locale.ROOT).startsWith("bearer "));
   }
 
   /**
@@ -49,7 +62,11 @@ public record Origins(boolean encrypted, Set<String> allowed) {
         || headers.contains("sec-fetch-dest", "document", false)) {
       return false;
     }
+    return !isFromAnAllowedPage(headers);
+  }
+
+  private boolean isFromAnAllowedPage(HttpHeaders headers) {
     String page = headers.get(HttpHeaderNames.REFERER, "").toLowerCase(Locale.ROOT);
-    return allowed.stream().noneMatch(it -> page.startsWith(it + "/"));
+    return allowed.stream().anyMatch(it -> page.startsWith(it + "/"));
   }
 }

@@ -276,6 +276,28 @@ class GatewayTest {
     assertThat(reply.body().contains("--allow-origin")).isEqualTo(status == 403);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          same-origin | Cookie: s=1
+          same-origin | Authorization: Basic YTpi;Referer: http://evil.test/
+          same-origin | Cookie: s=1;Referer: https://friend.test.evil.test/
+                      | Cookie: s=1;Referer: https://friend.test/
+                      | Cookie: s=1;Sec-Fetch-Site: same-origin
+                      | Authorization: Bearer t
+          """)
+  void aBrowserThatDoesNotSayWhosePageAsksIsToldToKeepTheAnswerFromOthers(
+      String policy, String headers) throws IOException {
+    authenticates = true;
+
+    RawClient.Reply reply = ask("POST /things/200", "Host: shop.test;" + headers);
+
+    assertThat(reply.status()).isEqualTo(200);
+    assertThat(reply.headers().get("cross-origin-resource-policy")).isEqualTo(policy);
+  }
+
   @Test
   void norCanAPlainPageUnderTheNameOfAnEncryptedPort() throws IOException {
     authenticates = true;
