@@ -100,6 +100,23 @@ class ReauthenticationTest {
   }
 
   @Test
+  void noRevokedWatchOutlastsItsMinuteHoweverFarTheChecksFallBehind() {
+    var revoked = new CallerCheck(_ -> Optional.empty());
+    for (int i = 0; i < 50_000; i++) {
+      watch("t" + i);
+    }
+    for (int second = 0; second <= 60; second++) {
+      var _ = watches.checkSome(revoked, Duration.ofSeconds(second).toNanos());
+    }
+    assertThat(ended).hasSizeLessThan(25_000);
+
+    checkAt(61);
+
+    assertThat(asked).isEmpty();
+    assertThat(ended).hasSize(50_000);
+  }
+
+  @Test
   void aWatchWhoseRequestFoundNoRoomIsEndedWhenDueAndAClosedOneGivesItsRoomBackOnce() {
     watches = new Reauthentication(MINUTE, request("a").weightBytes());
     Lease closed = watch("a");
