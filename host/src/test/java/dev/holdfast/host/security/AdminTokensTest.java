@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +46,23 @@ class AdminTokensTest {
     write(contents);
 
     assertThat(accepted()).containsExactly(OLD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "short", "missing"})
+  void oneThatStaysSoAdmitsNobodyUntilItIsMended(String contents) throws IOException {
+    var aMinuteAgo = FileTime.from(Instant.now().minusSeconds(60));
+    write(contents);
+    Path file = Files.setLastModifiedTime(folder.resolve(Credentials.TOKEN), aMinuteAgo);
+    if (contents.equals("missing")) {
+      Files.delete(file);
+      assertThat(accepted()).containsExactly(OLD);
+      Files.setLastModifiedTime(folder, aMinuteAgo);
+    }
+
+    assertThat(accepted()).isEmpty();
+    write(NEW);
+    assertThat(accepted()).containsExactly(NEW);
   }
 
   private List<String> accepted() {
