@@ -97,6 +97,7 @@
             </manifest>
             <manifestEntries>
               <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
+              <Add-Opens>java.base/sun.net</Add-Opens>
               <Launcher-Agent-Class>dev.holdfast.sandbox.JdkCheckpoints</Launcher-Agent-Class>
               <Can-Redefine-Classes>true</Can-Redefine-Classes>
             </manifestEntries>

@@ -1,5 +1,6 @@
 package dev.holdfast.server.process;
 
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.net.spi.InetAddressResolver;
@@ -30,6 +31,19 @@ public final class NameCache extends InetAddressResolverProvider {
   private static final AtomicReference<InetAddressResolver> SYSTEM = new AtomicReference<>();
   private static final AtomicReference<InetAddressResolver.LookupPolicy> POLICY =
       new AtomicReference<>();
+
+  /** With jdk.net.hosts.file the JDK loads no resolver, and must keep a stale address itself. */
+  private static final List<Time> TIMES =
+      List.of(
+          new Time("ttl", "cachePolicy", 1),
+          new Time("negative.ttl", "negativeCachePolicy", 1),
+          new Time("stale.ttl", "staleCachePolicy", 30));
+
+  private record Time(String name, String field, int seconds) {
+    String property() {
+      return "sun.net.inetaddr." + name;
+    }
+  }
 
   private record Question(String host, int characteristics) {}
 
@@ -88,17 +102,29 @@ public final class NameCache extends InetAddressResolverProvider {
     }
   }
 
-  /** The JDK reads these settings once, so call this before the first look-up. */
+  /** Call it before the first look-up. An operator's own system property still wins. */
   public static void shorten() {
-    set("ttl", 1);
-    set("negative.ttl", 1);
-    // With jdk.net.hosts.file the JDK loads no resolver, and must keep the last address itself.
-    set("stale.ttl", 30);
+    for (Time time : TIMES) {
+      String value = System.getProperty(time.property(), Integer.toString(time.seconds));
+      Security.setProperty("networkaddress.cache." + time.name, value);
+    }
+    TIMES.stream()
+        .filter(it -> System.getProperty(it.property()) == null)
+        .forEach(NameCache::force);
   }
 
-  /** An operator's own system property still wins. */
-  private static void set(String name, int seconds) {
-    String value = System.getProperty("sun.net.inetaddr." + name, Integer.toString(seconds));
-    Security.setProperty("networkaddress.cache." + name, value);
+  /**
+   * The JDK reads its settings once, and an agent such as JMX's has it do that before {@code main}.
+   * The command's jar opens their package.
+   */
+  private static void force(Time time) {
+    try {
+      Field field = Class.forName("sun.net.InetAddressCachePolicy").getDeclaredField(time.field);
+      if (field.trySetAccessible()) {
+        field.setInt(null, time.seconds);
+      }
+    } catch (ReflectiveOperationException _) {
+      // A later JDK may keep them elsewhere. The settings above still hold without an agent.
+    }
   }
 }

@@ -15,16 +15,22 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDK reads its resolver's settings once, so the look-ups run in a process of their own. */
 class NameCacheTest {
   private static final Duration LONGER_THAN_THE_CACHE = Duration.ofMillis(1100);
 
-  @Test
-  void aNameIsFollowedAsItAppearsMovesAndFails(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"-Dno.agent", "-Dcom.sun.management.jmxremote"})
+  void aNameIsFollowedAsItAppearsMovesAndFails(String agent, @TempDir Path folder)
+      throws Exception {
     Process child =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                agent,
+                "--add-opens=java.base/sun.net=ALL-UNNAMED",
                 "-Djdk.net.hosts.file=" + folder.resolve("hosts"),
                 "-cp",
                 System.getProperty("java.class.path"),
