@@ -84,6 +84,20 @@ final class InheritedKeys {
     return false;
   }
 
+  /** A page waits for its object's next turn, which may never come. */
+  long weightBytes() {
+    long bytes = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      bytes += parts.get(i).isReading ? (long) KEYS_PER_PAGE * Long.BYTES : 0;
+    }
+    return bytes;
+  }
+
+  /** Lets go of its pages. What it says afterwards means nothing. */
+  void giveUp() {
+    parts.clear();
+  }
+
   void onMiss() {
     missesUntilPage = Math.max(0, missesUntilPage - 1);
   }

@@ -71,12 +71,13 @@ final class TableFilter {
   /** Lets go of all the keys, and never rules out another. */
   void giveUp() {
     givenUp = true;
+    unread.giveUp();
     evicted = new KeyFilter();
     inherited = evicted;
   }
 
   long weightBytes() {
-    return givenUp ? 0 : evicted.weightBytes() + inherited.weightBytes();
+    return givenUp ? 0 : evicted.weightBytes() + inherited.weightBytes() + unread.weightBytes();
   }
 
   private boolean isComplete() {

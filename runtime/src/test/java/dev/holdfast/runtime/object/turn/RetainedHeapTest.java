@@ -6,6 +6,7 @@ import dev.holdfast.api.Feed;
 import dev.holdfast.api.Publisher;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
 import dev.holdfast.runtime.serving.feed.FirstReadProbe;
@@ -35,6 +36,8 @@ class RetainedHeapTest {
 
   private static final Random RANDOM = new Random(1);
   private static final String VIEW = "x".repeat(400_000);
+  private static final Feed<String, String> FEED =
+      Feed.json("words", String.class, String.class, (view, _) -> view);
 
   @SuppressWarnings("ImmutableEnumChecker")
   enum Use {
@@ -52,6 +55,13 @@ class RetainedHeapTest {
     SHORT_SCANS(
         APPENDS.script.andThen(
             inTurns(1, it -> repeat(2_000, () -> it.items.after(RANDOM.nextLong(20_000), 2))))),
+    /** The page that the last turn asks for comes when the object has gone idle. */
+    KEYS_THAT_ARE_READ_FOR_A_FILTER(
+        inTurns(1, it -> repeat(5_000, () -> it.items.put(it.count.next(), "x".repeat(20)))),
+        inTurns(1, it -> repeat(20, () -> it.items.get(RANDOM.nextLong())))),
+    ROWS_THAT_ARE_OVERWRITTEN(
+        inTurns(3, it -> LongStream.range(0, 1_000).forEach(n -> it.items.put(n, "x")))),
+    CHANGES_FOR_WATCHERS(RetainedHeapTest::publishToWatchers),
     CHANGES_FOR_READERS(RetainedHeapTest::publishToReaders),
     REQUEST_KEYS(inTurns(2_000, it -> it.count.next())),
     TIMERS_THAT_ARE_CANCELLED(inTurns(60, RetainedHeapTest::setAndCancelTimers)),
@@ -63,10 +73,24 @@ class RetainedHeapTest {
     MANY_MESSAGES_IN_ONE_TURN(
         inTurns(1, it -> repeat(5_000, () -> it.notes.send(it.self.id(), "n"))));
 
+    final BiConsumer<Rig, String> inFormerLife;
     final BiConsumer<Rig, String> script;
 
     Use(BiConsumer<Rig, String> script) {
+      this((_, _) -> {}, script);
+    }
+
+    Use(BiConsumer<Rig, String> inFormerLife, BiConsumer<Rig, String> script) {
+      this.inFormerLife = inFormerLife;
       this.script = script;
+    }
+
+    void applyTo(Rig rig, List<String> ids) {
+      ids.forEach(id -> inFormerLife.accept(rig, id));
+      // The node makes its table of evicted objects' images with the first.
+      rig.turn("small", it -> it.count.next());
+      evictAll(rig);
+      ids.forEach(id -> script.accept(rig, id));
     }
   }
 
@@ -75,19 +99,18 @@ class RetainedHeapTest {
   void evictingAllObjectsFreesNoMoreThanTheyWereCharged(Use use) throws JMException {
     Rig rig = newRig(Limits.DEFAULTS);
     List<String> ids = LongStream.range(0, OBJECTS).mapToObj(n -> "o" + n).toList();
-    ids.forEach(id -> use.script.accept(rig, id));
+    use.applyTo(rig, ids);
     rig.passMillis(2_000);
     long chargedBytes = rig.a.shards.stats().cachedBytes();
-    String before = histogram();
+    Histogram before = histogram();
 
-    rig.heapShortages++;
-    rig.passMillis(20);
+    evictAll(rig);
 
-    String after = histogram();
+    Histogram after = histogram();
     long uncharged = chargedBytes - rig.a.shards.stats().cachedBytes();
     assertThat(uncharged).isGreaterThan(chargedBytes / 2);
-    assertThat(totalOf(before) - totalOf(after))
-        .as("before:%n%.2000s%nafter:%n%.2000s", before, after)
+    assertThat(before.totalBytes - after.totalBytes)
+        .as("before:%n%s%nafter:%n%s", before.top, after.top)
         .isBetween(uncharged / 3, uncharged + uncharged / 8 + NOISE_BYTES);
   }
 
@@ -97,9 +120,7 @@ class RetainedHeapTest {
     Limits limits = Limits.DEFAULTS.withMemory(1 << 20, 3 << 20, 64 << 20, 1 << 20);
     Rig rig = newRig(limits);
     List<String> ids = LongStream.range(0, 2 * OBJECTS).mapToObj(n -> "o" + n).toList();
-    for (String id : ids) {
-      use.script.accept(rig, id);
-    }
+    use.applyTo(rig, ids);
 
     // At each tick the store is a write behind, so that none can be evicted. Young timers take 8 s.
     for (int round = 0; round < 12; round++) {
@@ -115,6 +136,11 @@ class RetainedHeapTest {
     assertThat(rig.turn("newcomer", it -> it.count.next()).status).isEqualTo(200);
   }
 
+  private static void evictAll(Rig rig) {
+    rig.heapShortages++;
+    rig.passMillis(20);
+  }
+
   private static Rig newRig(Limits limits) {
     var rig = new Rig(limits, Rig.SERVICE);
     rig.isStateChecked = false;
@@ -127,11 +153,25 @@ class RetainedHeapTest {
   }
 
   private static void publishToReaders(Rig rig, String id) {
-    var feed = Feed.json("words", String.class, String.class, (view, _) -> view);
+    ObjectRequest probe =
+        FirstReadProbe.of(new ObjectAddress("thing", id), FEED.name(), rig.build());
+    publishAfter(probe, rig, 50, it -> it.publish("x".repeat(20_000)));
+  }
+
+  /** Each batch's changes are kept for a new owner to push. */
+  private static void publishToWatchers(Rig rig, String id) {
+    ObjectRequest probe = FirstReadProbe.ofARelay(new ObjectAddress("thing", id), FEED.name());
+    rig.intercept = _ -> true; // The rig has no relay to push to.
+    publishAfter(probe, rig, 20, it -> repeat(99, () -> it.publish("x".repeat(100))));
+    rig.intercepted.clear();
+  }
+
+  private static void publishAfter(
+      ObjectRequest probe, Rig rig, int turns, Consumer<Publisher<String>> turn) {
     var publisher = new ArrayList<Publisher<String>>();
-    rig.declarations = self -> publisher.add(self.publisher(feed, () -> Optional.of(VIEW)));
-    rig.a.send(FirstReadProbe.of(new ObjectAddress("thing", id), feed.name(), rig.build()));
-    inTurns(50, _ -> publisher.getLast().publish("x".repeat(20_000))).accept(rig, id);
+    rig.declarations = self -> publisher.add(self.publisher(FEED, () -> Optional.of(VIEW)));
+    assertThat(rig.a.send(probe).status).isEqualTo(200);
+    inTurns(turns, _ -> turn.accept(publisher.getLast())).accept(rig, probe.object().id());
     rig.declarations = _ -> {};
     publisher.clear(); // The rig keeps its scripts.
   }
@@ -161,15 +201,20 @@ class RetainedHeapTest {
     }
   }
 
+  /** The whole text would take 300 kB, and so hide as much that is not charged. */
+  private record Histogram(long totalBytes, String top) {}
+
   /** It collects the heap first. */
-  private static String histogram() throws JMException {
-    return (String)
-        ManagementFactory.getPlatformMBeanServer()
-            .invoke(
-                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                "gcClassHistogram",
-                new Object[] {null},
-                new String[] {String[].class.getName()});
+  private static Histogram histogram() throws JMException {
+    var text =
+        (String)
+            ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                    new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                    "gcClassHistogram",
+                    new Object[] {null},
+                    new String[] {String[].class.getName()});
+    return new Histogram(totalOf(text), text.substring(0, 2000));
   }
 
   /** A collector may fill gaps that are not worth closing. */
