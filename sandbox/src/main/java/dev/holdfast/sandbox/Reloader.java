@@ -270,10 +270,11 @@ public final class Reloader implements AutoCloseable {
       retired.requireFewerThan(LINGERING_MAX);
       Load model = newest;
       Load load = Guard.call(() -> loadAfresh(model, model.loader.sibling(), model.settings));
-      log.warn("Loaded the application once more, for a long turn that reloads keep overtaking");
+      log.warn("Loaded the application once more, for turns that are long or may be stopped");
       return load;
     } catch (ApplicationException failure) {
-      log.error("Failed to load the application for a turn that reloads keep overtaking", failure);
+      log.error(
+          "Failed to load the application for turns that are long or may be stopped", failure);
       return null;
     }
   }

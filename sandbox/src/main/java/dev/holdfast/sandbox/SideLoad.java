@@ -1,21 +1,32 @@
 package dev.holdfast.sandbox;
 
+import dev.holdfast.host.thread.Errands;
 import dev.holdfast.sandbox.Reloader.Load;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One further load of the application, for the turns that reloads keep overtaking. They share it,
- * and it lasts until the last has left. Any thread may use it.
+ * One further load of the application, for the turns that reloads keep overtaking and for those
+ * that may have to be stopped. They share it, and it ends soon after the last has left. Any thread
+ * may use it.
  */
 final class SideLoad {
+  /** So a stream of quick turns does not pay for a load each. */
+  private static final Executor SOON =
+      CompletableFuture.delayedExecutor(
+          2, TimeUnit.SECONDS, task -> Errands.start("close-application", task));
+
   private final Supplier<@Nullable Load> make;
   private final Predicate<Load> isUsable;
   private final Consumer<Load> retire;
   private volatile @Nullable Load present;
   private int turns;
+  private boolean isEnding;
 
   SideLoad(Supplier<@Nullable Load> make, Predicate<Load> isUsable, Consumer<Load> retire) {
     this.make = make;
@@ -36,7 +47,15 @@ final class SideLoad {
   }
 
   synchronized void leave(Load entered) {
-    if (entered.equals(present) && --turns == 0) {
+    if (entered.equals(present) && --turns == 0 && !isEnding) {
+      isEnding = true;
+      SOON.execute(this::endIfUnused);
+    }
+  }
+
+  private synchronized void endIfUnused() {
+    isEnding = false;
+    if (turns == 0) {
       end();
     }
   }

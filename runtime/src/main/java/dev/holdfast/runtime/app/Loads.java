@@ -9,7 +9,7 @@ public interface Loads {
 
   /**
    * Runs work for which {@link #newest} is, if the node can make one, a load that only such work
-   * uses. Stops of other code do not replace that.
+   * uses. Stops of other code do not replace that, and its own stops replace no other.
    */
   default <R> R aside(Supplier<R> work) {
     return work.get();

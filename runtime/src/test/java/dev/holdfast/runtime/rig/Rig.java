@@ -132,6 +132,7 @@ public final class Rig implements Clock {
   public boolean isStateChecked = true;
   public boolean workersSpin;
   public int heapShortages;
+  private final HandLoads loads = new HandLoads();
 
   /** The format that the cluster stores. */
   public int format = Integer.MAX_VALUE;
@@ -200,7 +201,7 @@ public final class Rig implements Clock {
     newestLoad = AppDefinition.of(app -> define(app, true).destination(destination), Map.of());
     application =
         newestLoad
-            .withReloads(new HandLoads(), _ -> Optional.empty())
+            .withReloads(loads, _ -> Optional.empty())
             .withCheckedState(_ -> isStateChecked)
             .following(() -> newestLoad);
     List<ReplicaId> voters =
@@ -371,6 +372,15 @@ public final class Rig implements Clock {
   /** Replaces the load of the application with another, as a node does before it stops code. */
   public void reload() {
     newestLoad = newestLoad.withCheckedState(_ -> isStateChecked);
+  }
+
+  /** Within a turn: replaces the load that it runs, as a node does before it stops that turn. */
+  public void replaceRunningLoad() {
+    if (loads.sideLoad == null) {
+      reload();
+    } else {
+      loads.sideLoad = null;
+    }
   }
 
   /** Has the nodes run another build of the same code. */

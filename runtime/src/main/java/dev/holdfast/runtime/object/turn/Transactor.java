@@ -20,6 +20,9 @@ final class Transactor {
   /** One reload can overtake any turn, and a load for it alone would be dear. */
   private static final int OVERTAKINGS_MAX = 2;
 
+  /** But it is cheaper than to lose so long a turn again, whose request has a deadline. */
+  private static final long LONG_TURN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** What became of a mailbox entry. */
   enum Result {
     /** The open batch has its turn, or the turn that took the place of one that threw. */
@@ -70,12 +73,26 @@ final class Transactor {
    * Runs the turn that has begun, in which {@code action} is done with the mailbox entry's event.
    */
   Result run(MailboxEntry entry, BiConsumer<Event, Turn> action) {
+    return run(entry, action, false);
+  }
+
+  /**
+   * The same. A turn that {@code mayBeGivenUp} runs aside, since its stop would otherwise undo all
+   * the turns beside it.
+   */
+  Result run(MailboxEntry entry, BiConsumer<Event, Turn> action, boolean mayBeGivenUp) {
     turn.eventSource().begin(entry.event);
     Result result =
-        overtakings < OVERTAKINGS_MAX
+        overtakings < OVERTAKINGS_MAX && !mayBeGivenUp
             ? attempt(entry, action)
             : turn.runAside(() -> attempt(entry, action));
-    overtakings = result == Result.RELOADED ? overtakings + 1 : 0;
+    if (result != Result.RELOADED) {
+      overtakings = 0;
+    } else if (ports.clock().nanos() - entry.beganAtNanos >= LONG_TURN_NANOS) {
+      overtakings = OVERTAKINGS_MAX;
+    } else {
+      overtakings++;
+    }
     return result;
   }
 

@@ -150,7 +150,7 @@ final class TurnRunner implements TurnTask {
     }
   }
 
-  /** For the loop. */
+  /** For any thread. */
   boolean hasLentPlace() {
     Bulkhead.Place held = place;
     return held != null && held.isLent();
@@ -372,7 +372,7 @@ final class TurnRunner implements TurnTask {
       shrunk = false;
     }
     entry.beganAtNanos = nowNanos;
-    Transactor.Result result = transactor.run(entry, action);
+    Transactor.Result result = transactor.run(entry, action, hasLentPlace());
     loaded = true;
     turns++;
     return switch (result) {

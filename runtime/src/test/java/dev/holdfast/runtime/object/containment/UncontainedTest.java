@@ -93,7 +93,7 @@ class UncontainedTest {
             rig.workersSpin = false;
           } else if (line.equals("further") && rig.workersSpin) {
             rig.passMillis(15_000);
-            rig.reload();
+            rig.replaceRunningLoad();
             throw new IllegalStateException("stopped, as a node does it");
           }
         };
@@ -111,6 +111,7 @@ class UncontainedTest {
     assertThat(linesWhileSpinning).containsExactly("further", "first", "second");
     assertThat(lines).filteredOn("further"::equals).hasSize(2);
     assertThat(rig.diary("further")).containsExactly("further");
+    assertThat(lines).filteredOn("spin"::equals).as("its stop undid no other").hasSize(160);
   }
 
   private boolean aQuickTimerFiresBeside(int spinners) {

@@ -2,8 +2,10 @@ package dev.holdfast.runtime.object.turn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.runtime.port.ObjectRequest;
 import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +96,20 @@ class ReloadTest {
     assertThat(advance()).as("a new instance, and one write").isEqualTo("[1,2]");
   }
 
+  @Test
+  void aRequestOfFourSecondsIsAnsweredThoughAReloadComesInEachAttempt() {
+    assertThat(rig.outsider.send(overtakenInTheMiddleOf(4000)).body).isEqualTo("1");
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void soIsOneOfEight() {
+    assertThat(rig.outsider.send(overtakenInTheMiddleOf(8000)).status)
+        .as("the known bug is gone")
+        .isEqualTo(503);
+    Assumptions.abort("known bug: journal/bugs/long-turns-beside-stopped-code.md");
+  }
+
   @ParameterizedTest(name = "deployed: {0}")
   @ValueSource(booleans = {true, false})
   void aTurnThatHangsIsGivenUpAndRunAgainOnlyIfAnotherJarHasTakenOver(boolean isDeployed) {
@@ -119,6 +135,17 @@ class ReloadTest {
     assertThat(rig.a.send(request).body).isEqualTo("1");
     assertThat(runsWhileItHung[0]).isEqualTo(isDeployed ? 2 : 1);
     assertThat(advance()).as("one write").endsWith(",2]");
+  }
+
+  private ObjectRequest overtakenInTheMiddleOf(int millis) {
+    return rig.post(
+        "x",
+        x -> {
+          rig.passMillis(millis / 2);
+          rig.reload();
+          rig.passMillis(millis / 2);
+          return x.count.next();
+        });
   }
 
   private void reloadInFirstRun() {
