@@ -13,7 +13,7 @@ import java.util.Optional;
  * Two callers may use one idempotency key for different requests. A caller who repeats another's
  * key, path and body gets 422 {@code key_reused}: it must not read the other's reply, and must not
  * run, as it may be the same caller under a new name. A watcher is asked about when it connects,
- * and with the same request every 30 to 60 seconds, so a caller who is no longer known loses the
+ * and with the same request at least once a minute, so a caller who is no longer known loses the
  * watch. So is a two-way socket, which is also closed if its caller has become another.
  *
  * <p>A request still runs only once if an upgrade adds or removes the authenticator between its
@@ -30,8 +30,10 @@ public interface Authenticator {
    * unauthorized}. If it throws, or takes two seconds, the request is refused with 500. Code that
    * never returns, or fills the heap, may be made to throw in any loop. The node first loads the
    * {@link Application} afresh, so no later call meets what that leaves half changed. Nor does one
-   * meet what an overflow of its stack leaves. Code that sticks within the JDK cannot be made to
-   * throw, and may stop the node.
+   * meet what an overflow of its stack leaves. A call that throws anything else is made once more,
+   * and the node reloads unless it fails in the same place: so keep what is shared whole if the
+   * same request could break it again. Code that sticks within the JDK cannot be made to throw, and
+   * may stop the node.
    */
   Optional<String> callerOf(Knock knock);
 

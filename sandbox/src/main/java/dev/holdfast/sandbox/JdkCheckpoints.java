@@ -2,6 +2,7 @@ package dev.holdfast.sandbox;
 
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
+import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * may do.
  *
  * <p>{@link Runtime} is rewritten too, so that a class from a loader of the application's own
- * cannot end the process.
+ * cannot end the process. So are the futures, so that they hide no overflow of a stack.
  */
 public final class JdkCheckpoints {
   private static final List<String> ALLOCATING =
@@ -76,6 +78,13 @@ public final class JdkCheckpoints {
           """
               .split("\\s"));
 
+  /** These keep what a task has thrown, which its caller may never ask for. */
+  private static final List<String> FUTURES =
+      List.of("util.concurrent.FutureTask", "util.concurrent.CompletableFuture");
+
+  /** Their methods that take it, as the first argument. */
+  private static final Set<String> SWALLOWING = Set.of("setException", "encodeThrowable");
+
   /** About what an array takes beyond its elements, and a node with a small value in all. */
   private static final int OBJECT_BYTES = 48;
 
@@ -83,6 +92,7 @@ public final class JdkCheckpoints {
   private static final ClassDesc BRIDGE = ClassDesc.of("jdk.internal.util.HoldfastArrays");
 
   private static final ClassDesc LISTENER = ClassDesc.of(LongConsumer.class.getName());
+  private static final ClassDesc CATCHER = ClassDesc.of(Consumer.class.getName());
   private static final MethodTypeDesc TAKES_LENGTH_AND_WIDTH =
       MethodTypeDesc.of(CD_int, CD_int, CD_int);
 
@@ -119,8 +129,11 @@ public final class JdkCheckpoints {
       var _ = isForApplication();
       bridge.getField("listener").set(null, listener);
       bridge.getField("exits").set(null, (LongConsumer) JdkCheckpoints::beforeExit);
+      Consumer<Object> catches = StoppableThread::onThrown;
+      catches.accept(jvm);
+      bridge.getField("catches").set(null, catches);
       var rewritten = new ArrayList<ClassDefinition>();
-      for (String name : Stream.concat(ALLOCATING.stream(), LINKING.stream()).toList()) {
+      for (String name : Stream.of(ALLOCATING, LINKING, FUTURES).flatMap(List::stream).toList()) {
         try (var in = base.getResourceAsStream("java/" + name.replace('.', '/') + ".class")) {
           // A later JDK may do without one of its private classes.
           if (in != null) {
@@ -170,6 +183,7 @@ public final class JdkCheckpoints {
                 type.withFlags(ACC_PUBLIC)
                     .withField("listener", LISTENER, ACC_PUBLIC | ACC_STATIC)
                     .withField("exits", LISTENER, ACC_PUBLIC | ACC_STATIC)
+                    .withField("catches", CATCHER, ACC_PUBLIC | ACC_STATIC)
                     .withMethodBody(
                         "before",
                         TAKES_LENGTH_AND_WIDTH,
@@ -191,6 +205,9 @@ public final class JdkCheckpoints {
           if (CancellationPoints.exits(type.getName(), method)) {
             out.getstatic(BRIDGE, "exits", LISTENER).iload(1).i2l();
             out.invokeinterface(LISTENER, "accept", MethodTypeDesc.of(CD_void, CD_long));
+          } else if (SWALLOWING.contains(method)) {
+            out.getstatic(BRIDGE, "catches", CATCHER).aload(out.parameterSlot(0));
+            out.invokeinterface(CATCHER, "accept", MethodTypeDesc.of(CD_void, CD_Object));
           }
           for (CodeElement element : code) {
             TypeKind elements = Rewriter.elementsMadeBy(element);

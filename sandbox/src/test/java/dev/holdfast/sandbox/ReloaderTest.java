@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,50 @@ class ReloaderTest {
     assertThat(statusesBesideAndOfASlowCall("WithinTheJdk")).containsExactly(200, 500);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"throwingHalfway", "throwingHalfwayOrAfter"})
+  void aRefillThatThrowsLeavesNothingHalfChanged(String way) {
+    assertThat(statusOf(way)).isEqualTo(500);
+
+    expectNothingHalfChanged();
+  }
+
+  @Test
+  void norDoesASlowOneWhileItIsMadeAgain() {
+    Consumer<String> code = newestCode;
+    var slow = new Call("throwingLate");
+    var _ = slow.start();
+    await().untilAsserted(() -> code.accept("checkAtFirstStep"));
+    assertThat(statusOf("check")).isEqualTo(200);
+    code.accept("goOn");
+    await().untilAsserted(() -> code.accept("checkAtSecondStep"));
+
+    int status = statusOf("check");
+
+    slow.thread.markUnawaited();
+    code.accept("goOn");
+    assertThat(List.of(status, slow.status.join())).containsExactly(200, 500);
+  }
+
+  @Test
+  void aThrowForAMalformedTokenCostsNoReload() {
+    for (int i = 0; i < 1000; i++) {
+      assertThat(statusOf("throwing")).isEqualTo(500);
+    }
+
+    assertThat(statusOf("check")).isEqualTo(200);
+    assertThat(loads).hasValue(1);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRefillThatThrowsAgainForTheSameRequestLeavesNothingHalfChanged() {
+    assertThat(statusOf("throwingHalfwayAgain")).isEqualTo(500);
+
+    assertThat(statusOf("check")).as("the known bug is gone").isEqualTo(401);
+    Assumptions.abort("known bug: journal/bugs/a-throw-admitted-revoked-tokens.md");
+  }
+
   private List<Integer> statusesBesideAndOfASlowCall(String where) {
     Consumer<String> code = newestCode;
     var slow = new Call("overflow" + where);
@@ -229,6 +274,15 @@ class ReloaderTest {
 
     assertThat(loads).hasValue(3);
     await().untilAsserted(() -> assertThat(closed).containsExactlyInAnyOrder(1, 2));
+  }
+
+  @Test
+  void quickTurnsThatFollowEachOtherThereDoNotEachHaveALoad() {
+    for (int i = 0; i < 100; i++) {
+      runAside(() -> reloader.appDefinition().newest());
+    }
+
+    assertThat(loads).hasValueLessThan(50);
   }
 
   @Test
@@ -369,6 +423,9 @@ class ReloaderTest {
         app.authenticator(knock -> {
           if (knock.path().equals("overflow")) {
             throw new StackOverflowError();
+          } else if (knock.path().startsWith("throwing")) {
+            code.accept(knock.path());
+            return Optional.of("me");
           }
           return Optional.of("me")
               .filter(_ -> catchThrowable(() -> code.accept(knock.path())) == null);

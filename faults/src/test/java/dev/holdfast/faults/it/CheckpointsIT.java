@@ -73,6 +73,14 @@ class CheckpointsIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"overflowInATask", "overflowInAStage", "throwHalfway"})
+  void norByWhatAThrowLeftOrAnOverflowThatTheJdkSwallowed(String mistake) {
+    node.ask(Call.get("/things/a?mistake=" + mistake));
+
+    expect(200, insist(node, Call.get("/things/a?mistake=inspect")));
+  }
+
   @Test
   void oneThatCatchesEverythingFailsItsRequestToo() {
     expect(500, node.ask(Call.get("/things/a?mistake=huge&caught=yes")));

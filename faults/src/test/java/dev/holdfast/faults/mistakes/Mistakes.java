@@ -23,7 +23,9 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -117,6 +119,16 @@ public final class Mistakes implements Application {
         halfChanged = true;
         make("overflow");
         halfChanged = false;
+      }
+      case "overflowInATask" -> new FutureTask<>(() -> make("overflowHalfway")).run();
+      case "overflowInAStage" -> {
+        var _ = CompletableFuture.completedFuture("overflowHalfway").thenApply(Mistakes::make);
+      }
+      case "throwHalfway" -> {
+        if (!halfChanged) {
+          halfChanged = true;
+          make("throw");
+        }
       }
       case "copies" -> {
         return String.valueOf(Collections.nCopies(1 << 30, "").toArray().length);
