@@ -21,12 +21,14 @@ import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -36,6 +38,8 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assumptions;
@@ -270,6 +274,60 @@ class ApplicationLoaderTest {
               "queue: It is filling the heap.",
               "texts: It is filling the heap.",
               "a turn is found greedy");
+    }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void soDoesAnArrayThatAnyOtherClassOfTheJdksMakes(@TempDir Path folder) throws Exception {
+    Process process =
+        java(Derives.class, agentIn(folder), "-Xmx64m", "-XX:+ExitOnOutOfMemoryError").start();
+
+    try (var output = process.inputReader()) {
+      assertThat(output.readAllAsString()).as("the known bug is gone").contains("OutOfMemoryError");
+    }
+    Assumptions.abort("known bug: journal/bugs/092-greedy-authenticator.md");
+  }
+
+  /** Derives a key of the length that a token names. */
+  public static final class Derives implements Consumer<String> {
+    static void main() throws Exception {
+      System.out.println(failureOnAHelper(load(Derives.class), "2000000000"));
+    }
+
+    @Override
+    public void accept(String bits) {
+      var wanted = new PBEKeySpec(bits.toCharArray(), new byte[8], 1, Integer.parseInt(bits));
+      try {
+        var _ = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256").generateSecret(wanted);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void callsThatStickInTheJdkCostNoRestart() throws Exception {
+    Process process = java(Sticks.class).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+
+    assertThat(process.waitFor()).as("the known bug is gone").isEqualTo(Halt.EXIT_STATUS);
+    Assumptions.abort("known bug: journal/bugs/a-hoarding-authenticator-shut-clients-out.md");
+  }
+
+  /** Gives up a hundred calls of a feed or an authenticator, none of which heeds an interrupt. */
+  static final class Sticks {
+    static void main() {
+      Thread waiter = Thread.currentThread();
+      for (int i = 0; i < 100; i++) {
+        Runnable call =
+            () -> {
+              waiter.interrupt(); // It gives up at once, and not after two seconds.
+              new Semaphore(0).acquireUninterruptibly();
+            };
+        var _ = HelperThread.run(call, Duration.ZERO);
+        var _ = Thread.interrupted();
+      }
     }
   }
 

@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -62,6 +65,11 @@ class ViewReadsTest {
       feed.publish(1L);
       return Reply.noContent();
     }
+
+    Reply voteTwiceAndPublishOnce() {
+      votes.next();
+      return vote();
+    }
   }
 
   @RegisterExtension
@@ -72,6 +80,7 @@ class ViewReadsTest {
                 app.authenticator(knock -> knock.header("User"));
                 app.type("poll", Poll::new)
                     .post("/polls/{id}", (poll, _) -> poll.vote())
+                    .post("/polls/{id}/twice", (poll, _) -> poll.voteTwiceAndPublishOnce())
                     .get("/polls/{id}", (poll, _) -> Reply.ok("turn " + poll.votes.get()))
                     .fromView(
                         VOTES,
@@ -113,6 +122,24 @@ class ViewReadsTest {
     assertThat(cluster.getInCrowd("/polls/p/ballots?clear=1").status()).isEqualTo(204);
     assertThat(cluster.getInCrowd("/polls/p/ballots").as(Ballots.class))
         .isEqualTo(new Ballots(Map.of("yes", List.of(1L))));
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aChangeThatDoesNotMatchItsTurnMakesNoReadStale() {
+    cluster.setHeader("User", "ann");
+    cluster.post("/polls/p", Map.of());
+    Supplier<List<String>> atManyNodes =
+        () ->
+            Stream.generate(() -> cluster.getInCrowd("/polls/p").as(String.class))
+                .limit(9)
+                .toList();
+    assertThat(atManyNodes.get()).containsOnly("view 1 for ann in any");
+
+    cluster.post("/polls/p/twice", Map.of());
+
+    assertThat(atManyNodes.get()).as("the known bug is gone").contains("view 2 for ann in any");
+    Assumptions.abort("known bug: journal/bugs/a-change-that-belies-its-turn.md");
   }
 
   @Test

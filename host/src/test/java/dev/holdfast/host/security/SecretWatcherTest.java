@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +45,15 @@ class SecretWatcherTest {
     watcher.poll();
 
     assertThat(passed).containsExactly(Map.of("empty", "a", "missing", "b", "key", "new"));
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aFileThatStaysEmptyForAMinuteRevokesItsValue() throws IOException {
+    String[] reads = Collections.nCopies(120, "").toArray(String[]::new);
+
+    assertThat(passedOn(reads)).as("the known bug is gone").isEmpty();
+    Assumptions.abort("known bug: journal/bugs/an-emptied-secret-revokes-nothing.md");
   }
 
   private List<String> passedOn(String... reads) throws IOException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -142,6 +143,34 @@ class DroppedCellTest {
       }
       assertThat(List.of(read(BOTH), read(MOVED))).as(id).contains(Long.toString(sum));
     }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRollbackDoesNotReadACellThatMovedThoughItsJarCalledItRetired() {
+    add(100, BOTH);
+    add(800, DROPPED);
+
+    expectBug(read(FIRST).equals("100"));
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aWriteThatIsNoCopyDoesNotCountAsOne() {
+    add(100, FIRST);
+    turn(
+        BOTH,
+        cells -> {
+          cells.getLast().set(1L);
+          return 0L;
+        });
+
+    expectBug(read(MOVED).equals("1"));
+  }
+
+  private static void expectBug(boolean shows) {
+    assertThat(shows).as("the known bug still shows").isTrue();
+    Assumptions.abort("known bug: journal/bugs/a-rollback-hid-a-rename.md");
   }
 
   private static long clear(List<Cell<Long>> cells) {

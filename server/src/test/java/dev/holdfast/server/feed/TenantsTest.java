@@ -3,6 +3,7 @@ package dev.holdfast.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.server.http.Source;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,17 @@ class TenantsTest {
     }
 
     assertThat(tenants.all()).filteredOn(it -> it < 100).hasSize(50);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void oneWhoCameFirstStillLeavesABuyerAPlace() {
+    for (int i = 0; i < 100; i++) {
+      tenants.add(i, new Source("stranger" + i, ""));
+    }
+
+    assertThat(tenants.makeWayFor(new Source("buyer", ""))).as("the known bug is gone").isEmpty();
+    Assumptions.abort("known bug: journal/bugs/a-stranger-who-looks-like-a-crowd.md");
   }
 
   @Test

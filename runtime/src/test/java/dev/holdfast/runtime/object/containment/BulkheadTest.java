@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.port.ObjectAddress;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class BulkheadTest {
@@ -41,6 +42,24 @@ class BulkheadTest {
     }
 
     assertThat(lent).isEqualTo(8);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void andTheirHandlerStillServesOtherObjects() {
+    long nowNanos = 0;
+    for (int i = 0; i < 200; i++) {
+      nowNanos += TimeUnit.SECONDS.toNanos(2);
+      if (bulkhead.enter("spins", true, 0, true) == null) {
+        var _ = bulkhead.pass("spins", new ObjectAddress("thing", "x" + i), true, nowNanos);
+      }
+    }
+
+    var innocent = new ObjectAddress("thing", "innocent");
+    assertThat(bulkhead.pass("spins", innocent, true, 2 * nowNanos))
+        .as("the known bug is gone")
+        .isNull();
+    Assumptions.abort("known bug: journal/bugs/088-spinning-turns-shut-a-route.md");
   }
 
   @Test

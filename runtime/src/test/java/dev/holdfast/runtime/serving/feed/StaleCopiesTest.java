@@ -8,6 +8,7 @@ import dev.holdfast.runtime.app.Problems;
 import dev.holdfast.runtime.serving.feed.Newsroom.Reader;
 import java.util.List;
 import java.util.Locale;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -529,6 +530,17 @@ class StaleCopiesTest {
     write("a");
 
     assertThat(room.viewsRead).isZero();
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aChangeThatDoesNotMatchItsTurnGivesNoWatcherAWrongView() {
+    watching();
+    room.write("done", "said");
+    room.run(10_000);
+
+    assertThat(firstMessage()).as("the known bug is gone").contains("'view':'said'");
+    Assumptions.abort("known bug: journal/bugs/a-change-that-belies-its-turn.md");
   }
 
   private Reader watchingWhileChangesAreStored() {

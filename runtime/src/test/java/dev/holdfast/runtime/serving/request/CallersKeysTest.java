@@ -9,6 +9,7 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 /** Whose a key is, while an upgrade adds, removes or changes the authenticator. */
@@ -81,6 +82,43 @@ class CallersKeysTest {
       }
       assertThat(Math.max(runs[0], runs[1])).as("history %o", history).isEqualTo(1);
     }
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRenamedCallersRepeatGetsItsAnswer() {
+    as("ann", anns);
+
+    expectBug(as("user:ann", anns).status == 422);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void andItsOtherRequestUnderThatKeyIsRefused() {
+    as("ann", anns);
+
+    expectBug(as("user:ann", increment()).body.equals("2"));
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aCallerWhoGuessesAKeyAndARequestCannotBlockThem() {
+    as("eve", anns);
+
+    expectBug(as("ann", anns).status == 422);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void norReadAReplyFromBeforeThereWasAnAuthenticator() {
+    rig.a.send(anns);
+
+    expectBug(as("eve", anns).body.equals("1"));
+  }
+
+  private static void expectBug(boolean shows) {
+    assertThat(shows).as("the known bug still shows").isTrue();
+    Assumptions.abort("known bug: journal/bugs/whose-key-it-is.md");
   }
 
   private ObjectRequest counted(int[] runs, int which) {

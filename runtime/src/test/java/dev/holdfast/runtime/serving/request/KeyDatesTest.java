@@ -145,6 +145,20 @@ class KeyDatesTest {
     Assumptions.abort("known bug: journal/bugs/one-slow-clock-ran-a-repeat-twice.md");
   }
 
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aNewKeyRunsThoughTheClustersTimeHasGoneBackByHours() {
+    rig.a.send(datedAheadBy(0));
+    long firstPassMillis = rig.wallMillis();
+    pass(180);
+    rig.wallOffsetMillis -= rig.wallMillis() - firstPassMillis;
+
+    assertThat(rig.a.send(datedAheadBy(0)).body)
+        .as("the known bug is gone")
+        .contains("key_expired");
+    Assumptions.abort("known bug: journal/forgotten-keys-dates.md");
+  }
+
   @Test
   void clocksThatAreFastAtAShardsFirstDatedKeySpoilNoEarlierDate() {
     rig.a.send(increment.withKey("plain", true));
