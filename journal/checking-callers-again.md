@@ -27,7 +27,7 @@ where all join in one instant, no second has 2,200. Those of one tick of 100 ms 
 Keeping only the headers that the first check read would be smaller, but a later check may read others.
 
 **One rule for all failures.** A watch that cannot be checked is closed, and its client is checked as it reconnects. That covers a request that found no room, an authenticator that throws or hangs,
-and one so slow that a check is a minute late. So a revoked token keeps a watch for two minutes at the very most.
+and one so slow that a check is a minute late. So a revoked token keeps a watch for two minutes at the very most. [That has since become one](bugs/an-emptied-secret-revokes-nothing.md#watchers).
 
 **The cost.** A one-time ticket fails its second check, so its watch reconnects every 45 s. An authenticator should accept a watch's ticket for as long as the session lasts.
 We have not run the sale with an authenticator, since Larkfield has none.

@@ -15,5 +15,5 @@ Old spans are joined across their narrowest gaps. A date that is over five minut
 | Refuse a key whose text is ahead. | The fast node admits it all the same, and it becomes young again when its date comes. |
 | Collect the dates as a generation is dropped. | It reads every key, where the drop is one range deletion. |
 
-**Costs and limits.** If the cluster passes through the same time twice, over an hour apart, new keys with dates from the first pass end in `OutcomeUnknown`. Keys that were stored before format 8 have no record.
+**Costs and limits.** If the cluster passes through the same time twice, over an hour apart, new keys with dates from the first pass end in `OutcomeUnknown`. A shard could tell those from repeats only by keeping every key for ever (`KeyDatesTest.aNewKeyRunsThoughTheClustersTimeHasGoneBackByHours` is expected to fail). Keys that were stored before format 8 have no record.
 A plain key pays for one test of its prefix, and a dated one for a pattern and a short search. We have not timed either. The simulator's seeds send only plain keys.

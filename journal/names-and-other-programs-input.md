@@ -5,7 +5,7 @@
 After 50 ms or any failure, a look-up gave the last address, whatever its age, so a stranger got a call's token.
 Waiting for every look-up would throttle calls behind a dead name server, where each takes 5 s. So calls have their own memory (`CurrentAddresses`).
 An answer lasts 1 s. It stands in during the next look-up only if that began within 2 s, plus the time that the last one took. A failure forgets it.
-It goes past the JDK's cache, whose times JMX's agent fixes before `main`. Links and the coordinator still use that cache.
+It goes past the JDK's cache, whose times JMX's agent fixes before `main`. Links and the coordinator use that cache, [whose times are now set all the same](bugs/jmx-fixed-the-memory-of-names.md).
 
 That left two holes. The dialer kept each answer for another 5 s, and a busy connection never asked at all, so an old address that still answered kept its calls for ever.
 The dialer now keeps one for 250 ms, and a pool with open connections asks twice a second (`NameWatch`). The options were:

@@ -38,7 +38,7 @@ The two commits also differ in a few changes off this path, and the machine's ot
 
 With one core for each of three nodes, and 16,000 holds a second for a minute, 2a26d29 changed owner 13 times and granted nothing for 40 s. 75017f37 kept its owner, and granted 1,300 to 4,000 a second throughout, in one run.
 The throttle alone had not been enough: that also took [ticks that pass the loop's queue](threads-of-a-request.md#http-on-the-loop) and more patient followers, which we did not try apart. About 2% of attempts ended with no status.
-A later flood had 14,861 of 864,450 end so. All were on connections that had never been answered, and all came after about the 15 s that the client waits. So a starved node seems to take up new connections too slowly. No fix was tried.
+A later flood had 14,861 of 864,450 end so. All were on connections that had never been answered, and all came after about the 15 s that the client waits. So a starved node seems to take up new connections too slowly. [It did, and that is fixed](bugs/a-flood-kept-newcomers-waiting.md).
 
 The window for a silent owner has only been tested in one process: of 1,000 requests in a second's stall, under 300 reach the owner, and all are then answered in order. It has not met a fleet.
 

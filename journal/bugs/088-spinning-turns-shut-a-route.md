@@ -41,3 +41,4 @@ A place comes back only when its thread ends, and a node lends eight. So spinner
 - **A mistake.** At first the reload before a stop made the stopped turn pass for a finished one, so on real nodes objects borrowed again and again. The test now reloads as a node does.
 - **Cost.** A correct timer of over ten seconds that borrows is given up once, and its object gets 503 for ten seconds. It then waits, as all did before.
 - **Limit.** If eight borrowers spin where they cannot be stopped, the handler is shut as before.
+  `BulkheadTest.andTheirHandlerStillServesOtherObjects` is expected to fail.

@@ -13,3 +13,6 @@
 **The test.** `CheckpointsIT.anAuthenticatorThatWouldFillTheHeapFailsItsRequest`, for a hoard, one huge array, one huge buffer and a builder that doubles. The cost is that of the checkpoints.
 
 **Review.** The outside script passes. What [091](091-greedy-fold.md) says holds here too.
+
+**What is left.** Small objects [are covered since](091-greedy-fold.md#checkpoints-inside-the-jdk). But a class of the JDK's that is on no list can still make an array that ends the node, as PBKDF2 does for a key of the length that a token names.
+`ApplicationLoaderTest.soDoesAnArrayThatAnyOtherClassOfTheJdksMakes` is expected to fail.

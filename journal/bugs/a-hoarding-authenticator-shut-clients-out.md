@@ -26,6 +26,6 @@ A node with 256 MB, on busy cores, got four tokens a second for 12 s. Four known
 A new caller then waits for at most one harmful call and its rest. We rejected refusing a suspect address, since one slow answer of a token service would shut out all behind a proxy.
 
 **What is left.** A stranger with a fresh address for each token, or behind a proxy that does not name its clients, still shares the honest queue. `AuthenticationTest.andThatOfAStrangerWithAnAddressForEachToken` is expected to fail.
-A call that sticks in the JDK still costs a thread, and 64 of them a restart.
+A call that sticks in the JDK still costs a thread, and 64 of them a restart, since Java cannot take a thread back. `ApplicationLoaderTest.callsThatStickInTheJdkCostNoRestart` is expected to fail.
 
 **Tests.** `AuthenticationTest.aRegularIsServedWhileAStrangersCallHangsAgain` and `aNewCallerPassesTheQueueOfAnAddressWhoseCallHasHung`.

@@ -18,4 +18,4 @@ The same five timers now each ended once, beside 21 reloads and with one further
 
 **Tests.** `ReloadTest.aTurnThatOutlastsEachLoadEndsAllTheSame`, and `ReloaderTest.longTurnsShareALoadThatOtherStopsLeaveAloneAndTheLastClosesIt` with the two after it.
 
-**Still open for requests.** [A long one's deadline ends first](long-turns-beside-stopped-code.md). The same test once killed a node with a `define` of 70 MB in a heap of 384 MB, as it did before this fix.
+**Still open for the longest requests.** [A long one's deadline ends first](long-turns-beside-stopped-code.md). The same test once killed a node with a `define` of 70 MB in a heap of 384 MB, as it did before this fix.

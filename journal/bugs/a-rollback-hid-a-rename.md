@@ -29,3 +29,6 @@ Those objects would have waited until another jar was deployed. We then marked o
 Only the author can say which it is, and the API had no word for that.
 
 **A tester's attack, at aca0e3f2.** The first case was repeated on real processes, and the third jar was refused. Four nodes went from 50b9371e to this build under load, with changes of jar and kills: no jar was refused, none of 3,523 operations was lost or doubled, and a backup restored correctly. A full history was not tried.
+
+**What stays with the author's word.** A jar that calls a moved cell retired, or writes something other than the copy into a new cell, gives the same declarations and writes as a correct one. So the argument above holds for both, and the earlier value or the wrong one is read.
+Two tests of `DroppedCellTest` show that, and are expected to fail.

@@ -3,6 +3,7 @@ package dev.holdfast.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.server.http.Source;
+import java.util.function.Function;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,18 @@ class TenantsTest {
     }
 
     assertThat(tenants.makeWayFor(new Source("stranger0", "again"))).isEmpty();
+  }
+
+  @ParameterizedTest(name = "behind a proxy: {0}")
+  @ValueSource(booleans = {false, true})
+  void allTheAddressesOfOneIpv6NetworkAreOneStrangers(boolean isProxied) {
+    Function<String, Source> from = it -> isProxied ? Source.of("proxy", it) : Source.of(it, null);
+    for (int i = 0; i < 10; i++) {
+      tenants.add(i, from.apply("2001:db8:0:1::" + i));
+    }
+
+    assertThat(tenants.makeWayFor(from.apply("2001:db8:0:1:ffff::1"))).isEmpty();
+    assertThat(tenants.makeWayFor(from.apply("2001:db8:0:2::1"))).contains(9);
   }
 
   @Test
