@@ -22,4 +22,4 @@
 **What is left.** A call that empties the set and throws each time that it is made looks from outside just like one that rejects a malformed token. `ReloaderTest.aRefillThatThrowsAgainForTheSameRequestLeavesNothingHalfChanged` is expected to fail.
 Code that catches its own exception is not seen either. A throw also releases its locks before it is noted. A neighbour of a slow call could pass in that moment, if the thrower loses its core for over a millisecond.
 
-**Tests.** `CheckpointsIT.norByWhatAThrowLeftOrAnOverflowThatTheJdkSwallowed` on real nodes, and in `ReloaderTest`, `aRefillThatThrowsLeavesNothingHalfChanged`, `norDoesASlowOneWhileItIsMadeAgain` and `aThrowForAMalformedTokenCostsNoReload`.
+**Tests.** `CheckpointsIT.norByWhatAThrowLeftOrAnOverflowThatTheJdkSwallowed` on real nodes, and in `ReloaderTest`, `aRefillThatThrowsLeavesNothingHalfChanged`, `nobodyIsJudgedByWhatASlowCallLeavesWhileItIsMadeAgain` and `aThrowForAMalformedTokenCostsNoReload`.

@@ -114,14 +114,14 @@ final class SoundAuthenticator implements Authenticator {
           first = thrown;
           continue;
         } else if (first == null || !areAlike(first, thrown)) {
-          call.loader.spoil(call);
+          StoppableThread.spoil(call.loader, call);
         }
         throw thrown;
       }
       if (first == null) {
         return caller;
       }
-      call.loader.spoil(call);
+      StoppableThread.spoil(call.loader, call);
       throw new IllegalStateException("it threw, and then did not for the same request", first);
     }
   }

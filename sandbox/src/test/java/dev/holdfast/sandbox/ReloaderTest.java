@@ -179,8 +179,18 @@ class ReloaderTest {
     expectNothingHalfChanged();
   }
 
+  /** So a stranger who can cause it has to use the side door. */
   @Test
-  void norDoesASlowOneWhileItIsMadeAgain() {
+  void suchAThrowCountsAsHoldingUpOthers() {
+    var call = new Call("throwingHalfway");
+
+    call.start().join();
+
+    assertThat(call.thread.hasSpoiled()).isTrue();
+  }
+
+  @Test
+  void nobodyIsJudgedByWhatASlowCallLeavesWhileItIsMadeAgain() {
     Consumer<String> code = newestCode;
     var slow = new Call("throwingLate");
     var _ = slow.start();
