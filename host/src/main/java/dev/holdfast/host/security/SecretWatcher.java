@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -15,9 +16,15 @@ import org.slf4j.LoggerFactory;
 public final class SecretWatcher {
   private static final Logger log = LoggerFactory.getLogger(SecretWatcher.class);
   private static final Duration POLL = Duration.ofMillis(500);
+  private static final int FAILURES_MAX = 20;
 
   private final Map<String, Path> files;
   private final Consumer<Map<String, String>> onChange;
+  private final Map<String, Integer> failures = new TreeMap<>();
+
+  /** It takes the place of a secret whose file has been unusable for ten seconds. */
+  private final String withdrawn = UUID.randomUUID().toString();
+
   private Map<String, String> inForce;
   private Map<String, String> lastRead;
 
@@ -51,7 +58,11 @@ public final class SecretWatcher {
     for (var file : files.entrySet()) {
       try {
         read.put(file.getKey(), TextFile.secretIn(file.getValue()));
+        failures.remove(file.getKey());
       } catch (IOException e) {
+        if (failures.merge(file.getKey(), 1, Integer::sum) >= FAILURES_MAX) {
+          read.put(file.getKey(), withdrawn);
+        }
         log.warn("Keeping the secret {} as it was: {}", file.getKey(), e.getMessage());
       }
     }
