@@ -48,7 +48,7 @@ public final class ReadSource<V> {
       return nothing(Subscription.PROBE_NANOS);
     }
     byte[] missed =
-        stamp.equals(probe.stamp())
+        stamp.equals(probe.stamp()) && probe.have() == changes.version()
             ? changes.keepTail(weightBytes).last(changes.version() - probe.have())
             : null;
     if (missed == null) {
