@@ -544,6 +544,17 @@ class StaleCopiesTest {
     assertThat(room.viewsRead).isZero();
   }
 
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aChangeThatDoesNotMatchItsTurnGivesNoWatcherAWrongView() {
+    watching();
+    room.write("done", "said");
+    room.run(10_000);
+
+    assertThat(firstMessage()).as("the known bug is gone").contains("'view':'said'");
+    Assumptions.abort("known bug: journal/bugs/a-change-that-belies-its-turn.md");
+  }
+
   private Reader watchingWhileChangesAreStored() {
     room.write(LARGE);
     Reader reader = watching();
