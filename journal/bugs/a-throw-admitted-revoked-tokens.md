@@ -17,6 +17,13 @@
 | have a neighbour spoil the load whenever a slow call has thrown | Written, and changed before it ran. A load's first throw is slow, since it loads classes, so each reload would have brought the next. Neighbours now wait anew for the second attempt |
 | track what a call writes | Not built. Most writes are inside the JDK's collections, which are not rewritten |
 
+On real nodes, one run of 20 s each:
+
+| | before | after |
+|---|---|---|
+| requests with a revoked token that got 200, beside a refresh that throws once in each load | 16,116 | 0, with 20 reloads |
+| reloads for over 10,000 malformed tokens that throw | 0 | 0 |
+
 **Cost.** A token that throws costs two calls. A throw that does not repeat costs a reload, and so may one that takes over two seconds, or over half a second to repeat beside other calls.
 
 **What is left.** A call that empties the set and throws each time that it is made looks from outside just like one that rejects a malformed token. `ReloaderTest.aRefillThatThrowsAgainForTheSameRequestLeavesNothingHalfChanged` is expected to fail.
