@@ -9,6 +9,7 @@ That wait counted against the feed's two seconds, and a small host that is short
 The guard is as old as 2d95dd09. [A history that is kept as bytes](../folding-for-few-watchers.md) makes such a call allocate more, so it may have become likelier.
 
 **Fix.** The wait for a collection that the guard began does not count, for a call's first four. Without that bound, a loop that makes garbage in a full heap would hold its thread for thousands of collections. Authenticators run on the same threads, and gain the same.
+A feed was also charged [for all the changes of one call](a-feeds-backlog-was-charged-as-one-call.md).
 
 Turns begin no collection. Their one pause, for a greedy turn's record, has a bound of 2 s of their ten. The other collections (`LeakWatch`, `RetiredLoads`, the rehearsal) run on threads that no limit times.
 
