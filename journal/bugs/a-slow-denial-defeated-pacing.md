@@ -14,10 +14,13 @@ In one run of the same sale, 7 attempts failed, and all 6,524 holds were charged
 **What is left.** A close after a second or more still counts as a call's failure. The calls that meet the first slow denials, and those of each further minute, are in doubt and are repeated.
 Such failures [limit admission](a-service-that-sheds-its-surplus.md), but with closes after 1.5 s, 95 of 1,643 and 124 of 2,061 holds were still charged late, since every waiting call got a new connection.
 
-**So a pool now tries only two new connections at a time,** once eight in a row have lost their calls and an old one has served a repeat of those (`Unheard`). Each that is served allows three more. None of 2,196 holds was then late. The calls that try those two are still in doubt.
+**So a pool now tries only two new connections at a time,** once eight in a row have lost their calls and an old one has served a repeat of those (`Unheard`). Each that is heard allows three more. None of 2,196 holds was then late. The calls that try those two are still in doubt.
+
+An independent test of the first version found that two hangs of a second, 20 s apart, stopped all charges for ten seconds. The first left a row of lost calls, and in the second both new connections hung.
+So a loss now counts only if no new connection was heard since its call was sent, and the limit holds only while the service answers ([script](../../faults/outside/mended/a-second-hiccup-stops-all-charges.py)).
 
 Weighed, and not built: to let a scout wait for longer, which a service that closes idle connections would turn into a minute with no new one. And to go by calls that are merely overdue, which any slow call is.
 
 **Cost.** Connections to such a service open more slowly. By reading, a service that both hangs up on calls and drops unused connections within a second can be taken for full for a minute.
 
-**Tests.** `CapacityTest.andOfOneThatIsTooSlowForThatOnceCallsHaveBeenLost` is for the two at a time. `CapacityTest.theLimitOfAServiceThatIsSlowToDenyIsFoundToo` failed without the fix. `VettingTest` has the times, and its `aDenialThatTakesOverASecondIsOutwaitedToo` is expected to fail.
+**Tests.** `CapacityTest.andOfOneThatIsTooSlowForThatOnceCallsHaveBeenLostButOnlyWhileItAnswers` is for the two at a time. `CapacityTest.theLimitOfAServiceThatIsSlowToDenyIsFoundToo` failed without the fix. `VettingTest` has the times, and its `aDenialThatTakesOverASecondIsOutwaitedToo` is expected to fail.

@@ -1,5 +1,6 @@
 package dev.holdfast.server.call;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -13,25 +14,33 @@ final class Unheard {
   private static final int LOSSES_IN_A_ROW = 8;
   private static final int LOSSES_REMEMBERED = 256;
   private static final int TRIED_WHILE_FULL = 2;
+  private static final int UNLIMITED = Integer.MAX_VALUE;
 
-  /** Each that is served allows so many more, as in TCP's slow start. */
+  /** Each that is heard allows so many more, as in TCP's slow start. */
   private static final int GROWTH = 3;
+
+  /** A full service goes on answering. One that does not may have hung with every connection. */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Set<CallConnection> unused = new HashSet<>();
   private final Set<Call> firstCalls = new HashSet<>();
 
-  /** The keys of the calls that have been lost since a new connection was last heard. */
+  /** The keys of the calls that were sent since a new connection was last heard, and lost. */
   private final Set<String> lost = new HashSet<>();
 
-  private long allowed = Integer.MAX_VALUE;
-  private long lostAtNanos;
+  private long allowed = UNLIMITED;
+  private long lostAtNanos = System.nanoTime();
+  private long heardAtNanos = lostAtNanos;
+  private long servedAtNanos = lostAtNanos;
 
   boolean allowsOneBeside(int dialing) {
-    if (System.nanoTime() - lostAtNanos > Capacity.MEMORY_NANOS) {
-      allowed = Integer.MAX_VALUE;
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lostAtNanos > Capacity.MEMORY_NANOS) {
+      allowed = UNLIMITED;
       lost.clear();
     }
-    return unused.size() + firstCalls.size() + dialing < allowed;
+    return unused.size() + firstCalls.size() + dialing < allowed
+        || nowNanos - servedAtNanos > SILENCE_NANOS;
   }
 
   void onOpened(CallConnection connection) {
@@ -56,10 +65,14 @@ final class Unheard {
       if (lost.size() >= LOSSES_IN_A_ROW && call.wasServed() && lost.contains(key)) {
         allowed = TRIED_WHILE_FULL;
       }
+      if (allowed < UNLIMITED && call.hasStatus()) {
+        servedAtNanos = System.nanoTime();
+      }
     } else if (call.hasStatus()) {
+      heardAtNanos = System.nanoTime();
       lost.clear();
       allowed += GROWTH;
-    } else {
+    } else if (call.sentAtNanos() - heardAtNanos > 0) {
       lostAtNanos = System.nanoTime();
       if (lost.size() < LOSSES_REMEMBERED) {
         lost.add(key);

@@ -65,28 +65,27 @@ class CapacityTest {
   }
 
   @Test
-  void andOfOneThatIsTooSlowForThatOnceCallsHaveBeenLost() throws Exception {
+  void andOfOneThatIsTooSlowForThatOnceCallsHaveBeenLostButOnlyWhileItAnswers() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var caller = new Caller()) {
       Destination service = serviceAt(provider);
-      provider.denialMillis = 1500;
-      provider.connectionsMax = 3;
-      var first = start(caller, service, 3);
-      await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
-      provider.release();
-      first.forEach(CompletableFuture::join);
-      var carried = start(caller, service, 3);
-      await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
-      var lost =
-          IntStream.range(0, 20).mapToObj(i -> caller.start(service, "/", "k" + i, "{}")).toList();
-      assertThat(lost).map(CompletableFuture::join).allMatch(it -> it.startsWith("failed"));
-      provider.release();
-      carried.forEach(CompletableFuture::join);
-      assertThat(caller.start(service, "/", "k0", "{}").join()).startsWith("200");
+      loseCallsOnNewConnections(provider, caller);
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(() -> {
+            IntStream.range(0, 20).forEach(i -> caller.start(service, "/", "k" + i, "{}"));
+            assertThat(caller.capacity(service)).isLessThanOrEqualTo(3 + 2);
+          });
 
+      provider.connectionsMax = Integer.MAX_VALUE;
       start(caller, service, 100);
 
-      await().atMost(PATIENCE).until(() -> caller.capacity(service) <= 3 + 2);
+      await()
+          .atMost(PATIENCE.dividedBy(2))
+          .untilAsserted(() -> {
+            caller.askForMore(service);
+            assertThat(provider.held.size()).isGreaterThanOrEqualTo(100);
+          });
     }
   }
 
@@ -264,6 +263,22 @@ class CapacityTest {
 
     capacity.onDenied(0);
     assertThat(capacity.attempts(0)).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  private static void loseCallsOnNewConnections(Provider provider, Caller caller) {
+    Destination service = serviceAt(provider);
+    provider.denialMillis = 1500;
+    provider.connectionsMax = 3;
+    var first = start(caller, service, 3);
+    await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
+    provider.release();
+    first.forEach(CompletableFuture::join);
+    var carried = start(caller, service, 3);
+    await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
+    var lost = IntStream.range(0, 20).mapToObj(i -> caller.start(service, "/", "k" + i, "{}"));
+    assertThat(lost.toList()).map(CompletableFuture::join).allMatch(it -> it.startsWith("failed"));
+    provider.release();
+    carried.forEach(CompletableFuture::join);
   }
 
   private static int giveBack(Capacity capacity) {
