@@ -272,19 +272,46 @@ class AilingDiskStoriesTest extends Stories {
     itEndsWell();
   }
 
-  @ParameterizedTest(name = "it is the owner's: {0}")
-  @ValueSource(booleans = {false, true})
-  void aFullDiskTakesNoWriteEvenIfItsShardNeedsIt(boolean isOwners) {
+  @Test
+  void anOwnerWhoseDiskIsFullTakesNoWrite() {
     givenReplicas(3);
-    b.kill();
-    Machine full = isOwners ? a : c;
-    full.drive().setFull(true);
-    LogPoint end = status(full).end();
+    a.drive().setFull(true);
+    LogPoint end = status(a).end();
 
     assertUnanswered(ask(a, 1));
 
-    assertThat(status(full).end().position()).isEqualTo(end.position());
-    full.drive().setFull(false);
+    assertThat(status(a).end()).isEqualTo(end);
+    a.drive().setFull(false);
+    itEndsWell();
+  }
+
+  @Test
+  void fullFollowersStillTakeTheWritesThatWereUnderWay() {
+    givenReplicas(3);
+    List.of(b, c).forEach(each -> each.drive().setFull(true));
+
+    String hold = hold(a, 1);
+
+    assertThat(holder(b, 1)).isEqualTo(hold);
+  }
+
+  @Test
+  void oneThatIsFarBehindTakesNothingButLetsItsShardBeRead() {
+    settings = Tuning.with(settings, "batchBytes", 128);
+    givenReplicas(3);
+    c.kill();
+    String hold = hold(a, 100);
+    holdSeats(a, 20);
+    c.drive().setFull(true);
+    restart(c);
+    LogPoint end = status(c).end();
+    pass(seconds(1));
+
+    b.kill();
+
+    assertThat(holder(a, 100)).isEqualTo(hold);
+    assertThat(status(c).end()).isEqualTo(end);
+    c.drive().setFull(false);
     itEndsWell();
   }
 

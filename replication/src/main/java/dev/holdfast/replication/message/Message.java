@@ -246,7 +246,9 @@ public sealed interface Message {
    */
   record SnapshotReceipt(int shard, long epoch, long transfer, long sequence, boolean isMissing)
       implements AboutShard {
-    /** The sequence of no part, so link versions before 18 ignore it. */
+    public static final int REFUSAL_LINK_VERSION = 18;
+
+    /** The sequence of no part. */
     private static final long REFUSED = Long.MAX_VALUE;
 
     /** The receiver has thrown the whole snapshot away, for want of room. */

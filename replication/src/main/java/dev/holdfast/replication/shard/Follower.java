@@ -29,6 +29,9 @@ final class Follower implements Role {
   /** The owner is waiting to hear that the log is synced up to here. */
   private long awaited;
 
+  /** Whether it has dropped entries for want of room (F1). */
+  private boolean awaitsDisk;
+
   private boolean hasReported;
   private boolean isAckLingering;
   private long round;
@@ -113,6 +116,11 @@ final class Follower implements Role {
     }
     ShardLog log = copy.log();
     LogPoint previous = append.previous();
+    awaitsDisk = awaitsDisk && !host.diskRoom.hasRoomForEntries();
+    if (awaitsDisk && previous.position() > log.end()) {
+      echoOnly(from, append); // A rejection would only bring the same entries again.
+      return;
+    }
     // What lies before the base is committed, so every owner has the same there.
     if (previous.position() >= log.base().position() && !log.contains(previous)) {
       host.send(from, new Message.AppendRejected(replica.shard(), replica.epoch()));
@@ -126,7 +134,10 @@ final class Follower implements Role {
       host.copies.applySoon();
       return; // The owner will offer these again.
     }
-    if (!host.copies.hasDiskFor(append.entries())) {
+    boolean areLast = previous.position() + append.entries().size() >= append.committed();
+    awaitsDisk = !host.diskRoom.take(append.entries(), areLast);
+    if (awaitsDisk) {
+      echoOnly(from, append);
       return;
     }
     watch.onAppend();
@@ -151,6 +162,15 @@ final class Follower implements Role {
     } else {
       copy.writeLingering();
     }
+  }
+
+  /** G3 asks only whether the epoch is still the newest, which takes no disk. */
+  private void echoOnly(NodeId from, Message.Append append) {
+    watch.onAppend();
+    owner = from;
+    round = Math.max(round, append.round());
+    lastAck = null;
+    replica.flushSoon();
   }
 
   private void onCopyFrom(NodeId from, Message.CopyFrom order) {

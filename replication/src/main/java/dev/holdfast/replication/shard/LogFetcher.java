@@ -119,7 +119,7 @@ final class LogFetcher {
   }
 
   private void onTail(Message.Tail tail) {
-    if (!host.copies.hasDiskFor(tail.entries())) {
+    if (!host.diskRoom.take(tail.entries(), true)) {
       candidate.giveWayTo(logSource);
     } else if (!tail.entries().isEmpty()) {
       // The log only grows, into a prefix of another voter's, and no earlier owner is told that.

@@ -18,9 +18,6 @@ import java.util.Set;
  * disk that is out of room already takes only one that will free some, unless its shard needs it.
  */
 final class SnapshotReceiver {
-  /** A snapshot leaves as much room as it takes, up to this, so that smaller ones still fit. */
-  private static final long LEFT_FREE_BYTES_MAX = 128 << 20;
-
   private final Replica replica;
   private final Store store;
   private final Runnable onInstalled;
@@ -51,7 +48,7 @@ final class SnapshotReceiver {
       inHand.clear();
       staging = true;
       stagedBytes = 0;
-      mustFreeRoom = isOutOfDiskAndNotNeeded();
+      mustFreeRoom = isOutOfDiskAndNotNeeded() && hearsRefusals(sender);
       isRefused = false;
       store.clearStaging(replica.shard());
     }
@@ -78,8 +75,11 @@ final class SnapshotReceiver {
     long bytes = part.rows().length;
     if (part.sequence() < expected) {
       confirm(sender, receiptOf(part));
-    } else if (part.sequence() == expected && !hasDiskFor(bytes)) {
-      refuse(sender, part);
+    } else if (part.sequence() == expected
+        && !replica.host.diskRoom.hasRoomForPart(bytes, stagedBytes)) {
+      if (hearsRefusals(sender)) {
+        refuse(sender, part);
+      }
     } else if (part.sequence() == expected && room.tryStage(bytes)) {
       expected++;
       stagedBytes += bytes;
@@ -116,10 +116,6 @@ final class SnapshotReceiver {
     }
   }
 
-  private boolean hasDiskFor(long bytes) {
-    return replica.host.copies.hasDiskFor(bytes + Math.min(stagedBytes, LEFT_FREE_BYTES_MAX));
-  }
-
   private boolean isOutOfDiskAndNotNeeded() {
     Host host = replica.host;
     List<ReplicaId> voters = replica.record().voters();
@@ -141,6 +137,11 @@ final class SnapshotReceiver {
             refuse(sender, part);
           }
         });
+  }
+
+  /** An earlier release would wait for minutes. It repeats a part until there is room instead. */
+  private boolean hearsRefusals(NodeId sender) {
+    return replica.host.speaks(sender, Message.SnapshotReceipt.REFUSAL_LINK_VERSION);
   }
 
   private void refuse(NodeId sender, Message.SnapshotPart part) {

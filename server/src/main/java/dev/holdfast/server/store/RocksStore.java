@@ -38,6 +38,9 @@ public final class RocksStore implements Store, AutoCloseable {
   /** Replication has a few operations under way for each shard at most. */
   private static final int QUEUED_MAX = 1 << 20;
 
+  /** With more room than this, compactions free a retired copy in their own time. */
+  private static final long TIGHT_BYTES = 2 * COMPACTION_BYTES_MAX;
+
   private static final long CHECK_SECONDS = 1;
   private static final long PIN_TIMEOUT_SECONDS = 60;
 
@@ -172,19 +175,13 @@ public final class RocksStore implements Store, AutoCloseable {
   @Override
   public void install(int shard, LogPoint through, Runnable done) {
     copiesRetired.incrementAndGet();
-    submit(() -> {
-      spaces.install(shard, through);
-      afterFlush(done);
-    });
+    submit(() -> freeAfterFlush(spaces.install(shard, through), done));
   }
 
   @Override
   public void drop(int shard, Runnable done) {
     copiesRetired.incrementAndGet();
-    submit(() -> {
-      spaces.drop(shard);
-      afterFlush(done);
-    });
+    submit(() -> freeAfterFlush(spaces.drop(shard), done));
   }
 
   /** Any thread but the loop may call it. It shows every apply that has called back. */
@@ -285,6 +282,23 @@ public final class RocksStore implements Store, AutoCloseable {
 
   private void submitRepair(Runnable operation) {
     Invariant.check(repairs.offer(operation), "the store has stopped repairing");
+  }
+
+  /**
+   * Once no crash can bring a space back, its own tables go without a compaction, for which there
+   * may be no room. A pin may still show them, and they then wait for one.
+   */
+  private void freeAfterFlush(@Nullable Space retired, Runnable done) {
+    afterFlush(() -> {
+      if (retired != null && roomBytes() < TIGHT_BYTES) {
+        submitRepair(() -> {
+          if (!database.isPinned()) {
+            database.deleteTablesWithin(retired);
+          }
+        });
+      }
+      done.run();
+    });
   }
 
   private void afterFlush(Runnable done) {

@@ -94,16 +94,21 @@ final class Spaces implements StoreReader {
     return staged.remove(shard);
   }
 
-  void install(int shard, LogPoint through) {
+  /** Returns the space that it retires, if any. So does {@link #drop}. */
+  @Nullable Space install(int shard, LogPoint through) {
     Staging staging = staged.remove(shard);
     Space space = staging == null ? newSpace() : staging.space();
     writeBack.filling().catalog().putShard(shard, space, through);
-    retire(live.put(shard, space));
+    Space replaced = live.put(shard, space);
+    retire(replaced);
+    return replaced;
   }
 
-  void drop(int shard) {
+  @Nullable Space drop(int shard) {
     writeBack.filling().catalog().deleteShard(shard);
-    retire(live.remove(shard));
+    Space dropped = live.remove(shard);
+    retire(dropped);
+    return dropped;
   }
 
   /** Deletes all of a space that nothing points to, and that nothing writes to any more. */

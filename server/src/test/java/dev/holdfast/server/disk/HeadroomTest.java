@@ -3,6 +3,7 @@ package dev.holdfast.server.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.port.Store;
 import dev.holdfast.server.store.RocksStore;
 import java.io.IOException;
@@ -213,6 +214,31 @@ class HeadroomTest {
       }
 
       assertThat(verdicts).containsExactly(true, false);
+    }
+  }
+
+  @Test
+  void aCopyThatIsDroppedFreesItsOwnTablesThoughNoCompactionFits() throws Exception {
+    try (var run = new Run(data, 1)) {
+      keepRows(run);
+      RocksStore store = run.folder.store();
+      var export = new CompletableFuture<Store.Export>();
+      store.export(3, export::complete);
+      var part = new CompletableFuture<Store.Part>();
+      export.get().read(2 * KEPT_BYTES, part::complete);
+      export.get().close();
+      run.await(done -> store.stage(4, part.join().rows(), false, done));
+      run.await(done -> store.stage(4, new byte[0], true, done));
+      run.await(done -> store.install(4, new LogPoint(1, 10), done));
+      assertThat(store.counters().diskBytes()).isGreaterThan(2 * KEPT_BYTES);
+      var _ = isShortWith(Headroom.UNTOUCHED_BYTES, run);
+
+      run.await(done -> store.drop(4, done));
+
+      while (store.counters().diskBytes() > 3 * KEPT_BYTES / 2) {
+        Thread.sleep(1);
+      }
+      assertThat(store.get(3, new byte[] {1, 63})).hasSize(KEPT_BYTES / 64);
     }
   }
 
