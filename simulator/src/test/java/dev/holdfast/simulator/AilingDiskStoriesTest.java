@@ -244,6 +244,7 @@ class AilingDiskStoriesTest extends Stories {
     assertThat(status(c).end()).isEqualTo(end);
     beOutOfDisk();
     itEndsWell();
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).as("entries were enough").isZero();
   }
 
   @Test

@@ -132,6 +132,9 @@ final class FollowerProgress {
   /** The member can do without a snapshot as long as the entries after this are kept. */
   long needsAfter() {
     return switch (state) {
+      // It may refuse, and then needs the entries that it had been spared.
+      case Snapshot _ when sparing.isOffering() && needsAfter >= log.base().position() ->
+          needsAfter;
       case Snapshot(var sender) -> sender.position();
       case Delegated(var snapshot) -> snapshot.position();
       default -> needsAfter;
@@ -520,9 +523,9 @@ final class FollowerProgress {
     if (!sparing.isOffering()) {
       onMisfit();
     }
-    sparing.endOffer();
-    seeding = null;
     stop(); // The next tick decides whether it is spared, before it is probed.
+    seeding = null;
+    sparing.endOffer();
   }
 
   private void onRowsTaken(long rowBytes) {

@@ -74,6 +74,11 @@ final class ShortDisks {
     refuseWritesIn.accept(refusing());
   }
 
+  /** For a node that is known to have room. It takes effect with the next review. */
+  void forget(NodeId node) {
+    reviewsLeft.remove(node);
+  }
+
   /** Call it as often as nodes announce. */
   void review() {
     reviewsLeft.replaceAll((_, left) -> left - 1);
