@@ -36,9 +36,12 @@ We also had a full owner report that its log had no room at all. That refused re
 | another node dies first | | it stayed up with 94 MB free, and restarted. Three copies 58 s after the deletions |
 
 **The cost.** A disk holds a copy only while it has room to compact it. So one of 1,000 MB holds about 400 MB, and a large one all but 2.2 GB. Before, it held more for as long as it was lucky.
-A shard that has shrunk by less than half stays a copy short, unless there is a spare node. Each offer in vain sends up to half of a shard, at the repair rate. While the coordinator is away, an exhausted owner refuses writes though its followers have room.
+Each offer in vain sends up to half of a shard, at the repair rate. While the coordinator is away, an exhausted owner refuses writes though its followers have room.
 
-**What is left.** A node still stops if another program takes the last byte of its disk (D5).
+[Its first version had four bugs](full-disks-shut-a-shards-reads.md).
+
+**What is left.** A node still stops if another program takes the last byte of its disk (D5). `another-program-stops-a-node.py` shows it.
+A spared voter stays behind until its shard is under half the size of its copy, though the rest might fit. Only a spare node, a larger disk or an emptied one ends that. `a-spared-disk-misses-most-deletions.py` shows it.
 
 **The tests.** `AilingDiskStoriesTest`, from `aFollowerThatIsOutOfDiskIsSentNothingUntilItHasRoom` on. That and the next had been expected to fail. `ShortageSimulationTest` puts shortages into the usual storm, and checks that no part is staged on a full disk and no entry streamed to a spared one.
 `HeadroomTest` has the store's side. The model is unchanged, since it lets any message be lost.

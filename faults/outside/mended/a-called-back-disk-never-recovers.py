@@ -2,6 +2,7 @@
 """A node that was left out for want of room comes back once all data is deleted, even if another node was away meanwhile.
 
 Clients store 1,200 MB, and n3 has a disk of 1,000 MB. Then n1 is paused for 15 s, and all is deleted. With --control, n1 stays.
+See journal/bugs/full-disks-shut-a-shards-reads.md.
 """
 import shutil
 import signal

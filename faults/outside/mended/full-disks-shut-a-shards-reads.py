@@ -2,6 +2,7 @@
 """Rooms that nobody writes to can be read while the disks are nearly full.
 
 Clients write to other rooms, and another program takes all but 25 MB of every disk. With --control, nobody writes at that moment.
+See journal/bugs/full-disks-shut-a-shards-reads.md.
 """
 import sys
 import threading

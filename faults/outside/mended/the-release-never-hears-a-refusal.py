@@ -3,6 +3,7 @@
 
 n3 is upgraded from 2d95dd09 and gets a new disk, of which another program takes nearly all while its copies arrive.
 With --control, all nodes are upgraded first.
+See journal/bugs/full-disks-shut-a-shards-reads.md.
 """
 import os
 import shutil

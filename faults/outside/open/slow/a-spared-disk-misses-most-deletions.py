@@ -2,6 +2,7 @@
 """A node that was left out for want of room comes back once half of the data is deleted, if the rest fits.
 
 Clients store 900 MB, and n3 has a disk of 1,000 MB. Then they delete two thirds of it. With --control, they delete five sixths.
+See journal/bugs/one-small-disk-filled-up.md.
 """
 import shutil
 import subprocess
