@@ -14,4 +14,4 @@
 
 **Not taken.** Stopping after two seconds: a rehearsal's threads have the lowest priority, and a stop reloads the real application. Refusing a jar whose rehearsal hangs: the present jar's may hang too, and nothing could then replace it.
 
-**Still open.** The idle threads of a pool that a discarded jar made with a constructor stay, unless its `close` shuts that down. They run no more of its tasks. A hook after a constructor would have to know how each compiler leaves the stack.
+**Pools and timers that are made with a constructor came later.** We had thought that a hook after one must know how each compiler leaves the stack. It need not: the arguments wait in spare locals while the receiver is copied, which serves subclasses too. `theThreadsOfAJarThatIsRefusedEnd` has three more such threads.

@@ -15,8 +15,8 @@ package dev.holdfast.api;
  *
  * <p>JDBC drivers, security providers, MBeans, native libraries, handlers of {@code
  * java.util.logging} and the defaults of {@code java.net} and of TLS belong to the load that
- * registers them, and go with it. So do what it gives to {@link System#setProperty}, its default
- * locale and time zone, and its shutdown hooks, which are not run then.
+ * registers them, and go with it. So do the system and security properties that it sets, its
+ * default locale and time zone, and its shutdown hooks, which are not run then.
  */
 @FunctionalInterface
 public interface Application {

@@ -60,6 +60,7 @@ public final class ApplicationLoader extends URLClassLoader {
   private final Holdings holdings = new Holdings();
   private final NativeCopies natives = new NativeCopies(holdings);
   private final StartedWork started = new StartedWork();
+  private final OwnProperties properties = new OwnProperties(this);
   private final AtomicBoolean hasDrivers = new AtomicBoolean();
 
   /** The call of the authenticator that has overflowed its stack here, or this if several have. */
@@ -104,6 +105,10 @@ public final class ApplicationLoader extends URLClassLoader {
 
   StartedWork started() {
     return started;
+  }
+
+  OwnProperties properties() {
+    return properties;
   }
 
   NativeCopies natives() {

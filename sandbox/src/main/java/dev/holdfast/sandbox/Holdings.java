@@ -23,7 +23,7 @@ final class Holdings {
         return;
       }
     }
-    run(undoing);
+    undo(undoing);
   }
 
   /** For what the application has taken back itself, perhaps at each request. */
@@ -45,11 +45,11 @@ final class Holdings {
       undoings.clear();
     }
     for (Runnable undoing : due) {
-      run(undoing);
+      undo(undoing);
     }
   }
 
-  private static void run(Runnable undoing) {
+  static void undo(Runnable undoing) {
     try {
       Guard.run(undoing);
     } catch (ApplicationException failure) {

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ final class Place<V> {
   private final SequencedMap<ApplicationLoader, @Nullable V> values = new LinkedHashMap<>();
   private final @Nullable V original;
   private final Consumer<@Nullable V> show;
+  private volatile boolean isEmpty = true;
 
   Place(@Nullable V original, Consumer<@Nullable V> show) {
     this.original = original;
@@ -22,6 +24,7 @@ final class Place<V> {
 
   void put(ApplicationLoader load, @Nullable V value) {
     synchronized (this) {
+      isEmpty = false;
       show.accept(value);
       values.putLast(load, value);
     }
@@ -36,6 +39,7 @@ final class Place<V> {
       Map.Entry<ApplicationLoader, @Nullable V> latest = values.lastEntry();
       show.accept(latest == null ? original : latest.getValue());
     }
+    isEmpty = values.isEmpty();
   }
 
   synchronized @Nullable V of(ApplicationLoader load) {
@@ -47,12 +51,18 @@ final class Place<V> {
     return values.getOrDefault(load, original);
   }
 
+  /** Returns what the calling load must see. Unless a load has set it, the JDK knows best. */
+  @Nullable V seenByCaller(Supplier<@Nullable V> jdks) {
+    return isEmpty() ? jdks.get() : seenBy(ProcessWide.callersLoad());
+  }
+
   /** Returns the value of the load that is likeliest to serve. */
   synchronized @Nullable V oldest() {
     return values.isEmpty() ? null : values.firstEntry().getValue();
   }
 
-  synchronized boolean isEmpty() {
-    return values.isEmpty();
+  /** It takes no lock, since turns ask it. */
+  boolean isEmpty() {
+    return isEmpty;
   }
 }

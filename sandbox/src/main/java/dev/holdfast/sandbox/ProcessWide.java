@@ -3,18 +3,13 @@ package dev.holdfast.sandbox;
 import java.lang.StackWalker.Option;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.net.Authenticator;
-import java.net.CookieHandler;
-import java.net.ProxySelector;
-import java.net.ResponseCache;
-import java.security.NoSuchAlgorithmException;
 import java.security.Provider;
 import java.security.Security;
-import java.util.Locale;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
-import java.util.TimeZone;
 import java.util.logging.Handler;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -22,10 +17,6 @@ import javax.management.JMException;
 import javax.management.MBeanServer;
 import javax.management.ObjectInstance;
 import javax.management.ObjectName;
-import javax.net.ssl.HostnameVerifier;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,42 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class ProcessWide {
   private static final StackWalker STACK =
       StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
-
-  private static final Place<Authenticator> AUTHENTICATOR =
-      new Place<>(Authenticator.getDefault(), Authenticator::setDefault);
-  private static final Place<ProxySelector> PROXIES =
-      new Place<>(ProxySelector.getDefault(), ProxySelector::setDefault);
-  private static final Place<CookieHandler> COOKIES =
-      new Place<>(CookieHandler.getDefault(), CookieHandler::setDefault);
-  private static final Place<ResponseCache> RESPONSES =
-      new Place<>(ResponseCache.getDefault(), ResponseCache::setDefault);
-  private static final Place<Thread.UncaughtExceptionHandler> UNCAUGHT =
-      new Place<>(
-          Thread.getDefaultUncaughtExceptionHandler(), Thread::setDefaultUncaughtExceptionHandler);
-
-  private static final Place<TimeZone> ZONE =
-      new Place<>(TimeZone.getDefault(), TimeZone::setDefault);
-  private static final Place<Locale> LOCALE = new Place<>(Locale.getDefault(), Locale::setDefault);
-
-  /** Asking for these has the JDK read its trust store, so only a load that sets one does. */
-  private static final class Tls {
-    static final Place<SSLContext> CONTEXT = new Place<>(ownContext(), SSLContext::setDefault);
-    static final Place<HostnameVerifier> NAMES =
-        new Place<>(
-            HttpsURLConnection.getDefaultHostnameVerifier(),
-            HttpsURLConnection::setDefaultHostnameVerifier);
-    static final Place<SSLSocketFactory> SOCKETS =
-        new Place<>(
-            ownContext().getSocketFactory(), HttpsURLConnection::setDefaultSSLSocketFactory);
-
-    private static SSLContext ownContext() {
-      try {
-        return SSLContext.getDefault();
-      } catch (NoSuchAlgorithmException e) {
-        throw new IllegalStateException(e);
-      }
-    }
-  }
 
   private ProcessWide() {}
 
@@ -139,65 +94,39 @@ public final class ProcessWide {
     }
   }
 
-  public static void setDefault(@Nullable Authenticator value) {
-    AUTHENTICATOR.put(callersLoad(), value);
-  }
-
-  public static void setDefault(@Nullable ProxySelector value) {
-    PROXIES.put(callersLoad(), value);
-  }
-
-  public static void setDefault(@Nullable CookieHandler value) {
-    COOKIES.put(callersLoad(), value);
-  }
-
-  public static void setDefault(@Nullable ResponseCache value) {
-    RESPONSES.put(callersLoad(), value);
-  }
-
-  public static void setDefault(@Nullable TimeZone value) {
-    ZONE.put(callersLoad(), value);
-  }
-
-  public static void setDefault(Locale value) {
-    LOCALE.put(callersLoad(), value);
-  }
-
-  public static void setDefault(Locale.Category category, Locale value) {
-    // The end of the load then puts every category back.
-    Locale other = Locale.getDefault(otherThan(category));
-    LOCALE.put(callersLoad(), Locale.getDefault());
-    Locale.setDefault(otherThan(category), other);
-    Locale.setDefault(category, value);
-  }
-
-  private static Locale.Category otherThan(Locale.Category category) {
-    return category == Locale.Category.FORMAT ? Locale.Category.DISPLAY : Locale.Category.FORMAT;
-  }
-
-  public static void setDefaultUncaughtExceptionHandler(
-      Thread.@Nullable UncaughtExceptionHandler value) {
-    UNCAUGHT.put(callersLoad(), value);
-  }
-
-  public static void setDefault(SSLContext value) {
-    Tls.CONTEXT.put(callersLoad(), value);
-  }
-
-  public static void setDefaultSSLSocketFactory(SSLSocketFactory value) {
-    Tls.SOCKETS.put(callersLoad(), value);
-  }
-
-  public static void setDefaultHostnameVerifier(HostnameVerifier value) {
-    Tls.NAMES.put(callersLoad(), value);
-  }
-
   public static @Nullable String setProperty(String key, String value) {
-    return SharedProperties.put(callersLoad(), key, Objects.requireNonNull(value));
+    return putProperty(key, Objects.requireNonNull(value));
   }
 
   public static @Nullable String clearProperty(String key) {
-    return SharedProperties.put(callersLoad(), key, null);
+    return putProperty(key, null);
+  }
+
+  public static Properties getProperties() {
+    OwnProperties own = callersLoad().properties();
+    own.refresh();
+    return own;
+  }
+
+  /** It copies the table, where the JDK would keep it. A null brings back what the load found. */
+  public static void setProperties(@Nullable Properties table) {
+    if (table == null) {
+      SharedProperties.forget(callersLoad());
+      callersLoad().properties().refresh();
+      return;
+    }
+    Properties own = getProperties();
+    var next = new HashMap<>(table);
+    table.stringPropertyNames().forEach(key -> next.put(key, table.getProperty(key)));
+    Set.copyOf(own.keySet()).stream().filter(key -> !next.containsKey(key)).forEach(own::remove);
+    own.putAll(next);
+  }
+
+  private static @Nullable String putProperty(String key, @Nullable String value) {
+    ApplicationLoader load = callersLoad();
+    String before = SharedProperties.put(load, key, value);
+    load.properties().refresh(key);
+    return before;
   }
 
   public static @Nullable String getProperty(String key) {
@@ -212,11 +141,13 @@ public final class ProcessWide {
   /** Takes each method that is about to be invoked by reflection, and returns the one to invoke. */
   public static Method standInFor(Method method) throws NoSuchMethodException {
     Class<?> owner = method.getDeclaringClass();
-    return Modifier.isStatic(method.getModifiers())
-            && owner.getClassLoader() == null
-            && Rewriter.registers(owner.getName(), method.getName(), method.getParameterCount())
-        ? ProcessWide.class.getMethod(method.getName(), method.getParameterTypes())
-        : method;
+    Rewriter.StandIn standIn =
+        Modifier.isStatic(method.getModifiers()) && owner.getClassLoader() == null
+            ? Rewriter.standInFor(owner.getName(), method.getName(), method.getParameterCount())
+            : null;
+    return standIn == null
+        ? method
+        : standIn.owner().getMethod(standIn.name(), method.getParameterTypes());
   }
 
   /** Comes before {@link System#load}, which goes by its caller and so cannot be replaced. */
@@ -224,7 +155,7 @@ public final class ProcessWide {
     return callersLoad().natives().of(file);
   }
 
-  /** Comes after a call that has made a pool, or scheduled a task to repeat. */
+  /** Comes after a call that has made a pool or a timer, or scheduled a task to repeat. */
   public static void afterStarting(Object poolOrTask) {
     callersLoad().started().add(poolOrTask);
   }
@@ -238,7 +169,7 @@ public final class ProcessWide {
   }
 
   /** The caller may be the JDK's reflection, or a method reference, whose frame is hidden. */
-  private static ApplicationLoader callersLoad() {
+  static ApplicationLoader callersLoad() {
     return STACK.walk(frames ->
         frames
             .map(it -> it.getDeclaringClass().getClassLoader())

@@ -38,6 +38,7 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -82,21 +83,60 @@ final class Rewriter {
           "javax/management/MBeanServer.isRegistered",
           "java/lang/Runtime.addShutdownHook",
           "java/lang/Runtime.removeShutdownHook",
-          "java/lang/Thread.setDefaultUncaughtExceptionHandler",
           "java/util/logging/Logger.addHandler",
           "java/util/logging/Logger.removeHandler",
-          "java/util/Locale.setDefault",
-          "java/util/TimeZone.setDefault",
-          "java/net/Authenticator.setDefault",
-          "java/net/ProxySelector.setDefault",
-          "java/net/CookieHandler.setDefault",
-          "java/net/ResponseCache.setDefault",
-          "javax/net/ssl/SSLContext.setDefault",
-          "javax/net/ssl/HttpsURLConnection.setDefaultSSLSocketFactory",
-          "javax/net/ssl/HttpsURLConnection.setDefaultHostnameVerifier",
           "java/lang/System.setProperty",
           "java/lang/System.clearProperty",
-          "java/lang/System.getProperty");
+          "java/lang/System.getProperty",
+          "java/lang/System.getProperties",
+          "java/lang/System.setProperties");
+
+  /** Each has one in {@link SecurityProperties}. */
+  private static final Set<String> SECURITY_PROPERTIES =
+      Set.of("java/security/Security.setProperty", "java/security/Security.getProperty");
+
+  /** With the names of their stand-ins in {@link Defaults}. */
+  private static final Map<String, String> DEFAULTS =
+      Map.ofEntries(
+          entry("java/lang/Thread.setDefaultUncaughtExceptionHandler", "setUncaught"),
+          entry("java/util/Locale.setDefault", "set"),
+          entry("java/util/TimeZone.setDefault", "set"),
+          entry("java/net/Authenticator.setDefault", "set"),
+          entry("java/net/ProxySelector.setDefault", "set"),
+          entry("java/net/CookieHandler.setDefault", "set"),
+          entry("java/net/ResponseCache.setDefault", "set"),
+          entry("javax/net/ssl/SSLContext.setDefault", "set"),
+          entry("javax/net/ssl/HttpsURLConnection.setDefaultSSLSocketFactory", "set"),
+          entry("javax/net/ssl/HttpsURLConnection.setDefaultHostnameVerifier", "set"),
+          entry("java/util/Locale.getDefault", "locale"),
+          entry("java/util/TimeZone.getDefault", "timeZone"),
+          entry("java/time/ZoneId.systemDefault", "zoneId"),
+          entry("java/net/Authenticator.getDefault", "authenticator"),
+          entry("java/net/ProxySelector.getDefault", "proxySelector"),
+          entry("java/net/CookieHandler.getDefault", "cookieHandler"),
+          entry("java/net/ResponseCache.getDefault", "responseCache"),
+          entry("java/lang/Thread.getDefaultUncaughtExceptionHandler", "uncaughtExceptionHandler"),
+          entry("javax/net/ssl/SSLContext.getDefault", "sslContext"),
+          entry("javax/net/ssl/HttpsURLConnection.getDefaultSSLSocketFactory", "sslSockets"),
+          entry("javax/net/ssl/HttpsURLConnection.getDefaultHostnameVerifier", "hostnameVerifier"),
+          entry("java/lang/Boolean.getBoolean", "booleanProperty"),
+          entry("java/lang/Integer.getInteger", "integerProperty"),
+          entry("java/lang/Long.getLong", "longProperty"));
+
+  /** A static method that keeps each load's own of something. It takes any receiver first. */
+  record StandIn(Class<?> owner, String name) {
+    ClassDesc ownerDesc() {
+      return ClassDesc.of(owner.getName());
+    }
+  }
+
+  /** Each makes what has threads of its own. */
+  private static final Set<String> THREADED =
+      Set.of(
+          "java/util/Timer.<init>",
+          "java/util/concurrent/ThreadPoolExecutor.<init>",
+          "java/util/concurrent/ScheduledThreadPoolExecutor.<init>",
+          "java/util/concurrent/ForkJoinPool.<init>");
 
   /** Each returns a pool or a task. */
   private static final Pattern STARTING =
@@ -202,6 +242,10 @@ final class Rewriter {
         case InvokeInstruction call when replace(call, out) || redirect(call, out) -> {
           continue;
         }
+        case InvokeInstruction call when THREADED.contains(nameOf(call)) -> {
+          constructAndNote(call, ((CodeAttribute) code).maxLocals(), out);
+          continue;
+        }
         case InvokeInstruction call -> beforeCall(call, out);
         case InvokeDynamicInstruction call
             when call.bootstrapArgs().stream().anyMatch(it -> standInFor(it) != null) -> {
@@ -259,6 +303,22 @@ final class Rewriter {
     }
   }
 
+  /**
+   * The arguments wait in spare locals while the receiver is copied. So it needs nothing of the
+   * compiler, and serves a subclass's call of its parent too.
+   */
+  private static void constructAndNote(InvokeInstruction call, int spare, CodeBuilder out) {
+    List<TypeKind> kinds = call.typeSymbol().parameterList().stream().map(TypeKind::from).toList();
+    for (int i = kinds.size() - 1; i >= 0; i--) {
+      out.storeLocal(kinds.get(i), spare + 2 * i);
+    }
+    out.dup();
+    for (int i = 0; i < kinds.size(); i++) {
+      out.loadLocal(kinds.get(i), spare + 2 * i);
+    }
+    out.with(call).invokestatic(PROCESS_WIDE, "afterStarting", TAKES_OBJECT);
+  }
+
   static String nameOf(InvokeInstruction call) {
     return call.owner().asInternalName() + "." + call.name().stringValue();
   }
@@ -273,36 +333,42 @@ final class Rewriter {
         && call.typeSymbol().returnType().equals(CD_MethodHandle);
   }
 
-  /** For a reference such as {@code System::exit}, returns the class that has its replacement. */
-  private static @Nullable ClassDesc standInFor(ConstantDesc constant) {
+  /** For a reference such as {@code System::exit}, returns its replacement. */
+  private static @Nullable StandIn standInFor(ConstantDesc constant) {
     if (!(constant instanceof DirectMethodHandleDesc method)) {
       return null;
     }
     String owner = method.owner().packageName() + "." + method.owner().displayName();
     if (CancellationPoints.exits(owner, method.methodName())) {
-      return CHECKPOINTS;
+      return new StandIn(CancellationPoints.class, method.methodName());
     }
-    boolean isStatic = method.kind() == DirectMethodHandleDesc.Kind.STATIC;
-    int parameters = method.invocationType().parameterCount();
-    return isStatic && registers(owner, method.methodName(), parameters) ? PROCESS_WIDE : null;
+    return method.kind() == DirectMethodHandleDesc.Kind.STATIC
+        ? standInFor(owner, method.methodName(), method.invocationType().parameterCount())
+        : null;
   }
 
-  /** Returns whether a method of the JDK's has a namesake in {@link ProcessWide}. */
-  static boolean registers(String owner, String method, int parameters) {
+  /** Returns what takes the place of a JDK's method that acts on the whole process. */
+  static @Nullable StandIn standInFor(String owner, String method, int parameters) {
     String name = owner.replace('.', '/') + "." + method;
-    return REGISTERING.contains(name) || (parameters == 0 && REGISTERING.contains(name + "()"));
+    if (REGISTERING.contains(name) || (parameters == 0 && REGISTERING.contains(name + "()"))) {
+      return new StandIn(ProcessWide.class, method);
+    } else if (SECURITY_PROPERTIES.contains(name)) {
+      return new StandIn(SecurityProperties.class, method);
+    }
+    String standIn = DEFAULTS.get(name);
+    return standIn == null ? null : new StandIn(Defaults.class, standIn);
   }
 
   private static DynamicCallSiteDesc withStandIns(InvokeDynamicInstruction call) {
     ConstantDesc[] arguments = call.bootstrapArgs().toArray(ConstantDesc[]::new);
     for (int i = 0; i < arguments.length; i++) {
-      ClassDesc standIn = standInFor(arguments[i]);
+      StandIn standIn = standInFor(arguments[i]);
       if (standIn != null && arguments[i] instanceof DirectMethodHandleDesc method) {
         arguments[i] =
             MethodHandleDesc.ofMethod(
                 DirectMethodHandleDesc.Kind.STATIC,
-                standIn,
-                method.methodName(),
+                standIn.ownerDesc(),
+                standIn.name(),
                 method.invocationType());
       }
     }
@@ -341,17 +407,17 @@ final class Rewriter {
     };
   }
 
-  /** Calls a method's namesake in {@link ProcessWide}, and returns false if it has none. */
+  /** Calls a method's {@link StandIn}, and returns false if it has none. */
   private static boolean redirect(InvokeInstruction call, CodeBuilder out) {
     MethodTypeDesc type = call.typeSymbol();
-    if (call.opcode() == Opcode.INVOKESPECIAL
-        || !registers(
-            call.owner().asInternalName(), call.name().stringValue(), type.parameterCount())) {
+    StandIn standIn =
+        standInFor(call.owner().asInternalName(), call.name().stringValue(), type.parameterCount());
+    if (standIn == null || call.opcode() == Opcode.INVOKESPECIAL) {
       return false;
     }
     out.invokestatic(
-        PROCESS_WIDE,
-        call.name().stringValue(),
+        standIn.ownerDesc(),
+        standIn.name(),
         call.opcode() == Opcode.INVOKESTATIC
             ? type
             : type.insertParameterTypes(0, call.owner().asSymbol()));

@@ -1,6 +1,8 @@
 package dev.holdfast.sandbox;
 
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,17 @@ final class SharedProperties {
   static @Nullable String get(Supplier<ApplicationLoader> load, String key) {
     Place<String> place = PLACES.get(key);
     return place == null || place.isEmpty() ? System.getProperty(key) : place.seenBy(load.get());
+  }
+
+  static void forget(ApplicationLoader load) {
+    PLACES.values().forEach(it -> it.remove(load));
+  }
+
+  /** Returns the names of all that any load may see. */
+  static Set<String> keys() {
+    var keys = new HashSet<>(System.getProperties().stringPropertyNames());
+    keys.addAll(PLACES.keySet());
+    return keys;
   }
 
   private static void show(String key, @Nullable String value) {

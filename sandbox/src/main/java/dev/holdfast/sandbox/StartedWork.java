@@ -2,10 +2,11 @@ package dev.holdfast.sandbox;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Timer;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 
-/** The pools and repeating tasks that a load has started, which end if it is discarded. */
+/** The pools, timers and repeating tasks that a load has started, which end if it is discarded. */
 final class StartedWork {
   /** A load that makes more has served for long, and will not be discarded. */
   private static final int KEPT_MAX = 256;
@@ -27,11 +28,18 @@ final class StartedWork {
     started.clear();
   }
 
+  /** It may be of the application's own subclass. */
   private static void end(Object poolOrTask) {
+    Holdings.undo(() -> stop(poolOrTask));
+  }
+
+  private static void stop(Object poolOrTask) {
     if (poolOrTask instanceof ExecutorService pool) {
       var _ = pool.shutdownNow();
     } else if (poolOrTask instanceof Future<?> task) {
       var _ = task.cancel(true);
+    } else if (poolOrTask instanceof Timer timer) {
+      timer.cancel();
     }
   }
 }

@@ -79,6 +79,10 @@ class ApplicationJarTest {
         java.util.concurrent.Executors.newSingleThreadScheduledExecutor(it -> new Thread(it, "stray"))
             .scheduleAtFixedRate(System::nanoTime, 0, 1, java.util.concurrent.TimeUnit.SECONDS);
         new java.util.Timer("stray").schedule(new java.util.TimerTask() { public void run() {} }, 0, 50);
+        new java.util.Timer("stray");
+        new java.util.concurrent.ScheduledThreadPoolExecutor(1, it -> new Thread(it, "stray")).prestartCoreThread();
+        new java.util.concurrent.ThreadPoolExecutor(1, 1, app == null ? 1 : 2, java.util.concurrent.TimeUnit.DAYS,
+            new java.util.concurrent.LinkedBlockingQueue<>(), it -> new Thread(it, "stray")) {}.prestartCoreThread();
         if (true) throw new IllegalStateException("no licence");
         """;
     Path jar = jarOf("Shop", SOURCE.replace("app.type(", starts + "app.type("));

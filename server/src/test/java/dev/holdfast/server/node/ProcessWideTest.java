@@ -8,14 +8,20 @@ import dev.holdfast.runtime.guard.ContextLoader;
 import dev.holdfast.sandbox.Reloader;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.net.Authenticator;
 import java.net.CookieHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
 import java.sql.Driver;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.logging.Logger;
 import java.util.spi.ToolProvider;
 import javax.net.ssl.HostnameVerifier;
 import javax.net.ssl.HttpsURLConnection;
@@ -67,7 +73,7 @@ class ProcessWideTest {
         public void define(Definition app) {
           name = app.setting("name").orElseThrow();
           if (Security.getProvider("Seals") == null) Security.addProvider(new Seals());
-          Runtime.getRuntime().addShutdownHook(new Thread(() -> System.getProperties().put("hook", name)));
+          Runtime.getRuntime().addShutdownHook(new Thread(() -> Logger.getGlobal().setLevel(Level.ALL)));
           Logger.getLogger("").addHandler(new StreamHandler() {});
           java.net.CookieHandler.setDefault(new java.net.CookieManager() {});
           try {
@@ -103,7 +109,7 @@ class ProcessWideTest {
         refused = null;
         awaitCollection(gone);
         assertThat(namesSeenBy(node)).isEqualTo("a a a");
-        assertThat(System.getProperty("hook")).isNull();
+        assertThat(Logger.getGlobal().getLevel()).isNull();
 
         for (int i = 0; i < 3; i++) {
           gone = new WeakReference<>(node.appDefinition().classLoader());
@@ -150,7 +156,14 @@ class ProcessWideTest {
       strings = {
         "System.setProperty(\"rate\", name);",
         "if (System.getProperty(\"rate\") == null) System.setProperty(\"rate\", name);",
-        "Map.of(\"rate\", name).forEach(System::setProperty);"
+        "Map.of(\"rate\", name).forEach(System::setProperty);",
+        "System.getProperties().put(\"rate\", name);",
+        "System.getProperties().putIfAbsent(\"rate\", name);",
+        "System.getProperties().putAll(Map.of(\"rate\", name));",
+        "var all = System.getProperties(); System.setProperty(\"rate\", \"\");"
+            + " all.merge(\"rate\", name, (x, y) -> name); System.setProperties(all);",
+        "var all = new Properties(System.getProperties()); all.put(\"rate\", name);"
+            + " System.setProperties(all);"
       })
   void soDoesASystemPropertyAndEachLoadReadsItsOwn(String sets) throws Exception {
     String code =
@@ -196,17 +209,115 @@ class ProcessWideTest {
     assertThat(HttpsURLConnection.getDefaultHostnameVerifier()).isSameAs(names);
   }
 
-  /** Expected to fail. */
   @Test
   void soDoesAPropertyThatWasPutIntoTheJdksOwnTable() throws Exception {
-    String puts = "System.getProperties().put(\"rate\", name); app.setting(\"library\")";
-    try (ApplicationJar jar = compile(SOURCE.replace("app.setting(\"library\")", puts))) {
+    String puts =
+        """
+        System.getProperties().put("rate", name);
+        System.getProperties().put("shop", this);
+        ((Properties) System.getProperties().clone()).clear();
+        if (System.getProperties().get("shop") != this) throw new Error();
+        """;
+    try (ApplicationJar jar = compileWith(puts)) {
+      Reloader refused = jar.load(Map.of("name", "a"));
+      assertThat(System.getProperty("rate")).isEqualTo("a");
+      WeakReference<ClassLoader> gone = new WeakReference<>(refused.appDefinition().classLoader());
+
+      refused.discard();
+      refused = null;
+      awaitCollection(gone);
+    }
+    assertThat(System.getProperties()).doesNotContainKeys("rate", "shop");
+  }
+
+  @Test
+  void soDoesASecurityProperty() throws Exception {
+    String before = Security.getProperty("keystore.type");
+    String sets =
+        """
+        Security.setProperty("keystore.type", name);
+        if (Security.getProperty("shop.seal") != null) throw new Error("another load's");
+        Security.setProperty("shop.seal", name);
+        """;
+    try (ApplicationJar jar = compileWith(sets)) {
+      try (var _ = jar.load(Map.of("name", "a"))) {
+        jar.load(Map.of("name", "b")).discard();
+
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> Security.getProperty("keystore.type").equals("a"));
+      }
+      awaitEnd();
+    }
+    assertThat(Security.getProperty("keystore.type")).isEqualTo(before);
+    assertThat(Security.getProperty("shop.seal")).isEmpty();
+  }
+
+  @Test
+  void aLoadThatSetsDefaultsOnlyIfTheyDifferKeepsThemWhenOthersEnd() throws Exception {
+    String sets =
+        """
+        if (!java.time.ZoneId.systemDefault().getId().equals("Asia/Tokyo")
+            && !TimeZone.getDefault().getID().equals("Asia/Tokyo"))
+          TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+        if (!Locale.getDefault(Locale.Category.FORMAT).equals(Locale.GERMANY))
+          Locale.setDefault(Locale.Category.FORMAT, Locale.GERMANY);
+        if (java.net.Authenticator.getDefault() == null)
+          java.net.Authenticator.setDefault(new java.net.Authenticator() {});
+        if (!System.getProperties().containsKey("fee") && Integer.getInteger("fee", 0) == 0
+            && Long.getLong("fee") == null && !Boolean.getBoolean("fee"))
+          System.setProperty("fee", "5");
+        """;
+    Supplier<List<Object>> shown =
+        () ->
+            List.of(
+                TimeZone.getDefault().getID(),
+                Locale.getDefault(Locale.Category.FORMAT),
+                Authenticator.getDefault() != null,
+                System.getProperty("fee", "0"));
+    List<Object> before = shown.get();
+    try (ApplicationJar jar = compileWith(sets)) {
+      try (Reloader node = jar.load(Map.of("name", "a"))) {
+        WeakReference<ClassLoader> gone = new WeakReference<>(node.appDefinition().classLoader());
+        node.switchTo(jar.load(node.settings()));
+        node.forgetWayBack();
+        awaitCollection(gone);
+        Reloader refused = jar.load(Map.of("name", "b"));
+        gone = new WeakReference<>(refused.appDefinition().classLoader());
+        refused.discard();
+        refused = null;
+        awaitCollection(gone);
+
+        assertThat(shown.get()).containsExactly("Asia/Tokyo", Locale.GERMANY, true, "5");
+      }
+      awaitEnd();
+    }
+    assertThat(shown.get()).isEqualTo(before);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void soDoesOneThatAClassOfItsOwnLoaderSet() throws Exception {
+    String sets =
+        """
+        class Plugin { static { System.setProperty("plugin", "on"); } }
+        var files = ((java.net.URLClassLoader) getClass().getClassLoader()).getURLs();
+        try (var own = new java.net.URLClassLoader(files, null)) {
+          Class.forName(Plugin.class.getName(), true, own);
+        } catch (Exception e) { throw new Error(e); }
+        """;
+    try (ApplicationJar jar = compileWith(sets)) {
       jar.load(Map.of("name", "a")).discard();
       awaitEnd();
     }
 
-    assertThat(System.clearProperty("rate")).isEqualTo("a");
+    assertThat(System.clearProperty("plugin")).as("the known bug is gone").isEqualTo("on");
     Assumptions.abort("known bug: journal/bugs/the-jdk-kept-what-a-load-registered.md");
+  }
+
+  private ApplicationJar compileWith(String statements) throws IOException {
+    String last = "app.setting(\"library\")";
+    return compile(SOURCE.replace(last, statements + last));
   }
 
   private static void awaitEnd() {
