@@ -3,8 +3,8 @@
 
     unshare -n sh -c 'ip link set lo up; faults/outside/upgrade-in-turn.py ../earlier-checkout'
 
-One node goes there and back first. Then all follow, the upgrade is finished, this checkout's jar is deployed, and all nodes
-are killed. Charges, refunds and timers are open throughout. Every node must keep the deployed jar, every key its answer, and
+One node goes there and back first. Then all follow, the upgrade is finished, this checkout's jar is deployed, rolled
+back and deployed again, and all nodes are killed. Charges, refunds and timers are open throughout. Every node must keep the deployed jar, every key its answer, and
 every hold must end as its provider decided, even after its time. It exits with 0 only if so.
 """
 import argparse
@@ -128,6 +128,11 @@ def upgrade(site: Site, new: Path, folder: Path) -> None:
         site.restart(member, new, deployed)
     site.order(new, "finish-upgrade")
     time.sleep(5)
+    site.order(new, "deploy", latest)
+    site.expect(latest)
+    site.order(new, "deploy", "--rollback")
+    site.expect(deployed)
+    print("rolled back to the jar that the earlier build had deployed", flush=True)
     site.order(new, "deploy", latest)
     for node in site.nodes:
         site.stop(node, signal.SIGKILL)

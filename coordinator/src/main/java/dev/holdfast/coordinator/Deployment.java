@@ -148,6 +148,10 @@ public record Deployment(
     return settled == null ? 0 : settled.id;
   }
 
+  public boolean isSettledOn(Jar jar) {
+    return settled != null && settled.jar.isSameAs(jar);
+  }
+
   /**
    * Begins a deploy, unless it is under way. A jar that every node runs needs no trial.
    *
@@ -164,7 +168,7 @@ public record Deployment(
       }
       return this;
     }
-    boolean isSettled = settled != null && settled.jar.isSameAs(jar);
+    boolean isSettled = isSettledOn(jar);
     if (settled != null && isSettled && nodes.stream().allMatch(it -> it.runs().isSameAs(jar))) {
       // Anew, for the nodes that are away.
       return settle(new Settled(revision + 1, jar, settled.replaces, settled.isRollback), null);
@@ -357,10 +361,7 @@ public record Deployment(
         ended.stage == Stage.CHECK
             && (settled == null || !settled.jar.isSameAs(before))
             && nodes.stream().noneMatch(it -> it.runs().isSameAs(before));
-    if (before == null
-        || !hadOneJar
-        || mayBeLost
-        || (settled != null && settled.jar.isSameAs(ended.jar))) {
+    if (before == null || !hadOneJar || mayBeLost || isSettledOn(ended.jar)) {
       return stopped(ended, why, isRollback);
     }
     var again =

@@ -3,15 +3,22 @@ package dev.holdfast.server.node;
 import static dev.holdfast.server.node.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.coordinator.JarReport;
 import dev.holdfast.coordinator.Relay;
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.host.release.Build;
 import dev.holdfast.json.Json;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What the command says, and which jar a node runs, when deploys meet restarts and faults. */
@@ -100,19 +107,19 @@ class DeployOrdersIT extends DeployFixture {
 
   @Test
   void onlyTheFirstNodeRunsAnyOfAJarThatFailsThereAndItGoesBackToTheSameLoad() throws Exception {
-    String counts =
-        "; System.getProperties().put(\"loads.%1$s\", \"\" + (Integer.getInteger(\"loads.%1$s\", 0)"
-            + " + 1))";
-    cluster.output("deploy", jarOf("good", "", "", "", counts.formatted("good")).toString());
-    Path bad = jarOf("bad", "", "", "if (true) throw new Error();", counts.formatted("bad"));
-    System.clearProperty("loads.good");
+    String counts = "; new java.io.File(\"%s\", java.util.UUID.randomUUID().toString()).mkdirs()";
+    Path goodLoads = folder.resolve("good-loads");
+    Path badLoads = folder.resolve("bad-loads");
+    cluster.output("deploy", jarOf("good", "", "", "", counts.formatted(goodLoads)).toString());
+    Path bad = jarOf("bad", "", "", "if (true) throw new Error();", counts.formatted(badLoads));
+    Folders.deleteTree(goodLoads);
 
     try (var _ = new Buyers()) {
       assertThat(cluster.output(1, "deploy", bad.toString())).contains("turns failed");
     }
 
-    assertThat(System.clearProperty("loads.bad")).isEqualTo("1");
-    assertThat(System.getProperty("loads.good")).isNull();
+    assertThat(badLoads.toFile().list()).hasSize(1);
+    assertThat(goodLoads).doesNotExist();
     assertThat(cluster.command("deploy", "--rollback")).startsWith("1 ").contains("by itself");
   }
 
@@ -135,6 +142,71 @@ class DeployOrdersIT extends DeployFixture {
     await(() -> namesAtEachNode().stream().allMatch("\"first\""::equals));
     assertThat(cluster.admin(0, "GET", "/deployment", "").body()).contains("turns failed");
     assertThat(cluster.command("deploy", "--rollback")).startsWith("1 ").contains("by itself");
+  }
+
+  @Test
+  void soItDoesThoughItWasDeployedAgainAndAnotherWasRefused() throws Exception {
+    Path bad = jarOf("bad", "", "", "if (true) throw new Error();", "");
+    cluster.output("deploy", bad.toString());
+    cluster.output("deploy", bad.toString());
+    cluster.output(1, "deploy", jarOf("refused", "", "", "", "; throw new Error()").toString());
+
+    await(() -> cluster.call("POST", "/tills/t").statusCode() == 200);
+
+    await(() -> namesAtEachNode().stream().allMatch("\"first\""::equals));
+  }
+
+  @Test
+  void idleSocketsProveNoJar() throws Exception {
+    var lines =
+        IntStream.range(0, 20)
+            .mapToObj(it -> cluster.watch("/tills/t" + it + "/line", new CopyOnWriteArrayList<>()))
+            .toList();
+    Path bad = jarOf("bad", "", "", "if (true) throw new Error();", "");
+
+    assertThat(cluster.output("deploy", bad.toString())).contains("too few turns to judge");
+    lines.forEach(WebSocket::abort);
+  }
+
+  @Test
+  void theTurnsOfANodeThatHasSinceRestartedProveAJarToo() throws Exception {
+    assertThat(cluster.output("deploy", named("good").toString())).contains("too few turns");
+    cluster.restartLast();
+    await(() -> cluster.command("status").isEmpty());
+    String till = awaitTillOwnedBy("n2");
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(cluster.call("POST", "/tills/" + till).statusCode()).isEqualTo(200);
+    }
+
+    await(() ->
+        cluster
+            .admin(0, "GET", "/deployment", "")
+            .body()
+            .contains("\"stagesDone\":" + JarReport.PROVED));
+  }
+
+  @Test
+  void aJarIsNotJudgedLateWhileNodesMayRunAReleaseThatProvesNone() throws Exception {
+    cluster.beginAnew(Build.FORMAT_WITH_PROOFS - 1);
+    await(() -> cluster.command("status").isEmpty());
+
+    assertThat(cluster.output("deploy", named("good").toString())).doesNotContain("goes back");
+  }
+
+  private String awaitTillOwnedBy(String node) {
+    Supplier<Optional<String>> search =
+        () ->
+            IntStream.range(0, 40)
+                .mapToObj(it -> "t" + it)
+                .filter(it ->
+                    cluster
+                        .admin(0, "GET", "/objects/till/" + it, "")
+                        .body()
+                        .contains("\"owner\":\"" + node))
+                .findFirst();
+    await(() -> search.get().isPresent());
+    return search.get().orElseThrow();
   }
 
   private Path named(String name) throws Exception {

@@ -8,6 +8,8 @@ import dev.holdfast.cli.Commands;
 import dev.holdfast.coordinator.Relay;
 import dev.holdfast.coordinator.ensemble.TestEnsemble;
 import dev.holdfast.faults.cluster.FreePorts;
+import dev.holdfast.host.folder.Folders;
+import dev.holdfast.replication.wire.Encoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -142,6 +144,27 @@ final class TestCluster implements AutoCloseable {
     } finally {
       zooKeeper.close();
     }
+  }
+
+  /** Starts over with empty disks, as a cluster that has not switched on any later format. */
+  void beginAnew(int format) throws Exception {
+    stopNodes();
+    loseCoordinator();
+    init();
+    var zooKeeper = new ZooKeeper(coordinator(), 30_000, _ -> {});
+    try {
+      for (String path : ZKUtil.listSubTreeBFS(zooKeeper, "/holdfast")) {
+        if (path.endsWith("/format")) {
+          zooKeeper.setData(path, new Encoder().tag(1).number(format).toBytes(), -1);
+        }
+      }
+    } finally {
+      zooKeeper.close();
+    }
+    for (int node = 0; node < NODES; node++) {
+      Folders.deleteTree(configs.folder().resolve("data" + (firstNode + node)));
+    }
+    awaitStarts(startNodes());
   }
 
   /** Stops the last node, and starts it on another jar. */

@@ -14,6 +14,8 @@ public interface RuntimeMetrics {
     WRITE_TURNS,
     /** A turn that wrote nothing. */
     READ_TURNS,
+    /** A turn of either sort that ran the application's code, or failed. */
+    APPLICATION_TURNS,
     /** A read answered from this node's copy of a view, without a turn. */
     VIEW_READS,
     /** A turn whose handler threw. */

@@ -15,7 +15,11 @@ import dev.holdfast.server.node.TurnWatch.Turns;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +58,10 @@ final class Deployer implements AutoCloseable {
   private final DeployRehearsal rehearsal;
   private final IntSupplier format;
   private final Semaphore news = new Semaphore(0);
+
+  /** By digest: that of the serving jar, and during a trial that of the one to go back to. */
+  private final Map<String, Probation> probations = new HashMap<>();
+
   private final Thread thread;
   private volatile boolean isClosed;
   private volatile Deployment heard = Deployment.NONE;
@@ -76,7 +84,6 @@ final class Deployer implements AutoCloseable {
     long spreadAtNanos;
     @Nullable TurnWatch watch;
     long switchedAtNanos;
-    @Nullable Probation probation;
 
     Attempt(long id) {
       this.id = id;
@@ -147,9 +154,7 @@ final class Deployer implements AutoCloseable {
       if (step()) {
         return BUSY_PAUSE;
       }
-      return attempt.probation != null && !attempt.probation.isOver()
-          ? Probation.PAUSE
-          : IDLE_PAUSE;
+      return probation().isJudging() ? Probation.PAUSE : IDLE_PAUSE;
     } catch (RuntimeException | Error failure) {
       log.error("Failed to follow the cluster's deployment, and will try again", failure);
       return IDLE_PAUSE;
@@ -185,9 +190,7 @@ final class Deployer implements AutoCloseable {
     if (trial == null || !attempt.problem.isEmpty()) {
       goHome(trial == null);
     }
-    if (attempt.probation != null) {
-      attempt.probation.review(turns.sample(), trial == null);
-    }
+    reviewProbation(trial == null);
     return !report(trial != null) || trial != null;
   }
 
@@ -256,11 +259,39 @@ final class Deployer implements AutoCloseable {
     long nanos = System.nanoTime() - attempt.switchedAtNanos;
     if (attempt.watch.isOver(now, nanos)
         && !(trial.stage() == Stage.FIRST && attempt.watch.awaitsTurns(now, nanos))) {
-      attempt.stagesDone = due;
-      if (trial.stage() == Stage.ALL && attempt.probation == null) {
-        attempt.probation = new Probation(trial.id(), self, attempt.watch, record);
+      if (attempt.stagesDone < due && trial.stage() == Stage.ALL) {
+        probation().judgeBy(attempt.watch);
+        if (format.getAsInt() < Build.FORMAT_WITH_PROOFS) {
+          probation().pass(); // An earlier release may serve any number of turns in silence.
+        }
       }
+      attempt.stagesDone = due;
     }
+  }
+
+  private Probation probation() {
+    return probations.computeIfAbsent(
+        serving.jar().digest(), _ -> new Probation(self, record, turns.sample()));
+  }
+
+  private void reviewProbation(boolean isAtRest) {
+    Deployment deployment = jars.deployment();
+    boolean isSettled = isAtRest && deployment.isSettledOn(serving.jar());
+    if (isAtRest) {
+      probations.keySet().retainAll(Set.of(serving.jar().digest()));
+    }
+    probation()
+        .review(
+            turns.sample(),
+            isSettled ? OptionalLong.of(deployment.settledId()) : OptionalLong.empty());
+  }
+
+  private int stagesDone() {
+    boolean runsItsJar =
+        jars.deployment().trial() == null
+            ? jars.deployment().isSettledOn(serving.jar())
+            : attempt.stagesDone == Stage.values().length && attempt.problem.isEmpty();
+    return runsItsJar && probation().hasProved() ? JarReport.PROVED : attempt.stagesDone;
   }
 
   /** A large jar takes long to check at the node that was sent it, and to spread from there. */
@@ -317,6 +348,7 @@ final class Deployer implements AutoCloseable {
       serving.switchTo(next, schemas);
     }
     turns.forget();
+    probation().countFrom(turns.sample());
   }
 
   private Candidate prepare(Jar jar, boolean isOnTrial) throws IOException, InterruptedException {
@@ -347,9 +379,7 @@ final class Deployer implements AutoCloseable {
             serving.jar(),
             jars.prefersOwn(),
             attempt.id,
-            attempt.probation != null && attempt.probation.hasProved()
-                ? JarReport.PROVED
-                : attempt.stagesDone,
+            stagesDone(),
             attempt.problem,
             attempt.risks,
             attempt.hasRehearsed && format.getAsInt() >= Build.FORMAT_WITH_RESTARTS);

@@ -6,35 +6,45 @@ import dev.holdfast.coordinator.DeploymentRecord.Survey;
 import dev.holdfast.server.node.TurnWatch.Turns;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A trial without traffic shows nothing. So a node goes on watching a deployed jar until some node
- * has seen its turns succeed, and has the cluster go back if most of the first ones fail. For the
- * {@link Deployer}'s thread.
+ * has seen its turns succeed, and has the cluster go back if most of the first ones fail. It lasts
+ * as long as the jar, whatever orders come meanwhile. For the {@link Deployer}'s thread.
  */
 final class Probation {
   /** Between two looks at its own turns. A cluster's nodes also ask for a survey this often. */
   static final Duration PAUSE = Duration.ofSeconds(1);
 
-  private final long deployId;
   private final Run self;
-  private final TurnWatch watch;
   private final DeploymentRecord record;
+  private Turns from;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  private volatile @Nullable TurnWatch watch;
   private volatile long surveyDueNanos = System.nanoTime();
-  private volatile boolean isOver;
   private volatile boolean hasProved;
 
-  Probation(long deployId, Run self, TurnWatch watch, DeploymentRecord record) {
-    this.deployId = deployId;
+  /** Until it has a watch, as after a restart, it can only speak for the jar. */
+  Probation(Run self, DeploymentRecord record, Turns now) {
     this.self = self;
-    this.watch = watch;
     this.record = record;
+    from = now;
   }
 
-  boolean isOver() {
-    return isOver;
+  void judgeBy(TurnWatch trial) {
+    watch = trial;
+  }
+
+  /** The node has switched to the jar, and the turns so far were another's. */
+  void countFrom(Turns now) {
+    from = now;
+  }
+
+  boolean isJudging() {
+    return watch != null && !hasProved;
   }
 
   /** Whether this node has seen the jar's turns succeed, or has heard that another has. */
@@ -42,34 +52,45 @@ final class Probation {
     return hasProved;
   }
 
-  void review(Turns now, boolean isSettled) {
-    if (isOver || !asking.isDone()) {
+  void pass() {
+    hasProved = true;
+  }
+
+  /** Call it while the jar serves. {@code settledId} is absent while any deploy is under way. */
+  void review(Turns now, OptionalLong settledId) {
+    if (TurnWatch.proves(from, now)) {
+      pass();
+    }
+    TurnWatch judge = watch;
+    if (hasProved || judge == null || settledId.isEmpty() || !asking.isDone()) {
       return;
     }
-    Optional<String> complaint = watch.lateComplaint(now);
-    if (watch.hasProved(now)) {
-      pass();
-    } else if (isSettled && complaint.isPresent()) {
+    long id = settledId.getAsLong();
+    Optional<String> complaint = judge.lateComplaint(from, now);
+    if (complaint.isPresent()) {
       String why = self.node() + " says: " + complaint.get();
       asking =
           record
-              .change((deployment, nodes) -> deployment.failedLate(deployId, why, nodes))
-              .thenRun(() -> isOver = true);
-    } else if (isSettled && System.nanoTime() - surveyDueNanos >= 0) {
-      asking = record.survey().thenAccept(this::hear);
+              .change((deployment, nodes) -> deployment.failedLate(id, why, nodes))
+              .thenAccept(survey -> onComplained(survey, id));
+    } else if (System.nanoTime() - surveyDueNanos >= 0) {
+      asking = record.survey().thenAccept(survey -> hear(survey, id));
+    }
+  }
+
+  /** It gives up if it was overruled, but not if another order has merely come between. */
+  private void onComplained(Survey survey, long id) {
+    hear(survey, id);
+    if (survey.deployment().trial() == null && survey.deployment().settledId() == id) {
+      watch = null;
     }
   }
 
   /** Each node repeats the proof, so that it outlasts the restart of the one that saw it. */
-  private void hear(Survey survey) {
+  private void hear(Survey survey, long id) {
     surveyDueNanos = System.nanoTime() + survey.nodes().size() * PAUSE.toNanos();
-    if (survey.nodes().stream().anyMatch(it -> it.hasProved(deployId))) {
+    if (survey.nodes().stream().anyMatch(it -> it.hasProved(id))) {
       pass();
     }
-  }
-
-  private void pass() {
-    hasProved = true;
-    isOver = true;
   }
 }

@@ -51,9 +51,9 @@ final class TurnWatch {
   }
 
   Optional<String> complaint(Turns now) {
-    return failures("turns", Turns::turns, now)
-        .or(() -> failures("calls of feeds", Turns::feeds, now))
-        .or(() -> failures("calls of the authenticator", Turns::authenticator, now))
+    return failures("turns", Turns::turns, atSwitch, now)
+        .or(() -> failures("calls of feeds", Turns::feeds, atSwitch, now))
+        .or(() -> failures("calls of the authenticator", Turns::authenticator, atSwitch, now))
         .or(() -> hangs(now));
   }
 
@@ -65,18 +65,19 @@ final class TurnWatch {
   }
 
   /** Whether so many turns have succeeded that the jar cannot be one that always fails. */
-  boolean hasProved(Turns now) {
-    Tally since = now.turns.since(atSwitch.turns);
+  static boolean proves(Turns before, Turns now) {
+    Tally since = now.turns.since(before.turns);
     return since.all() - since.failed() > FAILURES_EXCUSED && since.failedShare() <= 0.5;
   }
 
   /** After a deploy has ended, it takes more than a few bad requests to undo it. */
-  Optional<String> lateComplaint(Turns now) {
-    return failures("turns", Turns::turns, now)
-        .filter(_ -> now.turns.since(atSwitch.turns).failedShare() > 0.5);
+  Optional<String> lateComplaint(Turns from, Turns now) {
+    return failures("turns", Turns::turns, from, now)
+        .filter(_ -> now.turns.since(from.turns).failedShare() > 0.5);
   }
 
-  private Optional<String> failures(String what, Function<Turns, Tally> kind, Turns now) {
+  private Optional<String> failures(
+      String what, Function<Turns, Tally> kind, Turns from, Turns now) {
     Tally before = kind.apply(atSwitch);
     double usualShare =
         Math.max(
@@ -84,7 +85,7 @@ final class TurnWatch {
             before.since(kind.apply(lately)).failedShare());
     // However many failed before, it is worse if half of the rest fail too.
     double shareMax = Math.min(TIMES_THE_USUAL * usualShare, (1 + usualShare) / 2);
-    Tally since = kind.apply(now).since(before);
+    Tally since = kind.apply(now).since(kind.apply(from));
     return since.failed() > FAILURES_EXCUSED + shareMax * since.all()
         ? Optional.of(
             "%d of its first %d %s failed, against %.1f%% before. Its log has their exceptions"

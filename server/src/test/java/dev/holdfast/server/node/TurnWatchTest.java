@@ -28,12 +28,12 @@ class TurnWatchTest {
   void afterItsTrialAJarIsProvedByThreeSuccessesAndUndoneOnlyIfMostTurnsFail() {
     var watch = new TurnWatch(turns(0, 0), turns(0, 0), turns(0, 0), DEADLINE_NANOS);
 
-    assertThat(watch.hasProved(turns(2, 0))).isFalse();
-    assertThat(watch.hasProved(turns(3, 0))).isTrue();
-    assertThat(watch.lateComplaint(turns(2, 2))).isEmpty();
-    assertThat(watch.lateComplaint(turns(10, 5))).isEmpty();
-    assertThat(watch.lateComplaint(turns(10, 6))).isPresent();
-    assertThat(watch.hasProved(turns(10, 6))).isFalse();
+    assertThat(TurnWatch.proves(turns(0, 0), turns(2, 0))).isFalse();
+    assertThat(TurnWatch.proves(turns(0, 0), turns(3, 0))).isTrue();
+    assertThat(watch.lateComplaint(turns(0, 0), turns(2, 2))).isEmpty();
+    assertThat(watch.lateComplaint(turns(0, 0), turns(10, 5))).isEmpty();
+    assertThat(watch.lateComplaint(turns(0, 0), turns(10, 6))).isPresent();
+    assertThat(TurnWatch.proves(turns(0, 0), turns(10, 6))).isFalse();
   }
 
   @Test

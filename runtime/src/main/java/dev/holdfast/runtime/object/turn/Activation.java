@@ -388,6 +388,7 @@ final class Activation implements MailboxSender, Supervised {
     RuntimeMetrics metrics = ports.metrics();
     metrics.count(Count.WRITE_TURNS, batch.writingTurns);
     metrics.count(Count.READ_TURNS, batch.entries.size() - batch.writingTurns);
+    metrics.count(Count.APPLICATION_TURNS, batch.applicationTurns);
     metrics.count(Count.FAILED_TURNS, batch.failedTurns);
     for (MailboxEntry entry : batch.entries) {
       metrics.queueWait(Math.max(0, entry.beganAtNanos - entry.postedAtNanos));

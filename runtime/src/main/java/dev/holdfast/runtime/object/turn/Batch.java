@@ -34,6 +34,7 @@ final class Batch {
   boolean isBehind;
 
   int writingTurns;
+  int applicationTurns;
   int failedTurns;
   int queuedArrivals;
   long arrivalBytes;

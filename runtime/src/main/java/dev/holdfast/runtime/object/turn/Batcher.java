@@ -55,6 +55,7 @@ final class Batcher {
     turn.committed();
     Batch batch = batchFor(entry.endedAtNanos);
     batch.add(entry, turn.outputs(), writtenBytes > 0, failed);
+    batch.applicationTurns += failed || turn.hasRunAHandler() ? 1 : 0;
     batch.resultBytes =
         state.openBytes() + batch.outputs.weightBytes() + (long) TURN_BYTES * batch.entries.size();
     full = batch.resultBytes >= BYTES_MAX;

@@ -33,6 +33,7 @@ public final class Turn {
 
   private boolean hasChangedLoad;
   private boolean calledApplication;
+  private boolean isChore;
   private @Nullable Instance instance;
   private @Nullable Participant participant;
   private @Nullable Life life;
@@ -241,6 +242,7 @@ public final class Turn {
     messagesSent = 0;
     this.wallMillis = wallMillis;
     calledApplication = false;
+    isChore = false;
     recordsFeeds = false;
     takeNewestLoad();
   }
@@ -261,6 +263,15 @@ public final class Turn {
       hasChangedLoad = wasEverConstructed();
       discardInstance();
     }
+  }
+
+  /** The turn has needed the instance only to find a handler of the runtime's own. */
+  public void markAsChore() {
+    isChore = true;
+  }
+
+  boolean hasRunAHandler() {
+    return calledApplication && !isChore;
   }
 
   /** Returns whether the turn has run classes that have been replaced since it began. */

@@ -57,6 +57,7 @@ public final class ShardSockets {
     Consumer<String> onTimer =
         timer -> {
           if (timer.equals(Sweep.TIMER)) {
+            turn.markAsChore();
             new Sweep(turn, this, ShardTimers.family(turn, name), true).run();
           } else {
             onClose.accept(new Socket(timer));
