@@ -86,6 +86,11 @@ def read_life(path):
         return whole_lines(out.read()), "--afresh" in given.split(), any("Following from" in it for it in said)
 
 
+def restarts_in(path):
+    with open(path) as err:
+        return [line for line in err if "Beginning again" in line]
+
+
 class Database:
     def __init__(s):
         s.tools, s.folder = sorted(glob.glob("/usr/lib/postgresql/*/bin"))[-1], tempfile.mkdtemp()
@@ -254,6 +259,7 @@ class Operator:
             moments=moments,
             restored=usable and s.restore(usable[0], usable[0] - slack, run["ops"], restored_type, read_ledgers),
             stream=[read_life(it.removesuffix(".out")) for it in sorted(glob.glob(s.folder + "/lines.*.out"))],
+            reloads=[line for it in glob.glob(s.folder + "/tables.*.err") for line in restarts_in(it)],
         )
 
     def restore(s, moment, saved_by, ops, restored_type, read_ledgers):
@@ -327,6 +333,7 @@ class Verdicts:
                 s.dating("P201", show, moment, version)
         s.same_as_ledgers("P201", s.tables)
         s.lines()
+        s.check("P197", not s.reloads, 0, lambda: f"the reader of tables said {s.reloads}")
         for asked, lag, said in s.lags:
             if not s.is_rebuilding(asked):
                 lost = asked - time_in(said.rpartition("can be restored is")[2])
@@ -401,6 +408,8 @@ class Verdicts:
             latest, causes = {}, ["--afresh"] * (rebuilds > 0) if is_afresh else ["within its state"] * is_within_state
             is_within_state = (is_within_state or is_afresh or number == 0) and not has_followed
             rebuilds -= is_afresh and bool(life)
+            if is_afresh and life:
+                s.check("P200", "restart" in life[0], 0, lambda: f"with --afresh, the stream began with {life[0]}")
             for row in life:
                 if "restart" in row:
                     asked = row is life[0] and any(it in row["restart"] for it in causes)

@@ -220,6 +220,9 @@ final class BackupSimulation {
       } else if (restore(site.bucket(), this::newestOf).isPresent()) {
         ambushes.unmount();
       }
+      if (plots.chance(0.25) && scheduler.runUntil(cluster::isAtFullStrength, TIMEOUT)) {
+        ambushes.returnWithASlowClock(clocks, this::askFor);
+      }
     }
   }
 
@@ -260,7 +263,10 @@ final class BackupSimulation {
   }
 
   private void askForADate() {
-    long date = dates.drawDate(calendar);
+    askFor(dates.drawDate(calendar));
+  }
+
+  private void askFor(long date) {
     Archive.Read<Moments, Moment> dated = moments -> moments.dated(date, cluster.wallMillis());
     Optional<Restored> found = restore(site.bucket(), dated);
     found.ifPresent(it -> dates.check(date, it));
@@ -277,7 +283,8 @@ final class BackupSimulation {
     for (long deadline = scheduler.now() + TIMEOUT; ; ) {
       long date = cluster.wallMillis();
       scheduler.runFor(12 * settings.periodNanos());
-      if (restore(site.bucket(), moments -> moments.dated(date, cluster.wallMillis()))
+      // The wait can be longer than a seed's retention.
+      if (restore(site.bucket().unpruned(), moments -> moments.dated(date, cluster.wallMillis()))
           .isPresent()) {
         return;
       }
@@ -355,10 +362,13 @@ final class BackupSimulation {
                 .foldTo(cursor, (_, _) -> {});
       }
       long[] last = cursor.places().stream().mapToLong(Cursor.Place::position).toArray();
+      long dueMillis = tail.dueMillis();
       tail.advance((shard, first, entries) -> {
         audit.checkFollowed(shard, last[shard], first, entries);
         last[shard] = first + entries.size() - 1;
       });
+      Optional<String> loss = tail.hasMore() ? Optional.empty() : tail.lossBefore(dueMillis);
+      EVERY_MOMENT_RESTORES.check(loss.isEmpty() || harmedAt >= 0, () -> "a reader says " + loss);
     } catch (BrokenTailException | NoSuchMomentException broken) {
       story.tell("reader", () -> "begins again, since " + broken.getMessage());
       tail = null;

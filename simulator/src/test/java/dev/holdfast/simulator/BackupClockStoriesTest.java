@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.Horizon;
+import dev.holdfast.runtime.backup.file.LogFile;
+import dev.holdfast.runtime.backup.file.LogName;
+import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.read.Calendar;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
@@ -20,6 +24,7 @@ import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
@@ -126,6 +131,46 @@ class BackupClockStoriesTest extends BackupStory {
     assertRefused(late);
   }
 
+  /** The earlier era has had those dates too, and runs on until the nodes believe the step. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theFirstDatesAfterACorrectionGiveNoOlderMoment(boolean isPlaceAway) throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, 200_000);
+    restart(cluster.machines());
+    scheduler.runFor(seconds(220));
+    setAll(isPlaceAway ? Trouble.AWAY : Trouble.NONE);
+    setClocks(3, 0);
+    var dates = new ArrayList<Seen>();
+    for (int i = 0; i < 8; i++) {
+      dates.add(writeAndLook());
+      scheduler.runFor(seconds(3));
+    }
+    scheduler.runFor(seconds(30));
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(200));
+
+    dates.forEach(this::assertRefused);
+    assertRestores(writeAndLook());
+  }
+
+  @Test
+  void norDoTheFirstThatSlowClocksLeftOutGiveALaterOne() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, -DAY_MILLIS);
+    scheduler.runFor(seconds(60));
+    setClocks(3, 0);
+    Seen unfollowed = writeAndLook();
+    scheduler.runFor(seconds(30));
+    // With its first era gone, the backup cannot know that the second was a mistake.
+    site.bucket()
+        .files()
+        .keySet()
+        .removeIf(it -> LogName.parse(it).filter(name -> Eras.of(name.millis()) == 0).isPresent());
+
+    assertRefused(new Seen(unfollowed.dateMillis - DAY_MILLIS, unfollowed.mailboxes));
+  }
+
   @Test
   void shardsThatWereIdleSinceAnEraBeganKnowItAfterAnOutage() throws IOException {
     start(Layout.ordinary(3), SETTINGS);
@@ -175,6 +220,95 @@ class BackupClockStoriesTest extends BackupStory {
     scheduler.runFor(seconds(10));
 
     assertRestores(idle);
+  }
+
+  /** Either clock may be the wrong one, so no date can be given to what is written meanwhile. */
+  @ParameterizedTest
+  @ValueSource(longs = {-DAY_MILLIS, -30_000, -4_000, 30_000, DAY_MILLIS})
+  void twoNodesWhoseClocksDisagreeAfterAnOutageGiveNoDateALaterWrite(long errorMillis)
+      throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    Seen before = writeAndLook();
+    cluster.machines().forEach(Machine::kill);
+    setClocks(1, errorMillis);
+    scheduler.runFor(seconds(60));
+    cluster.machines().subList(0, 2).forEach(Machine::start);
+    scheduler.runFor(seconds(3));
+    Seen during = writeAndLook();
+    scheduler.runFor(seconds(6));
+    Restored newest = newest();
+    var early = new Seen(newest.dateMillis(), RestoreAudit.mailboxesOf(newest));
+
+    assertThat(early.mailboxes).isEqualTo(live());
+    assertRefused(early);
+    assertThat(dated(Calendar.nameOf(newest.millis()))).isEqualTo(early.mailboxes);
+
+    cluster.machines().getLast().start();
+    scheduler.runFor(seconds(5));
+    var idle = new Seen(cluster.wallMillis(), live());
+    Seen after = writeAndLook();
+
+    assertRestores(before, idle, after);
+    assertRefused(early);
+    assertRefused(during);
+  }
+
+  /** The time cannot go back with them at once, and runs on from where it stood. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void norDoMostClocksThatComeBackFarBehind(int count) throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    write(seconds(1));
+    long outageMillis = cluster.wallMillis();
+    cluster.machines().forEach(Machine::kill);
+    setClocks(count, -DAY_MILLIS);
+    scheduler.runFor(seconds(60));
+    cluster.machines().forEach(Machine::start);
+    write(seconds(5));
+    scheduler.runFor(seconds(6));
+
+    assertRefused(new Seen(outageMillis + 4_000, live()));
+  }
+
+  @Test
+  @KnownBug("clocks-set-forward-in-an-outage")
+  void datesThatAllClocksLeftOutInAnOutageAreRefused() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, -DAY_MILLIS);
+    scheduler.runFor(seconds(40));
+    Seen leftOut = writeAndLook();
+    cluster.machines().forEach(Machine::kill);
+    setClocks(3, 0);
+    restart(cluster.machines());
+    scheduler.runFor(seconds(6));
+
+    assertRefused(new Seen(leftOut.dateMillis - DAY_MILLIS / 2, leftOut.mailboxes));
+  }
+
+  /** Its node lost its disk before any other had noted the era. */
+  @Test
+  void anEraThatOnlyThePlaceKnowsOfIsTakenUp() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    long millis = Eras.timeOf(1, cluster.wallMillis() + DAY_MILLIS);
+    String run = "lost" + Marker.of(site.bucket()).orElseThrow().suffix();
+    var name = new LogName(run, millis, 0, true);
+    var header = new LogFile.Header(millis, 15, new byte[0], 0, List.of(), List.of(), List.of());
+    site.bucket().put(name.toString(), LogFile.encode(name, header, List.of(), MemoryBucket.PLAIN));
+    scheduler.runFor(seconds(40));
+
+    assertRestores(writeAndLook());
+  }
+
+  @Test
+  void aNodeThatRestartsBesideOneThatKnowsTheTimeHasNoDateRefused() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(1, DAY_MILLIS);
+    cluster.machines().subList(1, 3).forEach(Machine::kill);
+    scheduler.runFor(seconds(20));
+    cluster.machines().get(1).start();
+    scheduler.runFor(seconds(3));
+
+    assertRestores(writeAndLook());
   }
 
   private void setClocks(int count, long errorMillis) {

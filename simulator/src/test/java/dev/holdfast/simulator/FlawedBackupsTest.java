@@ -7,6 +7,7 @@ import dev.holdfast.replication.log.Changes;
 import dev.holdfast.replication.wire.Encoder;
 import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Claim;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
@@ -16,12 +17,14 @@ import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.read.Calendar;
 import dev.holdfast.runtime.backup.read.Moments;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.simulator.backup.MemoryBucket;
 import dev.holdfast.simulator.backup.Restored;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,6 +130,53 @@ class FlawedBackupsTest {
     assertThat(moments.dated(1_800, 100_000).millis()).isEqualTo(1_800);
   }
 
+  @Test
+  void soAreThoseBetweenAShardsBeginningAndTheFirstFile() throws IOException {
+    upload("a", 0, 900_000, List.of(), claim(1, 2), span(0, 2, write(900_000, 1)));
+    var next = new LogName("a" + MARKER.suffix(), Eras.timeOf(1, 60_000), 1, true);
+    upload(next, next.millis(), 13, List.of(), claim(1, 2));
+    Moments moments = Moments.of(bucket.open().orElseThrow());
+
+    assertThatThrownBy(() -> moments.dated(10_000, 100_000)).hasMessageContaining("clocks were");
+  }
+
+  @Test
+  void anEraThatNoNodeVouchedForRefusesNoDate() throws IOException {
+    upload("a", 0, 2_000, List.of(), claim(1, 2), span(0, 2, write(1_500, 1)));
+    var last = new LogName("a" + MARKER.suffix(), Eras.timeOf(1, 900_000), 1, true);
+    upload(last, 2_000, 13, List.of(), claim(1, 2));
+    upload("b", 0, 4_000, List.of(new Notice(0, 2, 2_500)), claim(2, 2));
+
+    assertThat(Moments.of(bucket.open().orElseThrow()).dated(3_000, 5_000).millis())
+        .isEqualTo(3_000);
+  }
+
+  @Test
+  void aRecentDateIsRefusedWhileTheBackupIsAheadOfTheReadersClock() throws IOException {
+    upload("a", 0, 40_000, List.of(), claim(1, 2), span(0, 2, write(1_500, 1)));
+    upload("a", 1, 90_000, List.of(), claim(1, 2));
+    Moments moments = Moments.of(bucket.open().orElseThrow());
+
+    assertThat(moments.dated(40_000, 91_000).millis()).isEqualTo(40_000);
+    assertThatThrownBy(() -> moments.dated(40_000, 45_000)).hasMessageContaining("clocks were");
+  }
+
+  @Test
+  void aLostBaseIsMissedThoughItsOwnersEarlierRunIsReadLast() throws IOException {
+    var lost = new Base(1, 2, 3_000, 1, 10);
+    upload("a-1.1", 0, 3_000, List.of(), new Claim(0, 0, 1, 1, 2, lost, 0, 3_000));
+    var reader = new ReadBack(bucket.open().orElseThrow(), 1_000);
+    var _ = reader.look(4_000, false);
+    upload("a-1", 0, 2_000, List.of(), new Claim(0, 0, 1, 1, 0, EMPTY, 0, 1_000));
+
+    var holes = new HashSet<ReadBack.Hole>();
+    for (int i = 0; i < 6; i++) {
+      reader.look(4_000, true).ifPresent(it -> holes.addAll(it.holes()));
+    }
+
+    assertThat(holes).contains(new ReadBack.Hole(0, lost.millis()));
+  }
+
   private byte[] valueAt(long millis) throws IOException {
     Moments moments = Moments.of(bucket.open().orElseThrow());
     return Restored.despiteDamage(moments, moments.at(millis)).stateOf(0).get(ROW);
@@ -140,7 +190,19 @@ class FlawedBackupsTest {
       Claim claim,
       LogFile.Filled... spans) {
     var name = new LogName(node + MARKER.suffix(), millis, number, number == 0);
-    var header = new LogFile.Header(millis, 11, new byte[0], 0, notices, List.of(), List.of(claim));
+    upload(name, millis, 11, notices, claim, spans);
+  }
+
+  private void upload(
+      LogName name,
+      long frontierMillis,
+      int format,
+      List<Notice> notices,
+      Claim claim,
+      LogFile.Filled... spans) {
+    var header =
+        new LogFile.Header(
+            frontierMillis, format, new byte[0], 0, notices, List.of(), List.of(claim));
     bucket.put(name.toString(), LogFile.encode(name, header, List.of(spans), MemoryBucket.PLAIN));
   }
 

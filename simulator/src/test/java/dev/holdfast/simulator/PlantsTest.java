@@ -116,6 +116,11 @@ class PlantsTest {
   }
 
   @Test
+  void randomSeedsCatchADateThatDisagreeingClocksGave() throws Exception {
+    assertThat(with("undoubted-date", "huntWrongDate", true)).contains("was written after");
+  }
+
+  @Test
   void restoresCatchAnOwnerThatVouchesForItsSuccessorsTime() throws Exception {
     assertThat(with("unconfirmed-frontier", "pausedOwner", true)).contains("the newest moment");
   }
@@ -177,6 +182,10 @@ class PlantsTest {
 
   static String huntInBackups(boolean omniscient) throws InterruptedException {
     return hunt(BackupSimulation::run, omniscient, Set.of(Promise.EVERY_MOMENT_RESTORES));
+  }
+
+  static String huntWrongDate(boolean omniscient) throws InterruptedException {
+    return hunt(BackupSimulation::run, omniscient, Set.of(Promise.DATES_ARE_TRUE));
   }
 
   @SuppressWarnings("JUnitMethodInvoked")

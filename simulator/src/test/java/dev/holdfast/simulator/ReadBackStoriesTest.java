@@ -216,6 +216,39 @@ class ReadBackStoriesTest extends BackupStory {
   }
 
   @Test
+  void aStaleBackupUnderTheMountPointCostsNoMoment() throws IOException {
+    start(Layout.ordinary(3), USUAL);
+    write(seconds(1));
+    long sinceMillis = cluster.wallMillis();
+    site.set(ownerOf("m0").id(), Trouble.STALE);
+    write(seconds(4));
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(10));
+
+    assertNoGapSince(sinceMillis);
+  }
+
+  @Test
+  void aFullPlaceIsPrunedOnceTheRetentionIsShorter() throws IOException {
+    start(Layout.ordinary(3), BackupSettings.keeping(80_000));
+    for (int i = 0; i < 14; i++) {
+      write(millis(200));
+      scheduler.runFor(seconds(5));
+    }
+    setAll(Trouble.FULL);
+    site.use(BackupSettings.keeping(16_000));
+    for (Machine machine : cluster.machines()) {
+      machine.kill();
+      machine.start();
+      scheduler.runFor(seconds(8));
+    }
+    write(seconds(1));
+    scheduler.runFor(seconds(20));
+
+    assertHasAll();
+  }
+
+  @Test
   @KnownBug("the-backup-waits-for-a-shut-shard")
   void theOtherShardsWritesCanBeRestoredWhileOneIsShut() throws IOException {
     start(Layout.ordinary(7).withShape(7, 3, 7), USUAL);

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.holdfast.cli.Commands;
 import dev.holdfast.faults.cluster.Postgres;
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.runtime.backup.file.Reached;
+import dev.holdfast.runtime.backup.read.Archive;
 import dev.holdfast.server.backup.History;
 import dev.holdfast.server.bucket.Location;
 import java.io.ByteArrayOutputStream;
@@ -81,6 +83,45 @@ class ChangesIT {
       apply(changes(cursor, "--afresh"));
       assertThat(applied).isEqualTo(exportOf(cluster));
     }
+  }
+
+  @Test
+  void aStreamFailsWhereTheNewestFilesAreGone() throws Exception {
+    String cursor = "--cursor=" + folder.resolve("cursor");
+    List<Path> earlier;
+    try (var cluster = start("a")) {
+      stir(cluster);
+      changes(cursor);
+      earlier = logFiles();
+      stir(cluster);
+      long stirredMillis = System.currentTimeMillis();
+      await(() -> {
+        try (var history = History.open(new Location.Folder(place()))) {
+          Archive archive = history.archive();
+          return Reached.of(archive.bucket(), archive.compression()) > stirredMillis;
+        } finally {
+          stir(cluster);
+        }
+      });
+    }
+    for (Path file : logFiles()) {
+      if (!earlier.contains(file)) {
+        Files.delete(file);
+      }
+    }
+
+    assertThatThrownBy(() -> changes(cursor)).hasMessageContaining("files are gone");
+  }
+
+  /** A walk would fail at a draft that a node has just renamed. */
+  private List<Path> logFiles() throws IOException {
+    var files = new ArrayList<Path>();
+    for (Path run : Folders.list(Folders.list(place()).getFirst().resolve("log"))) {
+      for (Path quarter : Folders.list(run)) {
+        files.addAll(Folders.list(quarter));
+      }
+    }
+    return files;
   }
 
   @Test

@@ -203,6 +203,7 @@ public final class ChangeStream {
     Arrays.fill(stamps, tail.cursor().millis());
     long lookedAtNanos = System.nanoTime();
     long firstMillis = tail.cursor().millis();
+    long dueMillis = tail.dueMillis();
     boolean isStill = false;
     do {
       Cursor before = tail.cursor();
@@ -221,7 +222,10 @@ public final class ChangeStream {
         isStill = false;
       } else if (System.nanoTime() - lookedAtNanos > STANDSTILL.toNanos()) {
         requireNoSuccessor(tail.cursor());
-        if (!isStill) {
+        Optional<String> loss = isStill ? Optional.empty() : tail.lossBefore(tail.dueMillis());
+        if (loss.isPresent()) {
+          options.notes.accept("Waiting, since the backup is incomplete: " + loss.get() + ".");
+        } else if (!isStill) {
           options.notes.accept(
               "The backup stands still at %s. If its cluster has been restored elsewhere, name that place and give --afresh."
                   .formatted(Moments.textOf(tail.cursor().millis())));
@@ -233,6 +237,12 @@ public final class ChangeStream {
         Thread.sleep(PAUSE);
       }
     } while (options.follows || tail.hasMore());
+    Optional<String> loss = tail.lossBefore(dueMillis);
+    if (loss.isPresent()) {
+      throw new IOException(
+          "the backup is incomplete: %s. The stream ends at %s"
+              .formatted(loss.get(), Moments.textOf(tail.cursor().millis())));
+    }
     if (isResumed && tail.cursor().millis() == firstMillis) {
       requireNoSuccessor(tail.cursor());
     }

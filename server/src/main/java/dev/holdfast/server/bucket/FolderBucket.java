@@ -1,6 +1,7 @@
 package dev.holdfast.server.bucket;
 
 import dev.holdfast.host.folder.Folders;
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,7 +68,7 @@ final class FolderBucket implements OpenBucket {
   public byte @Nullable [] get(String name, long offset, int length) throws IOException {
     String key = name.equals(Marker.NAME) ? keyOfGiven() : null;
     try (var file = FileChannel.open(root.resolve(name))) {
-      if (key != null) {
+      if (key != null && !known.isAnother(key)) {
         known.learn(key);
       }
       var bytes = ByteBuffer.allocate(Math.clamp(file.size() - offset, 0, length));
@@ -78,7 +79,7 @@ final class FolderBucket implements OpenBucket {
       }
       return bytes.array();
     } catch (NoSuchFileException _) {
-      requireGiven();
+      requireGiven(key != null);
       return null;
     } catch (AccessDeniedException denial) {
       throw explained(denial);
@@ -124,12 +125,25 @@ final class FolderBucket implements OpenBucket {
     return known.isBlank() && !isMeantForBackup();
   }
 
+  @Override
+  public boolean isAnotherInUse() throws IOException {
+    return known.isAnother(keyOfGiven()) && Files.exists(root.resolve(LogName.FOLDER));
+  }
+
+  @Override
+  public void adopt() throws IOException {
+    String key = keyOfGiven();
+    if (Files.exists(root.resolve(Marker.NAME))) {
+      known.learn(key);
+    }
+  }
+
   private interface Publisher {
     void publish(Path draft) throws IOException;
   }
 
   private void write(Path file, byte[] bytes, Publisher publisher) throws IOException {
-    requireGiven();
+    requireGiven(file.endsWith(Marker.NAME));
     Path folder = Objects.requireNonNull(file.getParent());
 
     Path draft = folder.resolve(file.getFileName() + "." + UUID.randomUUID() + DRAFT);
@@ -171,7 +185,7 @@ final class FolderBucket implements OpenBucket {
     try (var children = Files.list(folder)) {
       return children.map(it -> it.getFileName().toString()).sorted().toList();
     } catch (NoSuchFileException _) {
-      requireGiven();
+      requireGiven(false);
       return List.of();
     } catch (AccessDeniedException denial) {
       throw explained(denial);
@@ -206,16 +220,20 @@ final class FolderBucket implements OpenBucket {
     try {
       return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
     } catch (NoSuchFileException _) {
-      requireGiven();
+      requireGiven(false);
       return true;
     } catch (AccessDeniedException denial) {
       throw explained(denial);
     }
   }
 
-  /** A bare mount point is a folder too, but it is not the place, and not an emptied one. */
-  private void requireGiven() throws IOException {
-    if (known.isAnother(keyOfGiven()) && !isMeantForBackup()) {
+  /**
+   * A bare mount point is a folder too, but it is not the place, and not an emptied one. Even one
+   * that is meant for the backup gives a node only its marker, until the node has adopted it.
+   */
+  private void requireGiven(boolean isForMarker) throws IOException {
+    if (known.isAnother(keyOfGiven())
+        && !((isForMarker || !known.isOfANode()) && isMeantForBackup())) {
       throw new IOException(
           "%s is no longer the folder that has the backup. Mount that again, or make the folder %s to begin a new one"
               .formatted(given, root));

@@ -36,6 +36,10 @@ final class KnownFolder {
     notes = folder;
   }
 
+  synchronized boolean isOfANode() {
+    return notes != null;
+  }
+
   /** Whether it has never seen a backup, at any path. */
   synchronized boolean isBlank() throws IOException {
     return last() == null;

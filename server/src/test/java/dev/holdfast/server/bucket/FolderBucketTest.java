@@ -105,6 +105,31 @@ class FolderBucketTest extends BucketContract {
     assertThat(marker.settleIn(rebuilt)).isEqualTo(marker);
   }
 
+  @Test
+  void anotherFolderGetsNothingButAMarkerUntilItIsAdopted() throws IOException {
+    Path mount =
+        Files.createSymbolicLink(
+            folder.resolve("mount"), Files.createDirectory(folder.resolve("share")));
+    Path prepared = Files.createDirectories(folder.resolve("volume/cluster"));
+    Bucket place = ofANode(mount);
+    new Marker(Marker.LAYOUT, "cluster", 1, 7).settleIn(place);
+    Files.delete(mount);
+    Files.createSymbolicLink(mount, folder.resolve("volume"));
+
+    assertThatThrownBy(() -> place.put("log/a", new byte[1])).isInstanceOf(IOException.class);
+    assertThat(prepared).isEmptyDirectory();
+    new Marker(Marker.LAYOUT, "cluster", 1, 9).settleIn(place);
+    place.put("log/a", new byte[1]);
+    assertThat(place.isAnotherInUse()).isFalse();
+
+    Files.createDirectory(folder.resolve("share/cluster/log"));
+    Files.delete(mount);
+    Files.createSymbolicLink(mount, folder.resolve("share"));
+    assertThat(Marker.of(place).orElseThrow().id()).isEqualTo(7);
+    assertThat(place.isAnotherInUse()).isTrue();
+    assertThatThrownBy(() -> place.put("log/b", new byte[1])).isInstanceOf(IOException.class);
+  }
+
   private Bucket ofANode(Path place) {
     OpenBucket opened = new Location.Folder(place).open("cluster");
     opened.rememberIn(folder);

@@ -4,12 +4,14 @@ import static dev.holdfast.simulator.core.Time.millis;
 import static dev.holdfast.simulator.core.Time.seconds;
 
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
+import dev.holdfast.simulator.check.Clocks;
 import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.users.Correspondents;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Faults that must come in a certain order to hurt a backup, which a storm's seldom do. Each lets
@@ -68,6 +70,30 @@ public record Ambushes(
     pass(millis(100), seconds(4));
     look.run();
     setAll(Trouble.NONE);
+  }
+
+  /**
+   * All nodes are down for a while. A bare majority comes back first, and one of its clocks is
+   * slow. {@code lookAt} is given true times in the outage and after it.
+   */
+  public void returnWithASlowClock(Clocks clocks, LongConsumer lookAt) {
+    List<Machine> machines = dice.shuffled(cluster.machines());
+    Machine slow = machines.getFirst();
+    cluster.story().tell(slow, () -> "comes back from an outage of all with a slow clock");
+    long fromMillis = cluster.wallMillis();
+    machines.stream().filter(Machine::isRunning).forEach(Machine::kill);
+    long errorMillis = slow.clockErrorMillis();
+    clocks.set(slow, -dice.scaled(2_000, 86_400_000));
+    pass(seconds(4), seconds(12));
+    int first = machines.size() / 2 + 1;
+    machines.subList(0, first).forEach(Machine::start);
+    pass(seconds(2), seconds(5));
+    machines.subList(first, machines.size()).forEach(Machine::start);
+    pass(seconds(2), seconds(4));
+    clocks.set(slow, errorMillis);
+    for (int i = 0; i < 5; i++) {
+      lookAt.accept(dice.between(fromMillis, cluster.wallMillis()));
+    }
   }
 
   private void setAll(Trouble trouble) {

@@ -62,10 +62,11 @@ public final class DateAudit {
    */
   public void check(long dateMillis, Restored restored) {
     Map.Entry<Long, Long> later = serials.higherEntry(dateMillis + slackMillis(-1));
+    boolean wasLikeAnOutage = wasLikeAnOutage(restored);
     for (Mail.Contents contents : RestoreAudit.mailboxesOf(restored).values()) {
       for (Mail.Letter letter : contents.sent()) {
         DATES_ARE_TRUE.check(
-            later == null || letter.serial() <= later.getValue(),
+            later == null || wasLikeAnOutage || letter.serial() <= later.getValue(),
             () -> letter + " was written after " + dateMillis);
       }
     }
@@ -92,6 +93,19 @@ public final class DateAudit {
         cluster.machines().stream().flatMapToLong(this::plausibleErrorsOf).summaryStatistics();
     long spreadMillis = errors.getMax() - errors.getMin();
     return cluster.wallMillis() - dateMillis + spreadMillis + SLACK_MILLIS < retentionMillis;
+  }
+
+  /**
+   * Most clocks were days slow, and were put right with no node left running to see it. By those
+   * clocks the moment is right, and nothing tells this from an outage of as many days.
+   */
+  private boolean wasLikeAnOutage(Restored restored) {
+    long slow =
+        cluster.machines().stream()
+            .filter(it -> clocks.errorsOf(it).anyMatch(error -> error < -PLAUSIBLE_MILLIS_MAX))
+            .count();
+    return slow > cluster.machines().size() / 2
+        && restored.hasWritesDatedLongBefore(cluster.wallMillis());
   }
 
   private LongStream plausibleErrorsOf(Machine machine) {

@@ -5,6 +5,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.runtime.backup.file.Bucket;
+import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.Site;
 import dev.holdfast.runtime.backup.upload.TimeNote;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class FakeSite implements Cluster.Backups {
   private final Scheduler scheduler;
   private final Dice dice;
-  private final BackupSettings settings;
+  private BackupSettings settings;
   private final SortedMap<Long, MemoryBucket> buckets = new TreeMap<>();
   private final Function<NodeId, ReplicaId> diskOf;
   private final Map<ReplicaId, Long> notes = new HashMap<>();
@@ -44,7 +45,11 @@ public final class FakeSite implements Cluster.Backups {
      * The mount is missing. A node that has seen the backup notices that. One that restarts has
      * not, as if its disk were new, and finds an empty place of its own.
      */
-    ELSEWHERE
+    ELSEWHERE,
+    /** The mount is missing, and the bare folder has what a false start left there. */
+    STALE,
+    /** It takes no file until some have been removed. */
+    FULL
   }
 
   public FakeSite(Cluster cluster, Dice dice, BackupSettings settings) {
@@ -57,6 +62,11 @@ public final class FakeSite implements Cluster.Backups {
   /** That of the newest generation. */
   public MemoryBucket bucket() {
     return buckets.isEmpty() ? new MemoryBucket() : buckets.lastEntry().getValue();
+  }
+
+  /** For the nodes that start from now on. */
+  public void use(BackupSettings next) {
+    settings = next;
   }
 
   public void set(NodeId node, Trouble trouble) {
@@ -121,7 +131,9 @@ public final class FakeSite implements Cluster.Backups {
 
     @Override
     public void put(String name, byte[] bytes) throws IOException {
-      if (troubleOf(node) == Trouble.FLAKY && dice.chance(0.3)) {
+      if (troubleOf(node) == Trouble.FULL) {
+        throw new IOException("no space left");
+      } else if (troubleOf(node) == Trouble.FLAKY && dice.chance(0.3)) {
         scheduler.after(dice.scaled(1, Time.seconds(3)), () -> bucket.put(name, bytes));
         throw new IOException("no answer");
       }
@@ -135,6 +147,11 @@ public final class FakeSite implements Cluster.Backups {
 
     @Override
     public byte @Nullable [] get(String name, long offset, int length) throws IOException {
+      if (troubleOf(node) == Trouble.STALE && name.equals(Marker.NAME)) {
+        Marker real = Marker.of(bucket).orElseThrow();
+        new Marker(real.layout(), real.cluster(), real.shards(), 1).settleIn(elsewhere);
+        return elsewhere.get(name, offset, length);
+      }
       byte[] bytes = reached().get(name, offset, length);
       knowsThePlace |= bytes != null && troubleOf(node) != Trouble.ELSEWHERE;
       return bytes;
@@ -153,6 +170,7 @@ public final class FakeSite implements Cluster.Backups {
     @Override
     public void delete(List<String> names) throws IOException {
       reached().delete(names);
+      troubles.values().removeIf(it -> it == Trouble.FULL);
     }
 
     @Override
@@ -160,9 +178,15 @@ public final class FakeSite implements Cluster.Backups {
       return troubleOf(node) == Trouble.ELSEWHERE;
     }
 
+    @Override
+    public boolean isAnotherInUse() {
+      return troubleOf(node) == Trouble.STALE;
+    }
+
     private MemoryBucket reached() throws IOException {
       Trouble trouble = troubleOf(node);
       if (trouble == Trouble.AWAY
+          || trouble == Trouble.STALE
           || (trouble == Trouble.ELSEWHERE && knowsThePlace)
           || (trouble == Trouble.FLAKY && dice.chance(0.1))) {
         throw new IOException("the bucket is away");

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Compares a restored moment with the shards' true logs, and its mailboxes with each other. */
 public final class RestoreAudit {
@@ -66,19 +66,12 @@ public final class RestoreAudit {
       throw EVERY_MOMENT_RESTORES.broken(
           "at " + restored.millis() + ", " + broken.getMessage(), broken);
     }
-    var later = serials.higherEntry(restored.dateMillis() - errorsFor(restored).getMin() + 1);
-    // An owner that has yet to hear of an era dates its writes before it. No date may stand for
-    // such
-    // a moment, so DateAudit makes no such exception.
-    boolean isBetweenEras =
-        restored.positions().keySet().stream()
-            .map(shard -> restored.stateOf(shard).get(Layout.BACKUP_CLOCK.bytes()))
-            .anyMatch(
-                it -> it != null && Eras.of(new Decoder(it).number()) < Eras.of(restored.millis()));
+    var later = serials.higherEntry(restored.dateMillis() + earlinessMillis(restored) + 1);
+    boolean hasNoDate = hasNoDate(restored);
     for (Mail.Contents contents : mailboxes.values()) {
       for (Letter letter : contents.sent()) {
         EVERY_MOMENT_RESTORES.check(
-            later == null || isBetweenEras || letter.serial() <= later.getValue(),
+            later == null || hasNoDate || letter.serial() <= later.getValue(),
             () -> letter + " was written after " + restored.millis());
       }
     }
@@ -148,23 +141,61 @@ public final class RestoreAudit {
   }
 
   private boolean isSucceededLate(Restored restored, int shard) {
-    long fastestMillis = errorsFor(restored).getMax();
+    long fastestMillis =
+        Math.max(
+            0,
+            errorsByMachine(restored).mapToLong(LongSummaryStatistics::getMax).max().orElseThrow());
     long beganNanos = oracle.succeededAt(shard, restored.epochOf(shard)).orElseThrow();
     return wallMillisAt(beganNanos) + fastestMillis + CUTS_AHEAD_MILLIS >= restored.dateMillis();
   }
 
   /**
-   * A node whose own clock is over a second off goes by its peers' readings, which come late.
-   * Beyond that second, a clock that is days off excuses nothing in a moment whose date is not.
+   * An owner has dated its writes before it heard of an era, or while the clocks disagreed. No date
+   * may stand for such a moment, so {@link DateAudit} makes no such exception.
    */
-  private LongSummaryStatistics errorsFor(Restored restored) {
-    boolean isPlausible = DateAudit.isPlausible(restored.dateMillis() - cluster.wallMillis());
-    var errors = LongStream.of(0).summaryStatistics();
-    for (long error : cluster.machines().stream().flatMapToLong(clocks::errorsOf).toArray()) {
-      errors.accept(!isPlausible || DateAudit.isPlausible(error) ? error : 0);
-      errors.accept(Math.abs(error) > DateAudit.SLACK_MILLIS ? -DateAudit.SLACK_MILLIS : 0);
-    }
-    return errors;
+  private static boolean hasNoDate(Restored restored) {
+    return restored
+        .stamps()
+        .anyMatch(it ->
+            Eras.of(new Decoder(it).number()) < Eras.of(restored.millis())
+                || Stamps.isInDoubt(new Decoder(it)));
+  }
+
+  /**
+   * The time goes by most clocks, so never by the slowest alone. As the manual says, a wrong one
+   * moves it by a second at most: its node goes by its peers' readings, which come late.
+   */
+  private long earlinessMillis(Restored restored) {
+    long worstMillis =
+        cluster.machines().stream().flatMapToLong(clocks::errorsOf).map(Math::abs).max().orElse(0);
+    long secondSlowestMillis =
+        errorsByMachine(restored)
+            .mapToLong(LongSummaryStatistics::getMin)
+            .sorted()
+            .skip(1)
+            .findFirst()
+            .orElseThrow();
+    return Math.min(worstMillis, DateAudit.SLACK_MILLIS) - Math.min(0, secondSlowestMillis);
+  }
+
+  /**
+   * In a moment whose dates are not days off, a clock that is counts as the nearest that is not.
+   */
+  private Stream<LongSummaryStatistics> errorsByMachine(Restored restored) {
+    boolean isPlausible =
+        DateAudit.isPlausible(restored.dateMillis() - cluster.wallMillis())
+            && !restored.hasWritesDatedLongBefore(cluster.wallMillis());
+    LongSummaryStatistics bounds =
+        cluster.machines().stream()
+            .flatMapToLong(clocks::errorsOf)
+            .filter(it -> !isPlausible || DateAudit.isPlausible(it))
+            .summaryStatistics();
+    return cluster.machines().stream()
+        .map(machine ->
+            clocks
+                .errorsOf(machine)
+                .map(it -> Math.clamp(it, bounds.getMin(), bounds.getMax()))
+                .summaryStatistics());
   }
 
   private long wallMillisAt(long nanos) {

@@ -1,6 +1,7 @@
 package dev.holdfast.simulator.backup;
 
 import dev.holdfast.replication.log.Changes;
+import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.read.Moment;
@@ -11,6 +12,7 @@ import dev.holdfast.runtime.node.inspect.StoredValue;
 import dev.holdfast.runtime.node.shard.RestoreRegistry;
 import dev.holdfast.runtime.node.shard.SealedShard;
 import dev.holdfast.runtime.state.Key;
+import dev.holdfast.runtime.state.Layout;
 import dev.holdfast.runtime.state.Origin;
 import dev.holdfast.simulator.disk.ShardState;
 import dev.holdfast.simulator.world.Cluster;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The shards of one moment of a continuous backup, which can be loaded into a new cluster. */
 public final class Restored implements RestoreRegistry {
@@ -76,6 +79,22 @@ public final class Restored implements RestoreRegistry {
 
   public ShardState stateOf(int shard) {
     return Objects.requireNonNull(shards.get(shard));
+  }
+
+  /** Returns the row of each shard's last stamp. */
+  Stream<byte[]> stamps() {
+    return shards.values().stream()
+        .map(it -> it.get(Layout.BACKUP_CLOCK.bytes()))
+        .filter(Objects::nonNull);
+  }
+
+  /** Whether a shard's last write is of this era, and dated days before a true time. */
+  boolean hasWritesDatedLongBefore(long trueMillis) {
+    return stamps()
+        .mapToLong(it -> new Decoder(it).number())
+        .anyMatch(it ->
+            Eras.of(it) == Eras.of(millis())
+                && Eras.dateOf(it) < trueMillis - DateAudit.PLAUSIBLE_MILLIS_MAX);
   }
 
   /** Decodes every cell and map entry, as {@code export} does. */

@@ -52,4 +52,12 @@ public interface Bucket {
       }
     }
   }
+
+  /** Whether this is another folder than the one last adopted at this path, and has a log. */
+  default boolean isAnotherInUse() throws IOException {
+    return false;
+  }
+
+  /** Takes whatever folder is at its path now for the backup's. */
+  default void adopt() throws IOException {}
 }

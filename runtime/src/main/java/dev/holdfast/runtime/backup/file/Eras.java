@@ -18,6 +18,9 @@ public final class Eras {
   /** Clocks that move by no more are drifting, and begin no era. */
   public static final long STEP_MILLIS = 5_000;
 
+  /** Nodes begin an era within so long of the step, once they have heard of it and doubted it. */
+  public static final long DELAY_MILLIS_MAX = 30_000;
+
   private Eras() {}
 
   /** Returns the era of a time. */

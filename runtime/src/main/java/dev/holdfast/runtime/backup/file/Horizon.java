@@ -4,7 +4,10 @@ import dev.holdfast.replication.wire.Decoder;
 import dev.holdfast.replication.wire.Encoder;
 import java.io.IOException;
 
-/** The file that says from which moment on a backup is whole. It is written before any removal. */
+/**
+ * The file that says from which moment on a backup is whole. It is written before a removal, if it
+ * fits.
+ */
 public final class Horizon {
   /** The file's name. */
   public static final String NAME = "horizon";

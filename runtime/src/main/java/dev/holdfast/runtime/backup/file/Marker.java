@@ -77,6 +77,7 @@ public record Marker(int layout, String cluster, int shards, long id) {
     if (!marker.cluster.equals(cluster) || marker.shards != shards) {
       throw new IOException("the folder holds the backup of another cluster, " + marker.cluster);
     }
+    bucket.adopt();
     return marker;
   }
 

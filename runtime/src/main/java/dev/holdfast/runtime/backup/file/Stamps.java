@@ -19,13 +19,42 @@ public final class Stamps {
 
   /** Begins an entry with a stamp. */
   public static Changes of(long millis) {
-    return new Changes(24).put(CLOCK, new Encoder(8).number(millis).toBytes());
+    return of(millis, false);
+  }
+
+  /**
+   * {@code isInDoubt} says that its date, or an earlier entry's, may be wrong. Builds before format
+   * 15 read no further than the time.
+   */
+  public static Changes of(long millis, boolean isInDoubt) {
+    Encoder stamp = new Encoder(9).number(millis);
+    return new Changes(24).put(CLOCK, (isInDoubt ? stamp.flag(true) : stamp).toBytes());
+  }
+
+  /** Reads the row of a stamp. */
+  public static boolean isInDoubt(Decoder row) {
+    var _ = row.number();
+    return row.hasMore() && row.flag();
+  }
+
+  /**
+   * Returns whether the stamp in an entry or in a base's rows is in doubt, or {@code otherwise}.
+   */
+  public static boolean isInDoubt(byte[] changes, boolean otherwise) {
+    for (var change = new ChangeReader(changes); change.next(); ) {
+      if (isStamp(change)) {
+        int start = change.valueStart();
+        return isInDoubt(
+            new Decoder(Arrays.copyOfRange(changes, start, start + change.valueLength())));
+      }
+    }
+    return otherwise;
   }
 
   /** Returns an entry's stamp, or {@code otherwise}. */
   public static long millisOf(byte[] entry, long otherwise) {
     var first = new ChangeReader(entry);
-    if (!beginsWith(first, CLOCK)) {
+    if (!first.next() || !isStamp(first)) {
       return otherwise;
     }
     var in = new Decoder(entry);
@@ -45,11 +74,10 @@ public final class Stamps {
     return true;
   }
 
-  private static boolean beginsWith(ChangeReader first, byte[] key) {
-    return first.next()
-        && !first.isDelete()
-        && !first.isDeleteRange()
-        && first.keyLength() == key.length
-        && Arrays.equals(first.key(), key);
+  private static boolean isStamp(ChangeReader change) {
+    return !change.isDelete()
+        && !change.isDeleteRange()
+        && change.keyLength() == CLOCK.length
+        && Arrays.equals(change.key(), CLOCK);
   }
 }

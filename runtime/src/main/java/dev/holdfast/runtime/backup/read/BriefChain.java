@@ -4,6 +4,7 @@ import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.Claim;
 import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.Span;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,11 @@ import java.util.stream.Stream;
  * that touch, so it stays small however many files have been read.
  */
 final class BriefChain extends ShardChain {
+  /** An owner that began its files afresh has claims in several runs, which come in any order. */
+  private static final Comparator<Stay> BY_AGE =
+      Comparator.<Stay>comparingLong(it -> it.claim.epoch())
+          .thenComparingLong(Stay::frontierMillis);
+
   private final Map<String, Source> sourceByRun = new HashMap<>();
 
   /** The bases up to this time are gone, or lead only to one that is. */
@@ -62,7 +68,7 @@ final class BriefChain extends ShardChain {
   /** Returns the last owner's claim, if that says it is whole and the files do not bear it out. */
   Optional<Claim> unfoundedClaim() {
     return stays.stream()
-        .reduce((a, b) -> a.claim.epoch() > b.claim.epoch() ? a : b)
+        .reduce((a, b) -> BY_AGE.compare(a, b) > 0 ? a : b)
         .filter(last -> {
           Base base = last.claim.base();
           return base != null

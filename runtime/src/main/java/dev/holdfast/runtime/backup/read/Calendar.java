@@ -2,6 +2,7 @@ package dev.holdfast.runtime.backup.read;
 
 import static dev.holdfast.runtime.backup.file.Eras.STEP_MILLIS;
 
+import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogFile;
@@ -38,7 +39,8 @@ public final class Calendar {
     runs = archive.runs();
     for (Optional<LogName> first = fileFrom(0); first.isPresent(); ) {
       starts.add(first.get().millis());
-      first = fileFrom(Eras.timeOf(Eras.of(first.get().millis()) + 1, 0));
+      long nextEra = Eras.timeOf(Eras.of(first.get().millis()) + 1, 0);
+      first = earliest(run -> entryOf(run, nextEra));
     }
   }
 
@@ -63,11 +65,18 @@ public final class Calendar {
     var trusted = new ArrayList<Long>();
     boolean isNextUndone = false;
     boolean isSkipped = false;
+    // For a while after a step, the clocks show the next era's dates, and not the last one's.
+    boolean isUnfollowed =
+        isShortlyBefore(dateMillis, nowMillis) && reaches(latest(nowMillis + STEP_MILLIS));
     for (int i = starts.size() - 1; i >= 0; i--) {
       boolean isLast = i == starts.size() - 1;
       boolean isUndone = !isNextUndone && i > 0 && !isLast && isSetBack(i) != isSetBack(i + 1);
       long millis = inEraOf(starts.get(i), dateMillis);
       long laterDate = isLast ? nowMillis : Eras.dateOf(starts.get(i + 1));
+      isUnfollowed |= i > 0 && !isUndone && isShortlyBefore(millis, starts.get(i));
+      // A shard may be older than the first file.
+      isSkipped |=
+          i == 0 && millis < starts.get(i) && isLeaptOver(millis, inEraOf(millis, laterDate));
       if (millis >= starts.get(i) && (starts.size() == 1 || reaches(millis))) {
         if (isLeaptOver(millis, inEraOf(millis, laterDate))) {
           isSkipped = true;
@@ -75,16 +84,18 @@ public final class Calendar {
           throw refusal(dateMillis, "may have been", List.of(millis));
         } else {
           bearers.addFirst(millis);
-          if (!isUndone && (starts.size() == 1 || !isSplit(millis))) {
+          boolean mayBeLeftOut =
+              !isLast && !isNextUndone && !reaches(millis + Eras.DELAY_MILLIS_MAX);
+          if (!isUndone && !mayBeLeftOut && (starts.size() == 1 || !isSplit(millis))) {
             trusted.add(millis);
           }
         }
       }
       isNextUndone = isUndone;
     }
-    if (trusted.size() == 1) {
+    if (trusted.size() == 1 && !isUnfollowed) {
       return trusted.getFirst();
-    } else if (bearers.isEmpty() && !isSkipped) {
+    } else if (bearers.isEmpty() && !isSkipped && !isUnfollowed) {
       // Beyond either end, the search for the moment says what the backup has.
       if (latest(dateMillis) >= starts.getLast()) {
         return latest(dateMillis);
@@ -95,7 +106,7 @@ public final class Calendar {
     throw refusal(dateMillis, "were", bearers);
   }
 
-  private NoSuchMomentException refusal(long dateMillis, String were, List<Long> bearers) {
+  static NoSuchMomentException refusal(long dateMillis, String were, List<Long> bearers) {
     String way =
         bearers.isEmpty()
             ? "No moment bears that date. The writes of that time bear the date that the clocks"
@@ -108,6 +119,10 @@ public final class Calendar {
         "the backup cannot tell which moment %s was, since the cluster's clocks %s wrong. %s"
             .formatted(Moments.textOf(dateMillis), were, way),
         ShardChain.NONE);
+  }
+
+  private static boolean isShortlyBefore(long millis, long laterMillis) {
+    return millis < laterMillis && millis >= laterMillis - Eras.DELAY_MILLIS_MAX;
   }
 
   /** Whether an era began at a date that the one before it had passed. */
@@ -138,8 +153,8 @@ public final class Calendar {
     long eraBegins = inEraOf(millis, 0);
     for (String run : runs) {
       long began = timeFrom(run, 0);
-      long entered = timeFrom(run, eraBegins);
-      boolean hasLeft = timeFrom(run, eraBegins + Eras.MILLIS) != NEVER;
+      long entered = entryOf(run, eraBegins).map(LogName::millis).orElse(NEVER);
+      boolean hasLeft = entryOf(run, eraBegins + Eras.MILLIS).isPresent();
       if ((began < eraBegins && entered != NEVER && entered > millis)
           || (began <= millis && hasLeft && !reaches(run, millis))) {
         return true;
@@ -211,12 +226,24 @@ public final class Calendar {
   }
 
   private Optional<LogName> fileFrom(long millis) throws IOException {
+    return earliest(run -> LogName.first(archive.bucket(), run, millis));
+  }
+
+  /**
+   * Returns a run's first file from an era's beginning on. A node may die as it begins an era that
+   * the others never hear of, so files that vouch for none of it do not count.
+   */
+  private Optional<LogName> entryOf(String run, long eraBegins) throws IOException {
+    List<LogName> files = LogName.page(archive.bucket(), run, eraBegins, null);
+    return files.size() >= Bucket.PAGE || lastFrontierOf(files) >= eraBegins
+        ? Optional.of(files.getFirst())
+        : Optional.empty();
+  }
+
+  private Optional<LogName> earliest(Archive.Read<String, Optional<LogName>> ofRun)
+      throws IOException {
     var firsts = new ArrayList<LogName>();
-    archive.readAll(
-        runs,
-        RUNS_AT_ONCE,
-        run -> LogName.first(archive.bucket(), run, millis),
-        (_, first) -> first.ifPresent(firsts::add));
+    archive.readAll(runs, RUNS_AT_ONCE, ofRun, (_, first) -> first.ifPresent(firsts::add));
     return firsts.stream().min(Comparator.comparingLong(LogName::millis));
   }
 

@@ -7,6 +7,7 @@ import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Notice;
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.file.Span;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -34,6 +36,7 @@ public final class Catalog {
   private final OldClaims oldClaims;
   private final List<Flaw> flaws = new ArrayList<>();
   private final Map<LogName, LogFile.Header> headers = new LinkedHashMap<>();
+  private int newestFormat;
   private final Map<String, RunReader> readers = new HashMap<>();
   private final Map<String, LogName> lastRead = new HashMap<>();
 
@@ -199,6 +202,18 @@ public final class Catalog {
     return flaws;
   }
 
+  /** Says why files after a moment are gone, or may be, given what {@link Reached} had named. */
+  Optional<Flaw> lossAfter(long millis, long reachedMillis) {
+    if (millis < reachedMillis && reachedMillis > Reached.NOTHING_YET) {
+      String text = "it once reached " + Moments.textOf(reachedMillis) + ", and files are gone";
+      return Optional.of(new Flaw(reachedMillis, text));
+    } else if (reachedMillis == 0 && newestFormat >= Reached.FIRST_FORMAT) {
+      String text = Reached.NAME + " is missing or damaged, so the newest files may be too";
+      return Optional.of(new Flaw(Moments.ENDLESS, text));
+    }
+    return Optional.empty();
+  }
+
   Map<LogName, LogFile.Header> headers() {
     return headers;
   }
@@ -327,6 +342,7 @@ public final class Catalog {
     } else {
       if (!isFollowing) {
         headers.put(name, found.file.header());
+        newestFormat = Math.max(newestFormat, found.file.header().format());
         oldClaims.add(found.file);
       }
       run.add(found.file);

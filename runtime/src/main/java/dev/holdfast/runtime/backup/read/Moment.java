@@ -4,6 +4,7 @@ import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Sealed;
+import dev.holdfast.runtime.backup.file.Stamps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ public final class Moment {
   private final Catalog catalog;
   private final long millis;
   private final SortedMap<Integer, ShardChain.Recipe> recipes = new TreeMap<>();
+  private final boolean standsForADate;
   private SortedMap<Integer, Long> reached = new TreeMap<>();
 
   /** Applies entries to a shard's rows, as a node's store does. */
@@ -40,7 +42,9 @@ public final class Moment {
 
   private record Part(int shard, String name, long averageBytes) {}
 
-  Moment(Archive archive, Catalog catalog, long millis, List<Integer> shards) {
+  Moment(
+      Archive archive, Catalog catalog, long millis, List<Integer> shards, boolean standsForADate) {
+    this.standsForADate = standsForADate;
     this.archive = archive;
     this.catalog = catalog;
     this.millis = millis;
@@ -50,6 +54,10 @@ public final class Moment {
   /** Returns its time. */
   public long millis() {
     return millis;
+  }
+
+  boolean standsForADate() {
+    return standsForADate;
   }
 
   /** Returns how each of its shards is made. */
@@ -73,8 +81,26 @@ public final class Moment {
    * Makes the shards, and returns the position that each has reached.
    *
    * @throws DamagedFileException if a file is not as it was written. See {@link Moments#without}.
+   * @throws NoSuchMomentException if it stands for a date, and may have writes from after that
    */
   public SortedMap<Integer, Long> fold(Fold fold) throws IOException {
+    if (!standsForADate) {
+      return foldAll(fold);
+    }
+    var doubts = new HashMap<Integer, Boolean>();
+    var positions =
+        foldAll((shard, changes) -> {
+          changes.forEach(
+              it -> doubts.put(shard, Stamps.isInDoubt(it, doubts.getOrDefault(shard, false))));
+          fold.apply(shard, changes);
+        });
+    if (doubts.containsValue(true)) {
+      throw Calendar.refusal(millis, "were", List.of(millis));
+    }
+    return positions;
+  }
+
+  private SortedMap<Integer, Long> foldAll(Fold fold) throws IOException {
     foldBases(fold);
     var replay = new Replay(archive, millis);
     recipes.forEach((shard, it) ->

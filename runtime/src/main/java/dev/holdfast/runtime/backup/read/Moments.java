@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** Finds moments in a continuous backup. It reads only as far back as the moment's bases need. */
 public final class Moments {
   private static final long FIRST_REACH_MILLIS = 600_000;
-  private static final long ENDLESS = Long.MAX_VALUE / 8;
+  static final long ENDLESS = Long.MAX_VALUE / 8;
 
   private final Archive archive;
   private final List<Integer> shards;
@@ -38,16 +38,7 @@ public final class Moments {
     long reached = Reached.of(archive.bucket(), archive.compression());
     Search found = search(ENDLESS, new Calendar(archive).latest(nowMillis));
     List<Catalog.Flaw> flaws = found.catalog.flaws();
-    if (found.millis < reached && reached > Reached.NOTHING_YET) {
-      flaws.addFirst(
-          new Catalog.Flaw(reached, "it once reached " + textOf(reached) + ", and files are gone"));
-    } else if (reached == 0
-        && found.catalog.headers().values().stream()
-            .anyMatch(it -> it.format() >= Reached.FIRST_FORMAT)) {
-      flaws.addFirst(
-          new Catalog.Flaw(
-              ENDLESS, Reached.NAME + " is missing or damaged, so the newest files may be too"));
-    }
+    found.catalog.lossAfter(found.millis, reached).ifPresent(flaws::addFirst);
     long claimed = found.catalog.claimedThrough(shards);
     // The last files of a run that has ended leave no flaw, but a hole in their shards' chains.
     boolean isCutShort =
@@ -55,16 +46,20 @@ public final class Moments {
     if (found.millis < Horizon.of(archive.bucket(), archive.compression()) || isCutShort) {
       throw refusal(found, ENDLESS);
     }
-    return new Moment(archive, found.catalog, found.millis, shards);
+    return new Moment(archive, found.catalog, found.millis, shards, false);
   }
 
   /** Returns the moment that a date stands for. See {@link Calendar#timeOf}. */
   public Moment dated(long dateMillis, long nowMillis) throws IOException {
-    return at(new Calendar(archive).timeOf(dateMillis, nowMillis));
+    return at(new Calendar(archive).timeOf(dateMillis, nowMillis), dateMillis < Eras.MILLIS);
   }
 
   /** Returns exactly this moment. */
   public Moment at(long millis) throws IOException {
+    return at(millis, false);
+  }
+
+  private Moment at(long millis, boolean standsForADate) throws IOException {
     long horizon = Horizon.of(archive.bucket(), archive.compression());
     if (millis < horizon) {
       throw new NoSuchMomentException(
@@ -76,7 +71,7 @@ public final class Moments {
     if (found.millis != millis || millis < 0) {
       throw refusal(found, millis);
     }
-    return new Moment(archive, found.catalog, millis, shards);
+    return new Moment(archive, found.catalog, millis, shards, standsForADate);
   }
 
   /**
@@ -85,7 +80,7 @@ public final class Moments {
    */
   public Moment without(DamagedFileException damage, Moment moment) throws IOException {
     damaged.add(damage);
-    return at(moment.millis());
+    return at(moment.millis(), moment.standsForADate());
   }
 
   /** Writes a time as the commands take it. */
@@ -159,7 +154,7 @@ public final class Moments {
 
   private boolean isSound(Search found) throws IOException {
     try {
-      new Moment(archive, found.catalog, found.millis, shards).fold((_, _) -> {});
+      new Moment(archive, found.catalog, found.millis, shards, false).fold((_, _) -> {});
       return true;
     } catch (DamagedFileException damage) {
       damaged.add(damage);

@@ -54,6 +54,7 @@ public final class ReadBack {
   public record Finding(
       long momentMillis,
       long beganMillis,
+      long newestFileMillis,
       boolean hasLosses,
       List<Hole> holes,
       List<LogName> unrolled,
@@ -154,6 +155,7 @@ public final class ReadBack {
     return new Finding(
         momentMillis,
         Math.min(beganMillis, nowMillis),
+        newestFileMillis,
         hasLosses,
         certain,
         unrolled,

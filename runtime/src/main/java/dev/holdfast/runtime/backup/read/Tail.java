@@ -4,6 +4,7 @@ import dev.holdfast.runtime.backup.file.DamagedFileException;
 import dev.holdfast.runtime.backup.file.Horizon;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.file.Reached;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,18 @@ public final class Tail {
   /** Returns whether the last step has left some of what the backup had by then. */
   public boolean hasMore() {
     return hasMore;
+  }
+
+  /**
+   * Returns the moment that the nodes have found whole. Ask before the steps that should reach it.
+   */
+  public long dueMillis() throws IOException {
+    return Reached.of(archive.bucket(), archive.compression());
+  }
+
+  /** Once it has no more, says why that may not be the backup's true end. */
+  public Optional<String> lossBefore(long dueMillis) {
+    return catalog.lossAfter(cursor.millis(), dueMillis).map(Catalog.Flaw::text);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.holdfast.runtime.backup.upload;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogName;
@@ -10,6 +12,7 @@ import dev.holdfast.runtime.backup.read.ShardChain;
 import dev.holdfast.runtime.port.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -114,10 +117,10 @@ final class BackupWatch {
     return peers.size();
   }
 
-  /** Whether some peer reaches a backup, wherever that is. */
-  boolean isReachedByAPeer() {
+  /** Returns the ids of the backups that peers reach, wherever those are. */
+  Set<Long> reachedByPeers() {
     forgetSilentPeers();
-    return peers.values().stream().anyMatch(it -> it.backup != 0);
+    return peers.values().stream().map(Heard::backup).filter(it -> it != 0).collect(toSet());
   }
 
   void onMarker(Marker found) {
@@ -154,13 +157,17 @@ final class BackupWatch {
     }
   }
 
-  /** Takes the reading over if no peer has it, and none comes before this node by name. */
-  void volunteer() {
+  /**
+   * Takes the reading over if no peer has it, and none comes before this node by name. If no node
+   * can upload, the first still tries, since the place may only be full of files that are due to
+   * go.
+   */
+  void volunteer(boolean seesMarker) {
     Marker backup = marker;
     forgetSilentPeers();
     if (backup != null
         && reading == null
-        && isReachable
+        && (isReachable || (seesMarker && isFirstAndNoPeerUploads()))
         && logClock.now() > 0
         && clock.nanos() - startedNanos >= 2 * settings.periodNanos()
         && peers.entrySet().stream()
@@ -175,6 +182,11 @@ final class BackupWatch {
       earliestNanos = latestNanos;
       recountNanos = latestNanos;
     }
+  }
+
+  private boolean isFirstAndNoPeerUploads() {
+    return peers.entrySet().stream()
+        .allMatch(it -> it.getValue().backup == 0 && it.getKey().compareTo(self) > 0);
   }
 
   private boolean hasSenior(Marker backup) {
@@ -238,6 +250,8 @@ final class BackupWatch {
   }
 
   private void onFinding(Marker backup, ReadBack.Finding found, boolean isRecount) {
+    // A node may have begun an era, and lost its disk before any other had noted that.
+    logClock.hear(found.newestFileMillis());
     long moment = found.momentMillis();
     if (moment == ShardChain.NONE) {
       // A shard that has long had no owner is in no recent file, and its moment has not changed.

@@ -280,9 +280,13 @@ public final class ContinuousBackup {
 
   /** Nodes that are gone have no say, but never are so few left that one clock decides for all. */
   private Set<NodeId> electorateOf(Roster roster) {
-    var nodes = new HashSet<>(Set.of(self.node()));
+    ShardMetadata first = map.record(0);
+    if (first == null) {
+      return Set.of();
+    }
+    var nodes = new HashSet<>(first.electors());
+    nodes.add(self.node());
     roster.available().forEach(it -> nodes.add(it.node()));
-    Optional.ofNullable(map.record(0)).ifPresent(it -> nodes.addAll(it.electors()));
     return nodes;
   }
 

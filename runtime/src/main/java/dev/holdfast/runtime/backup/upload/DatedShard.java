@@ -40,6 +40,10 @@ public final class DatedShard {
   private final List<Notice> sending = new ArrayList<>(0);
   private final List<Notice> uploaded = new ArrayList<>(0);
   private long stampMillis;
+
+  /** An entry was dated while the clocks disagreed, and they have not settled the time since. */
+  private boolean isInDoubt;
+
   private @Nullable ShardUpload upload;
 
   DatedShard(ContinuousBackup node, Ownership ownership, Head head) {
@@ -47,6 +51,7 @@ public final class DatedShard {
     shard = ownership.shard();
     epoch = ownership.epoch();
     stampMillis = head.record(Layout.BACKUP_CLOCK).map(Decoder::number).orElse(0L);
+    isInDoubt = head.record(Layout.BACKUP_CLOCK).filter(Stamps::isInDoubt).isPresent();
     node.clock.beginWith(stampMillis);
     head.recordsUnder(Layout.BACKUP_NOTICES).stream().map(Notice::read).forEach(this::remember);
   }
@@ -87,8 +92,10 @@ public final class DatedShard {
     }
   }
 
-  boolean isOfAnEarlierEra() {
-    return Eras.of(stampMillis) < Eras.of(node.clock.now());
+  /** Whether the last stamp is of an earlier era, or has a doubt that has since ended. */
+  boolean isOutdated() {
+    return Eras.of(stampMillis) < Eras.of(node.clock.now())
+        || (isInDoubt && node.clock.isSettled());
   }
 
   byte[] preface() {
@@ -96,11 +103,13 @@ public final class DatedShard {
       upload.stir();
     }
     long millis = node.clock.now();
-    if (millis == stampMillis && unlogged.isEmpty()) {
+    boolean wasInDoubt = isInDoubt;
+    isInDoubt = wasInDoubt ? !node.clock.isSettled() : node.clock.isDisputed();
+    if (millis == stampMillis && isInDoubt == wasInDoubt && unlogged.isEmpty()) {
       return NOTHING;
     }
     stampMillis = millis;
-    Changes stamp = Stamps.of(millis);
+    Changes stamp = Stamps.of(millis, isInDoubt);
     for (Notice notice : unlogged) {
       var row = new Encoder();
       notice.write(row);

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.backup.upload;
 
 import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.runtime.backup.file.Claim;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogFile;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
@@ -70,6 +71,11 @@ final class FileSeries {
     if (read.run().equals(run) && lastRoll != null && lastRoll.number() <= read.number()) {
       lastRoll = null;
     }
+  }
+
+  /** Whether it has files, and all are of eras before that of a time. */
+  boolean endsBeforeEraOf(long millis) {
+    return last != null && Eras.of(last.millis()) < Eras.of(millis);
   }
 
   boolean isRollDue(long nowMillis) {

@@ -38,6 +38,8 @@ final class LogClock {
   /** Until then, the time may be that of the cluster's last write before an outage. */
   private boolean isSettled;
 
+  private long settlements;
+
   private @Nullable Step doubted;
 
   private record Step(long leadMillis, long sinceNanos) {}
@@ -47,7 +49,10 @@ final class LogClock {
     readings = new ClockReadings(clock);
   }
 
-  /** Has it follow the wall clocks of those nodes, this one included, and of any that it hears. */
+  /**
+   * Has it follow the wall clocks of those nodes, this one included, and of any that it hears. They
+   * are none while the node does not know its cluster.
+   */
   void follow(Supplier<Set<NodeId>> electorate, BackupSettings settings) {
     this.electorate = electorate;
     this.settings = settings;
@@ -79,6 +84,20 @@ final class LogClock {
     return isSettled;
   }
 
+  /** Counts how often it has become settled. */
+  long settlements() {
+    return settlements;
+  }
+
+  /** Whether a clock says that the time is wrong, and no majority has yet said otherwise. */
+  boolean isDisputed() {
+    if (settings == null || isSettled) {
+      return false;
+    }
+    long[] leads = readings.leadsWith(readings.ownLead());
+    return !isNear(leads[0]) || !isNear(leads[leads.length - 1]);
+  }
+
   void hear(long theirs) {
     if (theirs > millis) {
       millis = theirs;
@@ -105,7 +124,7 @@ final class LogClock {
     if (isRunning && !isSettled) {
       if (isTheirsSettled && Eras.of(theirs) == era) {
         setCourse(Math.max(theirs, courseMillis()));
-        isSettled = true;
+        settle();
       }
       review(false);
     }
@@ -143,8 +162,9 @@ final class LogClock {
     long[] leads = readings.leadsWith(own);
     Set<NodeId> nodes = electorate.get();
     long strangers = readings.peers().stream().filter(it -> !nodes.contains(it)).count();
-    int majority = (int) Math.max(leads.length, nodes.size() + strangers) / 2 + 1;
-    if (leads.length < majority) {
+    int all = (int) Math.max(leads.length, nodes.size() + strangers);
+    int majority = all / 2 + 1;
+    if (leads.length < majority || nodes.isEmpty()) {
       doubted = null;
       // A shard may be served while so few are heard.
       if (!isSettled && leads.length > 1) {
@@ -165,7 +185,22 @@ final class LogClock {
     } else if (mayStep && clock.nanos() - doubted.sinceNanos > settings.doubtNanos()) {
       setCourse(Eras.timeOf(Math.min(era + 1, Eras.LAST), readings.steadyMillis() + wanted));
     }
-    isSettled |= most - least <= STEP_MILLIS;
+    // Clocks that are seconds apart are borne with only if no other can come to decide.
+    if (!isSettled
+        && most - least <= STEP_MILLIS
+        && leadMillis - most <= FRESHER_MILLIS_MAX
+        && (most - leadMillis <= FRESHER_MILLIS_MAX || leads.length == all)) {
+      settle();
+    }
+  }
+
+  private boolean isNear(long lead) {
+    return Math.abs(lead - leadMillis) <= FRESHER_MILLIS_MAX;
+  }
+
+  private void settle() {
+    isSettled = true;
+    settlements++;
   }
 
   /** A majority has at least one lead, and a majority at most the other. */

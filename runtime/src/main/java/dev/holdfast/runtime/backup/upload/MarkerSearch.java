@@ -3,6 +3,8 @@ package dev.holdfast.runtime.backup.upload;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Reached;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Reads the place's marker, or makes one. A second backup costs the first its backlog, so a node
@@ -10,14 +12,16 @@ import java.io.IOException;
  *
  * @param hasHeardPeers whether it has had the time to learn what they reach
  * @param hasShards without one, it cannot know whether the cluster has had a backup
+ * @param ownBackups the ids of those that the node or its shards have had
+ * @param peersBackups the ids of those that peers reach
  */
 record MarkerSearch(
     Site site,
     Marker proposed,
     boolean hasHeardPeers,
-    boolean isReachedByAPeer,
     boolean hasShards,
-    boolean hasHadBackup) {
+    Set<Long> ownBackups,
+    Set<Long> peersBackups) {
 
   sealed interface Outcome {}
 
@@ -28,9 +32,21 @@ record MarkerSearch(
 
   /** It blocks. */
   Outcome run() throws IOException {
-    if (Marker.of(site.bucket()).isPresent()) {
-      return new Found(proposed.settleIn(site.bucket()));
-    } else if (isReachedByAPeer) {
+    Optional<Long> id = Marker.of(site.bucket()).map(Marker::id);
+    boolean hasHadBackup = !ownBackups.isEmpty();
+    if (id.isPresent()) {
+      boolean isStale =
+          !ownBackups.contains(id.get())
+              && !peersBackups.contains(id.get())
+              && site.bucket().isAnotherInUse();
+      return isStale
+          ? new Absent(
+              hasHadBackup
+                  ? "the place has become another folder, with a backup that no node is writing. Mount the right one, or move %s away and make it again to begin a new one"
+                      .formatted(site.cluster())
+                  : "")
+          : new Found(proposed.settleIn(site.bucket()));
+    } else if (!peersBackups.isEmpty()) {
       return new Absent(
           "the place has no backup, though other nodes reach one. They must all see the same");
     } else if (!hasHeardPeers) {

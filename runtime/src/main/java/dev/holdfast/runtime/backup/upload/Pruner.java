@@ -83,10 +83,8 @@ final class Pruner {
     }
     Map<Integer, Rolled> claims = lastClaims(backup, runs.stream().flatMap(List::stream).toList());
     if (claims.size() == backup.shards()) {
-      Horizon.write(
-          bucket,
-          site.compression(),
-          Math.max(horizonMillis, Horizon.of(bucket, site.compression())));
+      long newestHorizon = Math.max(horizonMillis, Horizon.of(bucket, site.compression()));
+      boolean isNoted = tryToNote(newestHorizon);
       long beforeMillis =
           claims.values().stream().mapToLong(Rolled::neededFromMillis).min().orElseThrow()
               - Math.min(SLACK_MILLIS, site.settings().rollMillis());
@@ -94,6 +92,21 @@ final class Pruner {
         delete(needless(files, beforeMillis).stream().map(LogName::toString).toList());
       }
       pruneBases(claims);
+      if (!isNoted) {
+        Horizon.write(bucket, site.compression(), newestHorizon);
+      }
+    }
+  }
+
+  /**
+   * A full place takes it only after the removal. Until then, readers refuse what is gone as lost.
+   */
+  private boolean tryToNote(long horizonMillis) {
+    try {
+      Horizon.write(bucket, site.compression(), horizonMillis);
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

@@ -130,9 +130,12 @@ final class ShardUpload {
     }
   }
 
-  /** After an outage, any one shard must be able to tell its owner the era. */
-  void noteEra() {
-    if (!isFenced && dated.isOfAnEarlierEra()) {
+  /**
+   * After an outage, any one shard must be able to tell its owner the era. And an idle one's doubt
+   * must not keep later dates refused.
+   */
+  void renewStamp() {
+    if (!isFenced && dated.isOutdated()) {
       ownership.appendLingering(new byte[0]);
     }
   }

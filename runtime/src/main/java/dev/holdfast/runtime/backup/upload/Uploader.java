@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,8 @@ final class Uploader {
   private boolean isMarkerInDoubt = true;
   private boolean isMarkerAbsent;
   private long toldBackup;
-  private long notedEra;
+  private long eraBeganMillis;
+  private long notedSettlements;
   private long markerReadNanos;
   private long dueNanos;
   private long choresNanos;
@@ -124,7 +126,7 @@ final class Uploader {
     if (node.format() >= Backlog.FIRST_FORMAT) {
       shard.keepBacklog();
     }
-    shard.noteEra();
+    shard.renewStamp();
   }
 
   void release(ShardUpload shard, boolean wasClaimed) {
@@ -225,12 +227,14 @@ final class Uploader {
 
   private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
     node.clock.review(node.format() >= Eras.FIRST_FORMAT);
-    if (Eras.of(node.clock.now()) != notedEra) {
-      notedEra = Eras.of(node.clock.last());
-      List.copyOf(shards.all()).forEach(ShardUpload::noteEra);
+    boolean isNewEra = Eras.of(node.clock.now()) != Eras.of(eraBeganMillis);
+    if (isNewEra || node.clock.settlements() != notedSettlements) {
+      eraBeganMillis = isNewEra ? node.clock.last() : eraBeganMillis;
+      notedSettlements = node.clock.settlements();
+      List.copyOf(shards.all()).forEach(ShardUpload::renewStamp);
       hurry();
     }
-    watch.volunteer();
+    watch.volunteer(!isMarkerAbsent);
     shards.spare(shortOfDisk);
     if (!hasLooked()) {
       return;
@@ -297,11 +301,9 @@ final class Uploader {
             site,
             proposals.get(),
             !isNew(nowNanos) || watch.peersHeard() >= node.peerCount(),
-            watch.isReachedByAPeer(),
             !shards.all().isEmpty(),
-            series != null
-                || watch.verdict().backup() != 0
-                || shards.all().stream().anyMatch(it -> it.ledger().backup() != 0));
+            ownBackups(),
+            watch.reachedByPeers());
     work(
         search::run,
         found -> {
@@ -310,6 +312,14 @@ final class Uploader {
             case MarkerSearch.Absent(String why) -> onNoMarker(why);
           }
         });
+  }
+
+  private Set<Long> ownBackups() {
+    return Stream.concat(
+            Stream.of(series == null ? 0 : series.backup().id(), watch.verdict().backup()),
+            shards.all().stream().map(it -> it.ledger().backup()))
+        .filter(it -> it != 0)
+        .collect(Collectors.toSet());
   }
 
   /** Until then, its word would make peers think that it finds no backup. */
@@ -346,6 +356,12 @@ final class Uploader {
 
   private void gather() {
     isWorking = true;
+    if (Objects.requireNonNull(series).endsBeforeEraOf(eraBeganMillis)
+        && node.clock.now() - eraBeganMillis > Eras.STEP_MILLIS) {
+      // Readers take an era to begin with its first file, though the place was away then.
+      compose(new Gathering(List.of(), 0), eraBeganMillis);
+      return;
+    }
     var gathering = new Gathering(List.copyOf(shards.active()), settings.fileBytes());
     gathering.begin(() -> {
       if (gathering.needsStore()) {
@@ -353,17 +369,16 @@ final class Uploader {
             .workers()
             .execute(() -> {
               gathering.finish(store);
-              ports.loop().execute(() -> compose(gathering));
+              ports.loop().execute(() -> compose(gathering, node.clock.now()));
             });
       } else {
-        compose(gathering);
+        compose(gathering, node.clock.now());
       }
     });
   }
 
-  private void compose(Gathering gathered) {
+  private void compose(Gathering gathered, long nowMillis) {
     FileSeries files = Objects.requireNonNull(series);
-    long nowMillis = node.clock.now();
     boolean isRoll = files.isRollDue(nowMillis);
     hasBacklog = gathered.hasLeftSome();
     gathered.portions().keySet().forEach(shards::onServed);
