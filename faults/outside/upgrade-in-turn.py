@@ -3,9 +3,9 @@
 
     unshare -n sh -c 'ip link set lo up; faults/outside/upgrade-in-turn.py ../earlier-checkout'
 
-One node goes there and back first. Then all follow, the upgrade is finished, this checkout's jar is deployed, rolled
-back and deployed again, and all nodes are killed. Charges, refunds and timers are open throughout. Every node must keep the deployed jar, every key its answer, and
-every hold must end as its provider decided, even after its time. It exits with 0 only if so.
+One node goes there and back first. Then all follow, the upgrade is finished, this checkout's jar is deployed, rolled back and
+deployed again, and all nodes are killed. Charges, refunds and timers are open throughout. Every node must keep the deployed jar,
+every key its answer, and every hold must end as its provider decided, even after its time. It exits with 0 only if so.
 """
 import argparse
 import contextlib
