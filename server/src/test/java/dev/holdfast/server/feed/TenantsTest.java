@@ -3,6 +3,8 @@ package dev.holdfast.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.server.http.Source;
+import java.util.function.Function;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,18 @@ class TenantsTest {
     assertThat(tenants.makeWayFor(new Source("stranger0", "again"))).isEmpty();
   }
 
+  @ParameterizedTest(name = "behind a proxy: {0}")
+  @ValueSource(booleans = {false, true})
+  void allTheAddressesOfOneIpv6NetworkAreOneStrangers(boolean isProxied) {
+    Function<String, Source> from = it -> isProxied ? Source.of("proxy", it) : Source.of(it, null);
+    for (int i = 0; i < 10; i++) {
+      tenants.add(i, from.apply("2001:db8:0:1::" + i));
+    }
+
+    assertThat(tenants.makeWayFor(from.apply("2001:db8:0:1:ffff::1"))).isEmpty();
+    assertThat(tenants.makeWayFor(from.apply("2001:db8:0:2::1"))).contains(9);
+  }
+
   @Test
   void aStrangerWithAnAddressForEachConnectionLeavesAProxyHalf() {
     for (int i = 0; i < 100; i++) {
@@ -62,6 +76,17 @@ class TenantsTest {
     }
 
     assertThat(tenants.all()).filteredOn(it -> it < 100).hasSize(50);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void oneWhoCameFirstStillLeavesABuyerAPlace() {
+    for (int i = 0; i < 100; i++) {
+      tenants.add(i, new Source("stranger" + i, ""));
+    }
+
+    assertThat(tenants.makeWayFor(new Source("buyer", ""))).as("the known bug is gone").isEmpty();
+    Assumptions.abort("known bug: journal/bugs/a-stranger-who-looks-like-a-crowd.md");
   }
 
   @Test
