@@ -60,7 +60,7 @@ Nobody but their authors had checked the changes to `proxies.test.js`, `ChangesI
 - A paused owner's successor let holds expire in two runs of three, and in none of one at 60317689. A choked HTTP/2 link let up to 675 expire, where it let none in two runs before admission last changed.
 - `a-provider-sheds-its-surplus.py --hangs-up` fails, with 95 late charges of 1,643.
 - In a mixed cluster, older nodes never report a jar as proved. So a few failed turns on a new node may undo a good deploy. This is by reading.
-- Sixteen pushes now share one time limit of a feed, so a slow fold may end it sooner. This is by reading too.
-- Under a machine's load of 80 and lost packets, pipelined holds had no answer for 40 s, in the outside seeds 776493176 and 583985909.
+- Sixteen pushes now share one time limit of a feed, so a slow fold may end it sooner. This is by reading too. It [was so, and is fixed](bugs/a-feeds-backlog-was-charged-as-one-call.md).
+- Under a machine's load of 80 and lost packets, pipelined holds had no answer for 40 s, in the outside seeds 776493176 and 583985909. That was [the judge's mistake](bugs/the-judge-timed-a-whole-pipeline.md).
 - A former owner logs "payments is not answering" for a provider that is well.
 - The full sale through a kill of all nodes left a backup that equalled the cluster, but its buyers' answers were not audited.

@@ -23,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -166,9 +167,17 @@ final class Dialer {
       SslContext context = endpoint.scheme() == CallEndpoint.Scheme.HTTPS ? tls.context() : null;
       List<InetAddress> addresses =
           Stream.of(resolver.resolve(endpoint.host())).distinct().toList();
-      result.setSuccess(new Lookup(addresses, context));
+      report(() -> result.setSuccess(new Lookup(addresses, context)));
     } catch (IOException | RuntimeException e) {
-      result.setFailure(e);
+      report(() -> result.setFailure(e));
+    }
+  }
+
+  private void report(Runnable outcome) {
+    try {
+      thread.execute(outcome);
+    } catch (RejectedExecutionException _) {
+      // The node has stopped meanwhile. Netty would log that as an error.
     }
   }
 

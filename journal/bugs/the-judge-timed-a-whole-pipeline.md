@@ -1,0 +1,16 @@
+# The outside judge timed a whole pipeline
+
+**A mistake of the judge's, and mended. Found by** runs of `promise-check.py` on a machine with a load of 80. P26 broke 2,145 and 2,749 times, in the seeds 776493176 and 583985909. That was recorded as pipelined holds that had no answer for 40 s.
+
+**Cause.** The recorder gave each connection of a rush 40 s for all of its 600 holds. It then hung up, and counted the 400 to 500 that it had sent ahead as unanswered. The two counts are five and six such connections.
+That limit dates from when a pipeline ran side by side. Since [changes run one at a time](large-replies-and-pipelines.md), it demanded 15 holds a second of each connection, which no promise does.
+
+**Evidence.** The first runs' records are gone, so we staged it at c623e1b5, on two crowded cores, with `--episodes rush --flood 160000`. P26 broke 6,815 times.
+Each of the 15 connections that it blamed had been answered 615 to 972 times, with no silence over 1.2 s, when the recorder hung up at 39.9 s.
+
+**The nodes, by reading.** A request that waits in its connection's `Line` is admitted whenever the one before is written, and that has its own deadline. We found no way for an answer to stay away.
+But a request's ten seconds begin at its turn, so behind *n* changes to a shut shard it waits for *n* times as long. [The limits](../../docs/security.md) now say so.
+
+**Fix.** Each answer has 25 s from the one before, as a lone request has. So a silence is caught sooner than it was. The recorder still sends for 40 s at most, and then reads the rest. The staged run then passed, with connections that lasted 50 s.
+
+**Not yet done.** Nobody but its author has checked this change of the judge.
