@@ -39,6 +39,11 @@ public interface TimeLimit {
     return call(object, name, code);
   }
 
+  /** A clock by which callers keep their work short. Where code takes no time, it stands still. */
+  default long nanos() {
+    return 0;
+  }
+
   /** Returns the code that took too long, and has still not returned. The loop may ask. */
   List<StoppedObject> overdue();
 }

@@ -65,6 +65,45 @@ class CapacityTest {
   }
 
   @Test
+  void andOfOneThatIsTooSlowForThatOnceCallsHaveBeenLostButOnlyWhileItAnswers() throws Exception {
+    try (var provider = new Provider(Wire.HTTP_1, certificate);
+        var caller = new Caller()) {
+      Destination service = serviceAt(provider);
+      loseCallsOnNewConnections(provider, caller);
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(() -> {
+            IntStream.range(0, 20).forEach(i -> caller.start(service, "/", "k" + i, "{}"));
+            assertThat(caller.capacity(service)).isLessThanOrEqualTo(3 + 2);
+          });
+
+      provider.connectionsMax = Integer.MAX_VALUE;
+      start(caller, service, 100);
+
+      await()
+          .atMost(PATIENCE.dividedBy(2))
+          .untilAsserted(() -> {
+            caller.askForMore(service);
+            assertThat(provider.held.size()).isGreaterThanOrEqualTo(100);
+          });
+    }
+  }
+
+  @Test
+  void aServiceThatClosesEveryConnectionShutsANodeOutUntilItLetsOneIn() {
+    var capacity = new Capacity();
+    capacity.onDenied(0);
+    assertThat(capacity.isShutOut()).as("one that does not listen").isFalse();
+
+    capacity.onServiceFull(0);
+    assertThat(capacity.isShutOut()).isTrue();
+
+    capacity.onOpened(1);
+    capacity.onServiceFull(0);
+    assertThat(capacity.isShutOut()).isFalse();
+  }
+
+  @Test
   void aNodeThatFillsAServiceLeavesRoomForItsSuccessor() throws Exception {
     try (var provider = new Provider(Wire.HTTP_1, certificate);
         var owner = new Caller();
@@ -224,6 +263,22 @@ class CapacityTest {
 
     capacity.onDenied(0);
     assertThat(capacity.attempts(0)).isEqualTo(Integer.MAX_VALUE);
+  }
+
+  private static void loseCallsOnNewConnections(Provider provider, Caller caller) {
+    Destination service = serviceAt(provider);
+    provider.denialMillis = 1500;
+    provider.connectionsMax = 3;
+    var first = start(caller, service, 3);
+    await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
+    provider.release();
+    first.forEach(CompletableFuture::join);
+    var carried = start(caller, service, 3);
+    await().atMost(PATIENCE).until(() -> provider.held.size() == 3);
+    var lost = IntStream.range(0, 20).mapToObj(i -> caller.start(service, "/", "k" + i, "{}"));
+    assertThat(lost.toList()).map(CompletableFuture::join).allMatch(it -> it.startsWith("failed"));
+    provider.release();
+    carried.forEach(CompletableFuture::join);
   }
 
   private static int giveBack(Capacity capacity) {

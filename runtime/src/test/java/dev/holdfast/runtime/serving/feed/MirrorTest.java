@@ -15,7 +15,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MirrorTest {
@@ -28,6 +30,9 @@ class MirrorTest {
       Feed.json(
           "words", String.class, String.class, (text, n) -> text + "x".repeat(Integer.parseInt(n)));
 
+  private static final Feed<String, String> UNCHANGING =
+      Feed.json("words", String.class, String.class, (text, _) -> text);
+
   /** Each letter is 2 bytes when it is stored, 4 in a message, and about 50 when it is decoded. */
   record Letters(List<String> all) {
     static Letters of(int count) {
@@ -39,6 +44,8 @@ class MirrorTest {
       Feed.json("words", Letters.class, String.class, (_, n) -> Letters.of(Integer.parseInt(n)));
 
   private TimeLimit timeLimit = TimeLimit.NONE;
+  private long foldedNanos;
+  private boolean isCrawling;
   private Mirror mirror;
   private Watch watch;
 
@@ -113,11 +120,11 @@ class MirrorTest {
     history.add(push(FIRST, 0, "old"), 0, 1, 0, 1 << 20);
     history.add(push(FIRST, 1, "new"), 1, 2, 5_000_000_000L, 1 << 20);
     for (int thread = 0; thread < 4; thread++) {
-      history.changesAfter(0, encoding);
+      var _ = history.changesAfter(0, encoding);
     }
 
-    List<Object> forFirst = history.changesAfter(0, encoding);
-    List<Object> forSecond = history.changesAfter(0, encoding);
+    List<Object> forFirst = history.changesAfter(0, encoding).orElseThrow();
+    List<Object> forSecond = history.changesAfter(0, encoding).orElseThrow();
 
     assertThat(forSecond).containsExactly("old", "new");
     assertThat(forSecond.getFirst()).isSameAs(forFirst.getFirst());
@@ -129,9 +136,9 @@ class MirrorTest {
     var history = new History();
     history.add(push(FIRST, 0, "new"), 0, 1, 0, 1 << 20);
 
-    List<Object> forFirst = history.changesAfter(0, encoding);
+    List<Object> forFirst = history.changesAfter(0, encoding).orElseThrow();
 
-    assertThat(history.changesAfter(0, encoding).getFirst())
+    assertThat(history.changesAfter(0, encoding).orElseThrow().getFirst())
         .isEqualTo("new")
         .isNotSameAs(forFirst.getFirst());
   }
@@ -172,6 +179,105 @@ class MirrorTest {
   }
 
   @Test
+  void aPassFoldsOnlyForSoLongEvenWithinOnePushAndTheNextGoesOn() {
+    givenASlowCopy();
+    offerInOnePush(0, 5);
+    var pass = new Pass(0);
+
+    assertThat(textOf(watch.next(pass))).isEqualTo("{'from':0,'version':2,'changes':['0','1']}");
+    assertThat(watch.next(pass)).isNull();
+    assertThat(textOf(watch.next(0))).isEqualTo("{'from':2,'version':4,'changes':['2','3']}");
+    assertThat(textOf(new Watch(mirror, 5).next(1_000_000_000)))
+        .isEqualTo("{'version':5,'view':'01234'}");
+  }
+
+  @Test
+  void aCopyThatLosesGroundAsksForTheOwnersViewAndSkipsToIt() {
+    givenASlowCopy();
+    offerInOnePush(0, 1_000);
+
+    var _ = watch.next(1_000_000_000);
+    var _ = watch.next(1_900_000_000);
+    assertThat(mirror.isOutrun()).isFalse();
+    var _ = watch.next(2_100_000_000);
+    assertThat(mirror.isOutrun()).isTrue();
+    offerView(1_000, "all", List.of());
+
+    assertThat(textOf(watch.next(0))).isEqualTo("{'version':1000,'view':'all'}");
+    assertThat(mirror.isOutrun()).isFalse();
+  }
+
+  @Test
+  void butNotOneThatGainsGroundAfterAStall() {
+    givenASlowCopy();
+    for (int second = 0; second < 10; second++) {
+      offer(FIRST, second, "x", second * 1_000_000_000L);
+    }
+
+    for (int pass = 0; pass < 5; pass++) {
+      assertThat(watch.next(10_000_000_000L + pass * 200_000_000L)).isNotNull();
+      assertThat(mirror.isOutrun()).isFalse();
+    }
+  }
+
+  @Test
+  void aJoinerIsNotGivenACopyWhoseSuccessorWaitsBehindSlowChanges() {
+    givenASlowCopy();
+    offerInOnePush(0, 1_000);
+    var pass = new Pass(0);
+    var _ = watch.next(pass);
+
+    offerView(1_000, "other", List.of());
+
+    assertThat(textOf(new Watch(mirror, 0).next(pass))).endsWith("'view':'other'}");
+  }
+
+  @Test
+  void slowChangesThatLeadToAViewAreTriedOnlyForASecond() {
+    givenASlowCopy();
+
+    offerView(1_000, "all", List.of(pushOf(0, 1_000)));
+
+    assertThat(textOf(watch.next(0))).isEqualTo("{'version':1000,'view':'all'}");
+    assertThat(foldedNanos).isEqualTo(1_000_000_000);
+  }
+
+  /** Each of these letters takes six bytes as JSON. */
+  @Test
+  void aWatcherThatHasMissedTooMuchForOneMessageGetsTheWholeViewAndEndsNobodysWatch() {
+    givenACopyOf(UNCHANGING, "x".repeat(2 << 20));
+    var prompt = new Watch(mirror, 0);
+    var _ = prompt.next(0);
+    for (int version = 0; version < 12; version++) {
+      offer(FIRST, version, "\1".repeat(500_000), 0);
+      assertThat(prompt.next(0).version()).isEqualTo(version + 1);
+    }
+
+    assertThat(watch.next(1_000_000_000)).isNull();
+
+    assertThat(watch.hasEnded()).isFalse();
+    assertThat(textOf(watch.next(1_000_000_000))).startsWith("{'version':12,'view':'x");
+    offer(FIRST, 12, "a", 0);
+    assertThat(textOf(prompt.next(0))).isEqualTo("{'from':12,'version':13,'changes':['a']}");
+  }
+
+  /** Each look at this clock finds a tenth of a second gone. */
+  @Test
+  void soDoesOneThatHasMissedMoreThanCanBeDecodedInTime() {
+    timeLimit = timedBy(() -> foldedNanos += isCrawling ? 100_000_000 : 0);
+    givenACopyOf(UNCHANGING, "x".repeat(1 << 20));
+    for (int version = 0; version < 30; version++) {
+      offer(FIRST, version, "x".repeat(50_000), 0);
+    }
+    assertThat(watch.needsWholeView(new Pass(0))).isFalse();
+    isCrawling = true;
+
+    assertThat(watch.next(1_000_000_000)).isNull();
+
+    assertThat(textOf(watch.next(1_000_000_000))).startsWith("{'version':30,'view':'x");
+  }
+
+  @Test
   void watchersWhoWereApartAreUnitedThoughPushesComeWhileTheyAreServed() {
     givenAnEmptyCopyOf(Newsroom.WORDS);
     offer(FIRST, 0, "a", 0);
@@ -191,7 +297,7 @@ class MirrorTest {
     assertThat(later.next(pass).bytes())
         .asString(StandardCharsets.UTF_8)
         .isEqualTo("{\"from\":1,\"version\":2,\"changes\":[\"b\"]}");
-    assertThat(newcomer.needsWholeView()).isTrue();
+    assertThat(newcomer.needsWholeView(pass)).isTrue();
   }
 
   @Test
@@ -282,6 +388,58 @@ class MirrorTest {
     }
     total[0] += change[0];
     return total;
+  }
+
+  /** Each fold takes a tenth of a second. */
+  private void givenASlowCopy() {
+    timeLimit = timedBy(() -> foldedNanos);
+    givenAnEmptyCopyOf(
+        Feed.json(
+            "words",
+            String.class,
+            String.class,
+            (text, word) -> {
+              foldedNanos += 100_000_000;
+              return text + word;
+            }));
+  }
+
+  private static TimeLimit timedBy(LongSupplier clock) {
+    return new TimeLimit() {
+      @Override
+      public <R> R call(ObjectAddress object, String name, Supplier<R> code) {
+        return code.get();
+      }
+
+      @Override
+      public long nanos() {
+        return clock.getAsLong();
+      }
+
+      @Override
+      public List<StoppedObject> overdue() {
+        return List.of();
+      }
+    };
+  }
+
+  private void offerView(long version, String view, List<Push> changes) {
+    mirror.offerView(FIRST, Newsroom.FIRST_BUILD, version, TEXT.encode(view), 0, changes, 0);
+  }
+
+  private void offerInOnePush(int from, int through) {
+    assertThat(mirror.offerChanges(pushOf(from, through), 0)).isTrue();
+  }
+
+  private static Push pushOf(int from, int through) {
+    var changes = new Encoder();
+    var header = new ChangeHeader(FIRST.lineage().changes());
+    IntStream.range(from, through).forEach(it -> changes.bytes(TEXT.encode("" + it, header)));
+    return new Push(TOPIC, FIRST, from, through, changes.toBytes());
+  }
+
+  private static String textOf(Watch.Message message) {
+    return new String(message.bytes(), StandardCharsets.UTF_8).replace('"', '\'');
   }
 
   private void givenAnEmptyCopyOf(Feed<String, String> feed) {

@@ -2,6 +2,7 @@ package dev.holdfast.runtime.work.call;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.holdfast.api.Call;
 import dev.holdfast.api.CallRequest;
 import dev.holdfast.api.HttpCaller;
 import dev.holdfast.runtime.port.CallTransport.Failed;
@@ -9,17 +10,20 @@ import dev.holdfast.runtime.port.CallTransport.Failure;
 import dev.holdfast.runtime.port.Limits;
 import dev.holdfast.runtime.rig.Rig;
 import dev.holdfast.runtime.rig.Thing;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -217,6 +221,33 @@ class FewConnectionsTest {
     // No room comes, so the rest are refused.
     rig.passMillis(500);
     assertThat(countOf(429, crowd)).isEqualTo(1000 - 64);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 64", "false, 800"})
+  void oneThatIsLeftNoConnectionTakesOnNoMoreTimedCallsUntilItHasOne(boolean isTimed, int most) {
+    connections = 0;
+    rig.onRecall = () -> {};
+    takeOverWithOpenCalls();
+    rig.isShutOut = true;
+
+    int granted = 0;
+    for (int i = 0; i < 800; i++) {
+      String name = "" + i;
+      Consumer<Thing> hold =
+          x -> {
+            Call charge = x.calls.start("/", "0");
+            x.timers.set(name, Duration.ofSeconds(10), isTimed ? List.of(charge) : List.of());
+          };
+      granted += rig.isServedAtOnce(rig.turn("x", hold)) ? 1 : 0;
+      rig.passMillis(STEP_MILLIS);
+    }
+    assertThat(granted).isBetween(most - 50, most);
+
+    rig.isShutOut = false;
+    connections = 1000;
+    pass(1);
+    assertThat(sell(5)).hasSize(500);
   }
 
   @Test
