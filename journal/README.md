@@ -242,6 +242,11 @@ Read these first. The sections after this one list every file by topic, includin
 - [Stricter judges of the backup](stricter-judges-of-the-backup.md): excuses that were taken back, and their verdicts.
 - [An independent test of deploys](an-independent-test-of-deploys.md): five ways to be left in the wrong state, and the verdicts on replaced tests.
 - [A test of admission by answers](a-test-of-admission-by-answers.md): two providers that it misjudges.
+- [A record at c623e1b5](a-record-at-c623e1b5.md): no loss in 13 runs with faults, and three bugs of calls.
+- [Replaying the speed work](replaying-the-speed-work.md): four million requests against plain maps, and three bugs of feeds.
+- [The backup and deploys at c623e1b5](the-backup-and-deploys-at-c623e1b5.md): seven bugs, with three coordinators and restores of restored clusters.
+- [Disks and deploys from outside](disks-and-deploys-from-outside.md): what the fixes to full disks and to a jar's defaults broke.
+- [Five changed tests, checked](five-changed-tests-checked.md): none was weaker, and one was tightened.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [Old reports, staged again](old-reports-staged-again.md): expired and late holds whose causes had only been guessed.
