@@ -185,7 +185,9 @@ class PlantsTest {
   }
 
   static String huntWrongDate(boolean omniscient) throws InterruptedException {
-    return hunt(BackupSimulation::run, omniscient, Set.of(Promise.DATES_ARE_TRUE));
+    // Either audit may be the first to meet the later write.
+    var wanted = Set.of(Promise.DATES_ARE_TRUE, Promise.EVERY_MOMENT_RESTORES);
+    return hunt(BackupSimulation::run, omniscient, wanted);
   }
 
   @SuppressWarnings("JUnitMethodInvoked")
