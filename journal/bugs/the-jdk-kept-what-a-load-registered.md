@@ -31,7 +31,8 @@ Refusing every jar with a native library: reloads for a secret or a stop would s
 **Properties and TLS came later,** with static methods that are called by reflection or by method reference, as in `map.forEach(System::setProperty)`.
 Only putting the old value back would not do: a library that sets a property if it is missing would rely on the last load's, and lose it when that ends.
 
-**The table and security properties came last.** `System.getProperties()` gives each load a table of its own, whose texts are passed on to the JDK's (`OwnProperties`). Other objects stay in it, so they keep no load in memory. What is removed through its views is not passed on.
+**The table and security properties came last.** `System.getProperties()` gives each load a table of its own, whose texts are passed on to the JDK's (`OwnProperties`). Other objects stay in it, so they keep no load in memory.
+The first version dropped what was changed through the table's views, or in a table that had been given to `setProperties`. An independent test of the fix found that, and `aLoadKeepsWhatItChangesThroughViews…` shows it. The JDK sees a change to such a given table only once the load has read a property.
 The JDK cannot remove a security property, so one that a load added is left as an empty text, which no load sees (`SecurityProperties`).
 
 **Still open.** A load is not seen to reach an instance's method by reflection, or to use a class loader of its own. `ProcessWideTest.soDoesOneThatAClassOfItsOwnLoaderSet` is expected to fail.

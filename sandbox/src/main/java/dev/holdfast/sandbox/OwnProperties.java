@@ -1,7 +1,12 @@
 package dev.holdfast.sandbox;
 
 import java.io.Serial;
+import java.util.AbstractMap;
+import java.util.AbstractSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -20,8 +25,27 @@ final class OwnProperties extends Properties {
 
   private final transient ApplicationLoader load;
 
+  private transient volatile @Nullable Properties given;
+
   OwnProperties(ApplicationLoader load) {
     this.load = load;
+  }
+
+  /** Returns the table that the load has given to {@link System#setProperties}, if any. */
+  @Nullable Properties given() {
+    return given;
+  }
+
+  /** Has that table stand for this one, and passes on what it has now. */
+  void follow(@Nullable Properties table) {
+    given = table instanceof OwnProperties ? null : table;
+    if (table != null) {
+      refresh();
+      var next = new HashMap<>(table);
+      table.stringPropertyNames().forEach(key -> next.put(key, table.getProperty(key)));
+      keySet().retainAll(next.keySet());
+      putAll(next);
+    }
   }
 
   /** Takes in what has been set in other ways than through this table. */
@@ -105,6 +129,83 @@ final class OwnProperties extends Properties {
   @Override
   public synchronized void clear() {
     Set.copyOf(keySet()).forEach(this::remove);
+  }
+
+  @Override
+  public Set<Map.Entry<Object, Object>> entrySet() {
+    return new View(super.entrySet()).entrySet();
+  }
+
+  @Override
+  public Set<Object> keySet() {
+    return new View(super.entrySet()).keySet();
+  }
+
+  @Override
+  public Collection<Object> values() {
+    return new View(super.entrySet()).values();
+  }
+
+  /** What is changed through it is changed by the table's own methods. */
+  private final class View extends AbstractMap<Object, Object> {
+    private final Set<Map.Entry<Object, Object>> entries;
+
+    View(Set<Map.Entry<Object, Object>> entries) {
+      this.entries = entries;
+    }
+
+    @Override
+    public Set<Map.Entry<Object, Object>> entrySet() {
+      return new AbstractSet<>() {
+        @Override
+        public int size() {
+          return entries.size();
+        }
+
+        @Override
+        public Iterator<Map.Entry<Object, Object>> iterator() {
+          return new Walk(entries.iterator());
+        }
+      };
+    }
+  }
+
+  private final class Walk implements Iterator<Map.Entry<Object, Object>> {
+    private final Iterator<Map.Entry<Object, Object>> entries;
+    private @Nullable Object key;
+
+    Walk(Iterator<Map.Entry<Object, Object>> entries) {
+      this.entries = entries;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return entries.hasNext();
+    }
+
+    @Override
+    public Map.Entry<Object, Object> next() {
+      Map.Entry<Object, Object> entry = entries.next();
+      key = entry.getKey();
+      return new AbstractMap.SimpleEntry<>(entry) {
+        @Serial private static final long serialVersionUID = 1;
+
+        @Override
+        public Object setValue(Object value) {
+          put(getKey(), value);
+          return super.setValue(value);
+        }
+      };
+    }
+
+    @Override
+    public void remove() {
+      if (key == null) {
+        throw new IllegalStateException();
+      }
+      OwnProperties.this.remove(key);
+      key = null;
+    }
   }
 
   /** A copy is a plain table, whose changes go nowhere. */

@@ -5,7 +5,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.security.Provider;
 import java.security.Security;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -28,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class ProcessWide {
   private static final StackWalker STACK =
       StackWalker.getInstance(Set.of(Option.RETAIN_CLASS_REFERENCE, Option.SHOW_HIDDEN_FRAMES));
+
+  private static volatile boolean isAnyTableGiven;
 
   private ProcessWide() {}
 
@@ -104,33 +105,42 @@ public final class ProcessWide {
 
   public static Properties getProperties() {
     OwnProperties own = callersLoad().properties();
+    Properties given = own.given();
+    if (given != null) {
+      own.follow(given);
+      return given;
+    }
     own.refresh();
     return own;
   }
 
-  /** It copies the table, where the JDK would keep it. A null brings back what the load found. */
+  /** The JDK sees a later change to that table only once the load has read it. */
   public static void setProperties(@Nullable Properties table) {
+    ApplicationLoader load = callersLoad();
+    isAnyTableGiven = true;
+    load.properties().follow(table);
     if (table == null) {
-      SharedProperties.forget(callersLoad());
-      callersLoad().properties().refresh();
-      return;
+      SharedProperties.forget(load);
+      load.properties().refresh();
     }
-    Properties own = getProperties();
-    var next = new HashMap<>(table);
-    table.stringPropertyNames().forEach(key -> next.put(key, table.getProperty(key)));
-    Set.copyOf(own.keySet()).stream().filter(key -> !next.containsKey(key)).forEach(own::remove);
-    own.putAll(next);
   }
 
   private static @Nullable String putProperty(String key, @Nullable String value) {
     ApplicationLoader load = callersLoad();
-    String before = SharedProperties.put(load, key, value);
+    String before = getProperty(key);
+    var _ = SharedProperties.put(load, key, value);
     load.properties().refresh(key);
+    Properties given = load.properties().given();
+    if (given != null) {
+      given.compute(key, (_, _) -> value);
+    }
     return before;
   }
 
   public static @Nullable String getProperty(String key) {
-    return SharedProperties.get(ProcessWide::callersLoad, key);
+    return isAnyTableGiven && callersLoad().properties().given() != null
+        ? getProperties().getProperty(key)
+        : SharedProperties.get(ProcessWide::callersLoad, key);
   }
 
   public static @Nullable String getProperty(String key, @Nullable String otherwise) {

@@ -231,6 +231,33 @@ class ProcessWideTest {
   }
 
   @Test
+  void aLoadKeepsWhatItChangesThroughViewsOrInATableOfItsOwn() throws Exception {
+    String changes =
+        """
+        System.setProperty("shop.gone", "1");
+        System.setProperty("shop.rate", "1");
+        System.getProperties().keySet().removeIf("shop.gone"::equals);
+        for (var it : System.getProperties().entrySet())
+          if (it.getKey().equals("shop.rate")) it.setValue("2");
+        var table = new Properties();
+        table.putAll(System.getProperties());
+        System.setProperties(table);
+        table.put("shop.late", "3");
+        System.setProperty("shop.set", "4");
+        String seen = System.getProperty("shop.gone") + System.getProperty("shop.rate")
+            + System.getProperty("shop.late") + table.get("shop.set");
+        if (!seen.equals("null234")) throw new Error(seen);
+        """;
+    try (ApplicationJar jar = compileWith(changes)) {
+      try (var _ = jar.load(Map.of("name", "a"))) {
+        assertThat(System.getProperty("shop.rate")).isEqualTo("2");
+      }
+      awaitEnd();
+    }
+    assertThat(System.getProperties()).doesNotContainKeys("shop.rate", "shop.late", "shop.set");
+  }
+
+  @Test
   void soDoesASecurityProperty() throws Exception {
     String before = Security.getProperty("keystore.type");
     String sets =
