@@ -26,4 +26,4 @@
 **Cost.** A reading of the clock for each change that is folded. Watchers of a feed that its folds cannot follow get a whole view every few seconds, and others on their thread wait 200 ms for each such feed.
 A message that proves too large has been made in memory once.
 
-**Tests.** Seven in `MirrorTest`, from `aPassFoldsOnlyForSoLong…` on, with a clock that the test moves. `WatchersTest.slowFoldsThatHaveQueuedUpDoNotShareOneTimeLimit` and `aBurstThatOutrunsItsFoldsIsSkippedByAWholeView` use real threads.
+**Tests.** Seven in `MirrorTest`, from `aPassFoldsOnlyForSoLong…` on, with a clock that the test moves. Six fail once the bounds are taken out, and the one about a joiner is for the other direction. `WatchersTest.slowFoldsThatHaveQueuedUpDoNotShareOneTimeLimit` and `aBurstThatOutrunsItsFoldsIsSkippedByAWholeView` use real threads.

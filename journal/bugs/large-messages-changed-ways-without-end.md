@@ -21,7 +21,7 @@ Headers and heartbeats are that tenth. So the saved case, as first reported, no 
 
 **Cost.** A link that breaks just as it has delivered 128 KiB is left up to 400 ms later. No frame is new.
 
-**Tests.** `SocketStoriesTest.burstsOfLargeMessagesKeepToOneWayAndOneOwnerWhereAllLinksAreSlow` and `savedOnesKeepToOneWayToASlowNode`.
+**Tests.** `SocketStoriesTest.burstsOfLargeMessagesKeepToOneWayAndOneOwnerWhereAllLinksAreSlow`, which failed without the fix. `savedOnesKeepToOneWayToASlowNode` passes without it too, and only guards that case.
 
 **What is open.** If the links to both followers are that slow, a burst of 24 saved messages puts the log itself 40 s behind. Heartbeats wait behind it for longer than a follower's six seconds, so the owner is replaced, and the socket is closed with 1013.
 Nothing that was saved is lost. No detour is involved. `andToOneOwnerWhereTheLogItselfIsLongBehind` is expected to fail. More patience would also keep an owner whose links only trickle, so a fix must bound the log's window by time.

@@ -12,5 +12,6 @@ Each of the 15 connections that it blamed had been answered 615 to 972 times, wi
 But a request's ten seconds begin at its turn, so behind *n* changes to a shut shard it waits for *n* times as long. [The limits](../../docs/security.md) now say so.
 
 **Fix.** Each answer has 25 s from the one before, as a lone request has. So a silence is caught sooner than it was. The recorder still sends for 40 s at most, and then reads the rest. The staged run then passed, with connections that lasted 50 s.
+So did seed 583985909 with its first flags, once, on five shared cores: 205,955 requests and the same 22 faults. The other seed was not run again.
 
 **Not yet done.** Nobody but its author has checked this change of the judge.
