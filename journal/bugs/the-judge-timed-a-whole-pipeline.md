@@ -14,4 +14,5 @@ But a request's ten seconds begin at its turn, so behind *n* changes to a shut s
 **Fix.** Each answer has 25 s from the one before, as a lone request has. So a silence is caught sooner than it was. The recorder still sends for 40 s at most, and then reads the rest. The staged run then passed, with connections that lasted 50 s.
 So did seed 583985909 with its first flags, once, on five shared cores: 205,955 requests and the same 22 faults. The other seed was not run again.
 
-**Not yet done.** Nobody but its author has checked this change of the judge.
+**An independent check** found that weaker in two ways: a node that crawled would pass, and holds that were never sent went unmentioned. As it suggested, all of a connection's answers must now also come within 40 s, and 50 ms for each hold that was sent, and the unsent are printed.
+That is 70 s for 600 holds, so a machine as crowded as the first may still break it. The seed above ran before this bound, and only the staged run after it.
