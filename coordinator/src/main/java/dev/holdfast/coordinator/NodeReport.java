@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param settings those of the cluster that the disk last joined, or null if it has none
  * @param schemas the disk's copy of what the cluster's jars have declared
  * @param restored each shard's earlier epochs, if the disk knows of a complete restore; else empty
+ * @param deployment the disk's copy of which jar the cluster runs. An earlier release tells of
+ *     none.
  */
 public record NodeReport(
     DiskReport disk,
     Addresses addresses,
     @Nullable ClusterSettings settings,
     SchemaHistory schemas,
-    List<Long> restored) {
+    List<Long> restored,
+    Deployment deployment) {
   NodeId node() {
     return disk.self().node();
   }
@@ -31,7 +34,8 @@ public record NodeReport(
         Addresses.read(in),
         in.flag() ? ClusterSettings.read(in) : null,
         SchemaHistory.decode(in.bytes()),
-        in.list(Decoder::number));
+        in.list(Decoder::number),
+        in.hasMore() ? Deployment.read(in) : Deployment.NONE);
   }
 
   void write(Encoder out) {
@@ -42,5 +46,6 @@ public record NodeReport(
       settings.write(out);
     }
     out.bytes(schemas.encode()).list(restored, (epochs, _) -> out.number(epochs));
+    deployment.write(out);
   }
 }

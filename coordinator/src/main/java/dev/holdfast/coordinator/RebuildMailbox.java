@@ -33,7 +33,10 @@ record RebuildMailbox(Znodes znodes) {
   private static final String PARTS = BASE + "/parts";
   private static final int PART_BYTES_MAX = 512 * 1024;
 
-  /** Raise it with any change to a {@link NodeReport}: the command may be of another build. */
+  /**
+   * The command may be of another build, so raise it unless a {@link NodeReport} only grows at its
+   * end.
+   */
   private static final int REPORT_FORMAT = 3;
 
   /**

@@ -12,6 +12,7 @@ import dev.holdfast.runtime.upgrade.SchemaHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -203,6 +204,13 @@ public final class Rebuilding {
             .map(NodeReport::schemas)
             .reduce(SchemaHistory.EMPTY, SchemaHistory::merge);
     SchemaRecord.carryOver(znodes, layout, schemas);
+    // Nor may it run a jar that has been replaced.
+    Deployment deployment =
+        answers.reports().values().stream()
+            .map(NodeReport::deployment)
+            .max(Comparator.comparingLong(Deployment::revision))
+            .orElse(Deployment.NONE);
+    znodes.commit(List.of(Znodes.create(layout.deployment(), deployment::writeWhole)));
     // Or a shard whose every copy is lost would be taken for one that still awaits its backup.
     List<Long> restored =
         answers.reports().values().stream()

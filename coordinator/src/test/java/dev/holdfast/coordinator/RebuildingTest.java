@@ -17,6 +17,7 @@ import dev.holdfast.runtime.upgrade.SchemaHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
@@ -109,6 +110,18 @@ class RebuildingTest extends CoordinatorFixture {
     try (var it =
         ZooKeeperCoordinator.connect(ensemble.connectString(), Security.OFF, Runnable::run)) {
       assertThat(it.schemas().read().history().encode()).isEqualTo(historyOf(NAMES).encode());
+    }
+  }
+
+  @Test
+  void soIsTheLatestDeploymentThatAnyDiskKnows() throws Exception {
+    NAMES.forEach(name -> awaitRebuild(name, old));
+
+    rebuild(PATIENT);
+
+    try (var it =
+        ZooKeeperCoordinator.connect(ensemble.connectString(), Security.OFF, Runnable::run)) {
+      assertThat(it.deployments().awaitSurvey().deployment()).isEqualTo(deploymentOn("n1"));
     }
   }
 
@@ -217,7 +230,8 @@ class RebuildingTest extends CoordinatorFixture {
                 TestNode.applicant(name, 7, Set.of()).addresses(),
                 settings,
                 historyOf(List.of(name)),
-                List.of());
+                List.of(),
+                deploymentOn(name));
           }
         };
     String servers = ensemble.connectString();
@@ -231,6 +245,13 @@ class RebuildingTest extends CoordinatorFixture {
   }
 
   /** A history of jars with these fingerprints, which declare nothing. */
+  /** All but n1 have missed a deploy. */
+  private static Deployment deploymentOn(String node) {
+    long id = node.equals("n1") ? 9 : 4;
+    var jar = new Deployment.Jar("app.jar", "digest-of-" + id);
+    return new Deployment(id, new Deployment.Settled(id, jar, null, false), null, null, Map.of());
+  }
+
   private static SchemaHistory historyOf(List<String> jars) {
     var out = new Encoder();
     out.list(jars, (jar, _) -> out.text(jar)).list(List.<String>of(), (_, _) -> {});

@@ -1,6 +1,7 @@
 package dev.holdfast.server.node;
 
 import dev.holdfast.coordinator.ClusterSettings;
+import dev.holdfast.coordinator.Deployment;
 import dev.holdfast.coordinator.NodeReport;
 import dev.holdfast.coordinator.ZooKeeperCoordinator;
 import dev.holdfast.replication.cluster.Generation;
@@ -11,6 +12,7 @@ import dev.holdfast.replication.recovery.FoundDisk;
 import dev.holdfast.replication.recovery.Remembered;
 import dev.holdfast.runtime.upgrade.SchemaHistory;
 import dev.holdfast.server.disk.DataFolder;
+import dev.holdfast.server.disk.DeploymentFile;
 import dev.holdfast.server.disk.RestoreFile;
 import dev.holdfast.server.disk.SchemaFile;
 import java.io.IOException;
@@ -30,7 +32,8 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
       log.warn("Telling a rebuild of the coordinator that {} holds no data", config.data());
       var nothing = Remembered.on(FoundDisk.empty());
       var disk = new DiskReport(self(ReplicaId.NO_DISK), asked, nothing);
-      return new NodeReport(disk, config.addresses(), null, SchemaHistory.EMPTY, List.of());
+      return new NodeReport(
+          disk, config.addresses(), null, SchemaHistory.EMPTY, List.of(), Deployment.NONE);
     }
     // The folder's lock shows that no earlier run is still at work on it.
     try (var folder =
@@ -48,7 +51,11 @@ record DiskReporter(NodeConfig config) implements ZooKeeperCoordinator.Reporter 
           config.addresses(),
           folder.settings().map(ClusterSettings::decode).orElse(null),
           new SchemaFile(config.data(), cluster.get()).read(),
-          new RestoreFile(config.data(), cluster.get()).read());
+          new RestoreFile(config.data(), cluster.get()).read(),
+          new DeploymentFile(config.data(), cluster.get())
+              .read()
+              .map(DeploymentFile.Note::deployment)
+              .orElse(Deployment.NONE));
     }
   }
 
