@@ -30,6 +30,7 @@ Neither sees through virtual machines, and those resumed from one memory image s
 Logs, links and a rebuild's reports do not carry it. A node whose machine is unknown counts as having its own, which is how it was placed before.
 
 An earlier build drops the machines from what it writes. So they may be unknown while it is the publisher, and a later publisher sees the difference and issues them. A `drain` that an earlier build serves drops that node's machine until its next start.
+`status` shows such a machine as `?`. It [once showed the node's name](bugs/status-showed-a-name-as-a-machine.md).
 
 ## Telling the operator
 

@@ -49,7 +49,7 @@ public record ClusterHealth(
    *
    * @param up the node answered this census
    * @param takesClients it is up, and neither starting nor stopping
-   * @param machine null in the answer of an earlier release
+   * @param machine null if it is not known, as that of an earlier release's node
    * @param replicas the shards whose records give it a seat
    * @param leftOut the other shards of which it keeps a copy that a rebuild left out (R6), or may
    *     keep one, if it did not answer
@@ -167,7 +167,7 @@ public record ClusterHealth(
               survey.up().contains(node),
               survey.takingClients().contains(node),
               member.zone(),
-              member.machine(),
+              member.knownMachine().orElse(null),
               word(member.state()),
               seats.getOrDefault(node, 0),
               owned.getOrDefault(node, 0),

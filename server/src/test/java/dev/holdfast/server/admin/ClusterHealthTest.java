@@ -94,6 +94,13 @@ class ClusterHealthTest {
   }
 
   @Test
+  void aNodesNameIsShownAsItsMachineOnlyIfItSaidSo() {
+    members.computeIfPresent("a", (name, member) -> member.on(name));
+
+    assertThat(health(1).nodes()).map(ClusterHealth.Node::machine).containsExactly("a", null, null);
+  }
+
+  @Test
   void aShardIsNotCalledCrowdedIfNoMoveCouldSpreadIt() {
     members.put("c", new Member(seats("c").getFirst(), "east", Member.State.ACTIVE));
     members.put("d", new Member(seats("d").getFirst(), "west", Member.State.DRAINING));
