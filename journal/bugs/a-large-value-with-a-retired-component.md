@@ -21,7 +21,9 @@ So it was with 36 objects and heaps of 512 MB, and with 40 whose timers did the 
 A timer's copies could also [fill a short disk](timers-filled-a-short-disk.md), which is mended too.
 
 **A turn that had cleared the copy's place** in `name#retired` got 500, since that copy could not be saved without the turn. It is now saved at the next place that was free all along, where the next attempt finds it (`aTurnMayClearTheOldCopyAndThenOverwriteALargeValue`).
-Always using that place would be simpler, but would move small copies away from where programs look. A turn that clears that place too, after its write, still gets 500, since the copy would be lost (`aCopyIsNotSavedWhereItsTurnWouldThenClearIt`).
+Always using that place would be simpler, but would move small copies away from where programs look.
+A turn that cleared that place too, after its write, still got 500. A turn can write only to places that its object declares, so the search now goes on to the first free one that it does not, and the copy is saved at the first that the turn has left alone (`aCopyIsNotSavedWhereItsTurnWouldThenClearIt`).
+That costs an object which declares such places one more read for each copy. Always taking the undeclared place would hide large copies from the programs that look for them.
 
 **Cost.** No format changes. The handler and the constructor run once more for each entry of copies, and read again what they had read, so the work grows with the square of what one turn removes.
 A turn that fails in the end can leave a copy of a value that is still live. Two old values of one place that are equal byte for byte are kept once.

@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 
 /**
@@ -33,8 +34,10 @@ record Slot(Key part, String name, Key key) {
   void keepRetired(ObjectState state, byte[] value) {
     byte[] withinMap = Arrays.copyOfRange(key.bytes(), part.name(name).length(), key.length());
     Key firstFree = null;
+    var spares = new ArrayList<Key>();
     for (int count = 1; ; count++) {
-      Key kept = part.name(name + RETIRED + (count == 1 ? "" : count)).raw(withinMap);
+      String place = name + RETIRED + (count == 1 ? "" : count);
+      Key kept = part.name(place).raw(withinMap);
       byte[] there = state.get(kept);
       if (Arrays.equals(there, value)) {
         return;
@@ -42,8 +45,12 @@ record Slot(Key part, String name, Key key) {
       if (there == null) {
         firstFree = firstFree == null ? kept : firstFree;
         if (!state.hasWritten(kept)) {
-          state.writeCopy(firstFree, kept, value);
-          return;
+          spares.add(kept);
+          // The turn may yet write to any place that is declared.
+          if (!state.hasDeclaredCopies(place)) {
+            state.writeCopy(firstFree, spares, value);
+            return;
+          }
         }
       }
     }

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,9 @@ final class Writes {
   private boolean overflowed;
 
   /** The writes that could be saved without the others. Few turns have any. */
-  private @Nullable Map<Key, Map.Entry<Key, byte[]>> copies;
+  private @Nullable Map<Key, Copy> copies;
+
+  private record Copy(List<Key> spares, byte[] value) {}
 
   /** How many changes have begun and not ended. A stack can overflow in the middle of any. */
   private int unfinished;
@@ -161,10 +164,10 @@ final class Writes {
   }
 
   /** See {@link ObjectState#writeCopy}. */
-  void putCopy(Key key, Key spare, byte[] value) {
+  void putCopy(Key key, List<Key> spares, byte[] value) {
     put(key, value);
     copies = copies == null ? new LinkedHashMap<>() : copies;
-    copies.put(key, Map.entry(spare, value));
+    copies.put(key, new Copy(spares, value));
   }
 
   /** Deletes every key under a prefix, with one range deletion. */
@@ -187,12 +190,16 @@ final class Writes {
   List<Map.Entry<Key, byte[]>> firstCopies() {
     var first = new ArrayList<Map.Entry<Key, byte[]>>();
     long total = 0;
-    for (var placed :
-        (copies == null ? Map.<Key, Map.Entry<Key, byte[]>>of() : copies).entrySet()) {
-      Map.Entry<Key, byte[]> copy = placed.getValue();
-      if (!copy.getKey().equals(placed.getKey()) && has(copy.getKey())) {
-        continue; // The turn goes on to write at the spare key, which would destroy the copy.
+    for (var placed : (copies == null ? Map.<Key, Copy>of() : copies).entrySet()) {
+      // Where the turn writes, its next attempt would destroy the copy.
+      Optional<Key> spare =
+          placed.getValue().spares.stream()
+              .filter(it -> it.equals(placed.getKey()) || !has(it))
+              .findFirst();
+      if (spare.isEmpty()) {
+        continue;
       }
+      var copy = Map.entry(spare.get(), placed.getValue().value);
       total += Changes.sizeOf(copy.getKey().bytes(), copy.getValue());
       if (total > COPIES_BYTES_MAX && !first.isEmpty()) {
         break;

@@ -865,8 +865,13 @@ class RollbackTest {
               cells.second.clear();
             });
 
-    assertThat(status).isEqualTo(500);
-    run(CardBuyer.class, shop -> assertThat(shop.served.get()).contains(largeBuyer("card")));
+    assertThat(status).isEqualTo(200);
+    run(
+        CashBuyer.class,
+        shop -> assertThat(shop.served.get()).contains(new CashBuyer("b".repeat(3 << 20))));
+    assertThat(kept("served#retired")).isEmpty();
+    assertThat(kept("served#retired2")).isEmpty();
+    assertThat(kept("served#retired3")).containsExactly(largeBuyer("card"));
   }
 
   @ParameterizedTest
