@@ -9,6 +9,9 @@ We did not refuse every jar that holds a relocated Jackson, since libraries brin
 
 **Limit.** The JVM drops an annotation whose class is in no jar, so that of a `provided` Jackson 2 databind is still unseen.
 
+**Replies, in a deploy.** `ReplyTypes` reads the application's own classes for what they pass to `Reply.ok` and `Reply.created`: a new value, a result, a field, a cast or a local. A deploy refuses a jar in which such a type has a foreign annotation, and `check-app` says so.
+It cannot see into a list, past a parameter, or the type of a generic result that is passed straight on. A start does not ask, or a jar with one such route, which ran under the last release, would stop its cluster's upgrade. The first nodes read those classes once more for each deploy (`ReplyTypesTest`, `DeployIT`).
+
 **Still open.** A jar starts if only a reply has such a type, and that route then gets 500. Nothing wrong is sent. A route declares no type for its reply, so a node meets it only when the handler runs, and checking every class of the jar would refuse libraries' own types. We tried checking only the records nested with the application's class. That caught the reply, and refused the sound jar of `aBinaryFeedIsItsAuthorsToEncode`, so we undid it. `ForeignAnnotationsTest.soItIsIfOnlyAReplyDoes` is expected to fail.
 
 **Test.** `ForeignAnnotationsTest`.

@@ -233,6 +233,23 @@ public final class Json {
     }
   }
 
+  /**
+   * Checks a type that is only written, and all that it holds, for another Jackson's annotations.
+   *
+   * @throws IllegalArgumentException with the cause and the cure
+   */
+  public static void requireOwnAnnotations(Class<?> type) {
+    try {
+      JsonMapper.builder()
+          .annotationIntrospector(new ForeignAnnotations())
+          .enable(MapperFeature.USE_STATIC_TYPING)
+          .build()
+          .writerFor(type);
+    } catch (ForeignAnnotations.Found refusal) {
+      throw new IllegalArgumentException(type.getName() + ": " + refusal.getMessage(), refusal);
+    }
+  }
+
   /** Encodes a value. */
   public static byte[] write(Object value) {
     return forClients.write(value);

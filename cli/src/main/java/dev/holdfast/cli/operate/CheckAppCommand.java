@@ -65,6 +65,10 @@ public final class CheckAppCommand implements Callable<Integer> {
             "The constructors of %s threw, so their objects are checked only as they load."
                 .formatted(declared.unfinishedTypes()));
       }
+      history
+          .whyRestartsFor(declared)
+          .or(next::flawOfReplies)
+          .ifPresent(why -> remarks.add("It " + why + "."));
       remarks.addAll(whyNoDeploy(present, next));
       return new Verdict(
           ApplicationJar.label(jar),

@@ -21,6 +21,18 @@ import org.junit.jupiter.api.Test;
 
 /** Whole nodes, which take jars that are compiled here while they serve. */
 class DeployIT extends DeployFixture {
+  /** A route whose reply has what relocating Jackson makes of an annotation. */
+  private static final String RELOCATED =
+      """
+      .get("/tills/{id}/card", (_, _) -> Reply.ok(new Card("visa", "1234"))); }
+      record Card(String kind, @JsonIgnore String pin) {}
+      @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME)
+      @interface JacksonAnnotation {}
+      @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME)
+      @JacksonAnnotation @interface JsonIgnore {}
+      void unused() {
+      """;
+
   @Test
   void aNewRouteWorksWhileWritesWatchersAndSocketsGoOnAndARollbackTakesItAway() throws Exception {
     List<String> seen = new CopyOnWriteArrayList<>();
@@ -96,7 +108,10 @@ class DeployIT extends DeployFixture {
     Files.write(cut, Arrays.copyOf(Files.readAllBytes(cut), 500));
     Path retyped = jarOf("retyped", "", "", "", "; app.type(\"drawer\", self -> self)");
     Path throwing = jarOf("throwing", "", "", "", "; if (true) throw new Error(\"no licence\")");
+    Path relocated = jarOf("relocated", "", "", "", RELOCATED);
 
+    assertThat(cluster.output("check-app", relocated.toString())).contains("relocate neither");
+    assertThat(cluster.output(1, "deploy", relocated.toString())).contains("relocate neither");
     assertThat(cluster.command("deploy", cut.toString())).startsWith("1 ").contains("whole jar");
     assertThat(cluster.output("check-app", retyped.toString()))
         .contains("changes the types of object, which needs the nodes to be restarted");

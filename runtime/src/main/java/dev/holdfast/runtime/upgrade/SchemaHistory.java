@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -89,6 +90,21 @@ public final class SchemaHistory {
               + String.join("\n  ", conflicts));
     }
     return merge(own);
+  }
+
+  /**
+   * 0.1.0 noted no uses, so a jar with a new one can pass for a jar that ran then. A start must
+   * believe it, since it may be the only way back. A deploy need not.
+   *
+   * @return why only restarts may bring this jar, in a sentence that lacks its subject
+   */
+  public Optional<String> whyRestartsFor(JarSchema jar) {
+    return jar.uses().unprovedAfter(declarations).stream()
+        .findFirst()
+        .map(conflict ->
+            "may not be deployed. "
+                + conflict
+                + " If this very jar ran under 0.1.0, restart the nodes in turn on it");
   }
 
   /** Returns the latest version of all that its jars have declared. */

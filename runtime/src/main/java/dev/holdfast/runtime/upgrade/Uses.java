@@ -66,6 +66,11 @@ final class Uses {
     return notesIn(history).filter(barred::containsKey).map(barred::get).toList();
   }
 
+  /** The same, unless each of its own uses has been noted too. */
+  List<String> unprovedAfter(Collection<Declaration> history) {
+    return notesIn(history).toList().containsAll(own) ? List.of() : conflictsFollowing(history);
+  }
+
   private String variantOf(String fingerprint) {
     return fingerprint + " " + Integer.toHexString(String.join(",", own).hashCode());
   }

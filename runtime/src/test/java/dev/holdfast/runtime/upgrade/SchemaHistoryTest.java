@@ -433,6 +433,26 @@ class SchemaHistoryTest {
   }
 
   @Test
+  void aDeployBringsNoUseThatOnlyItsFingerprintExcuses() {
+    Application plain =
+        calling(self -> self.calls("it", "mail", String.class, Void.class, (_, _) -> {}));
+    Application http = calling(self -> self.httpCaller("it", "mail", String.class, (_, _) -> {}));
+    JarSchema plainJar = ranBeforeUsesWereNoted(plain);
+    JarSchema httpJar = ranBeforeUsesWereNoted(http);
+    start(http);
+
+    assertThat(history.whyRestartsFor(httpJar)).isEmpty();
+    assertThat(history.whyRestartsFor(plainJar).orElseThrow())
+        .contains("with calls, where an earlier jar had httpCaller");
+
+    ranBeforeUsesWereNoted(plain);
+    start(plain);
+    assertThat(history.whyRestartsFor(httpJar)).as("an allowed change").isEmpty();
+    start(http);
+    assertThat(history.whyRestartsFor(plainJar)).as("a rollback").isEmpty();
+  }
+
+  @Test
   void anHttpCallerBecomesCallsOnlyByARollback() {
     Application plain =
         calling(self -> self.calls("it", "mail", String.class, Void.class, (_, _) -> {}));

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +98,11 @@ public final class Schemas {
    */
   public JarSchema vet(JarSchema jar) {
     return jar.retiringRemovalsIn(with(jar, known));
+  }
+
+  /** Asks {@link SchemaHistory#whyRestartsFor} of the latest history. */
+  public Optional<String> whyRestartsFor(JarSchema jar) {
+    return known.whyRestartsFor(jar);
   }
 
   /** As {@link #admit}, for a running node. One that it has saved needs no coordinator. */

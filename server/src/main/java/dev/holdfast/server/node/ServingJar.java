@@ -112,6 +112,15 @@ final class ServingJar implements AutoCloseable {
     try {
       JarSchema schema =
           runApplication(() -> schemas.vet(JarSchema.of(classes.appDefinition())), _ -> {});
+      if (isOnTrial) {
+        Optional<String> flaw = schemas.whyRestartsFor(schema);
+        if (flaw.isEmpty()) {
+          flaw = runApplication(() -> files.flawOfReplies(classes), _ -> {});
+        }
+        if (flaw.isPresent()) {
+          throw new IOException(files.label() + " " + flaw.get());
+        }
+      }
       requireMayFollow(files, new JarOutline(classes.fixtures(), schema.declarations()), isOnTrial);
       return new Candidate(files, classes, schema, schema.rollbackRisks(declared));
     } catch (IOException | InterruptedException | RuntimeException refusal) {
