@@ -12,6 +12,7 @@ from staging.rig import Rig, holdfast, within
 from staging.versions import jar
 
 CONTROL = "--control" in sys.argv
+THROW = 'if (System.nanoTime() != 0) throw new IllegalStateException("a bug");'
 SHOP = """record Seen(String jar, long n, String note) {}
   /*MORE*/
   static void nap(long millis) { try { Thread.sleep(millis); } catch (InterruptedException e) { throw new IllegalStateException(e); } }
@@ -55,6 +56,10 @@ class Shops(Rig):
             return str(got[1][field] if got and got[0] == 200 else got and got[0])
 
         return dict(collections.Counter(map(one, range(48))))
+
+    def ever_writes(self) -> bool:
+        """Writes to one new till after another, until one succeeds."""
+        return bool(within(45, lambda: self.ask("n1", "POST", f"/tills/t{random.getrandbits(32)}", timeout=1)[0] == 200, 0.3))
 
     def logged(self, pattern: str) -> list[str]:
         files = sorted(glob.glob(self.dir + "/*.log") + glob.glob(self.dir + "/logs/n*.log"))

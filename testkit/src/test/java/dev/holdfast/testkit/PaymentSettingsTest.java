@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -65,6 +66,21 @@ class PaymentSettingsTest {
 
       assertThatThrownBy(() -> cluster.upgradeTo(withPayments("off")))
           .hasMessageContaining("lost the destination payments");
+    }
+
+    /**
+     * Expected to fail: it is skipped while the bug is there, and fails the build once it is not.
+     */
+    @Test
+    void aShowThatHasChargedWaitsForANodeThatHasPayments() {
+      cluster.upgradeTo(withPayments(PROVIDER));
+      cluster.put("/shows/s", Map.of("seats", 9));
+      assertThat(hold(0).status()).isEqualTo(201);
+
+      cluster.upgradeTo(withPaymentsUnseenByTheCheck("off"));
+
+      assertThat(hold(1).status()).as("the known bug is gone").isEqualTo(500);
+      Assumptions.abort("known bug: journal/bugs/payments-off-forgot-refunds.md");
     }
 
     private Answer hold(int seat) {
