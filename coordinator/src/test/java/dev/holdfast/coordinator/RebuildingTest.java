@@ -244,7 +244,6 @@ class RebuildingTest extends CoordinatorFixture {
         }));
   }
 
-  /** A history of jars with these fingerprints, which declare nothing. */
   /** All but n1 have missed a deploy. */
   private static Deployment deploymentOn(String node) {
     long id = node.equals("n1") ? 9 : 4;
@@ -252,6 +251,7 @@ class RebuildingTest extends CoordinatorFixture {
     return new Deployment(id, new Deployment.Settled(id, jar, null, false), null, null, Map.of());
   }
 
+  /** A history of jars with these fingerprints, which declare nothing. */
   private static SchemaHistory historyOf(List<String> jars) {
     var out = new Encoder();
     out.list(jars, (jar, _) -> out.text(jar)).list(List.<String>of(), (_, _) -> {});
