@@ -28,4 +28,11 @@ A trial without turns shows nothing, so such a jar was still deployed, and staye
 
 **Tests.** `DeployOrdersIT.aJarThatHadNoTrafficInItsTrialGoesBackOnceItsFirstTurnsFail`, `DeploymentTest` and `TurnWatchTest`.
 
-**Limits.** A node that restarts stops watching. As in any trial, only the routes that are used are judged, so a missing library that one reaches by reflection may go unnoticed.
+**Hangs and restarts** were leads of a later tester. Three turns that outlast their deadline now count as failures do. A node that still judges says so in its report, as a sixth stage, and its next run reads that report back. So it does with a proof.
+The coordinator keeps the report, so the data folder needs nothing new. Taking every jar for unproved after a start would let one bad object undo last month's deploy. A start costs one more read, and a restarted node has forgotten how often the jar before failed.
+`TurnWatchTest`, `DeployOrdersIT.soItDoesThoughTheNodeThatRunsThemHasBeenRestarted` and [a script](../../faults/outside/mended/an-unproved-jar-stays-though-it-serves-nobody.py) show both.
+
+**Still open.** An unproved jar stays if its authenticator fails for everybody ([script](../../faults/outside/open/slow/an-unproved-jar-keeps-a-broken-authenticator.py)). We weighed two rules, and built neither.
+Counting its failures would let any stranger undo a deploy with three malformed tokens, at which many sound authenticators throw. Asking it about a made-up request would refuse one that parses its own routes' paths.
+
+**Limits.** A rebuild of the coordinator ends the watch. As in any trial, only the routes that are used are judged, so a missing library that one reaches by reflection may go unnoticed.

@@ -88,6 +88,14 @@ public final class DeploymentRecord {
     return connection.ask(this::freshSurvey);
   }
 
+  /** Returns the last report of any run of a node. It waits as {@link #awaitSurvey} does. */
+  public Optional<JarReport> awaitLastReport(String node) throws InterruptedException {
+    return connection.retry(znodes -> {
+      znodes.barrier(layout);
+      return znodes.find(layout.jarReport(node), JarReport::read);
+    });
+  }
+
   /** Applies an order, perhaps several times. It fails with whatever that throws. */
   public CompletableFuture<Survey> change(
       BiFunction<Deployment, List<JarReport>, Deployment> order) {

@@ -37,6 +37,9 @@ public record JarReport(
   /** What a node has done that has finished every stage, and seen the jar's turns succeed. */
   public static final int PROVED = Deployment.Stage.values().length + 1;
 
+  /** What one has done that has finished every stage, and still judges the jar's first turns. */
+  public static final int JUDGING = PROVED + 1;
+
   private static final int PROBLEM_LENGTH_MAX = 2_000;
   private static final int RISKS_MAX = 20;
   private static final int RISK_LENGTH_MAX = 250;

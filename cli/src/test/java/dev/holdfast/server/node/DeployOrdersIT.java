@@ -157,6 +157,18 @@ class DeployOrdersIT extends DeployFixture {
   }
 
   @Test
+  void soItDoesThoughTheNodeThatRunsThemHasBeenRestarted() throws Exception {
+    cluster.output("deploy", jarOf("bad", "", "", "if (true) throw new Error();", "").toString());
+    cluster.restartLast();
+    await(() -> cluster.command("status").isEmpty());
+    String till = awaitTillOwnedBy("n2");
+
+    await(() -> cluster.call("POST", "/tills/" + till).statusCode() == 200);
+
+    assertThat(cluster.admin(0, "GET", "/deployment", "").body()).contains("n2 says");
+  }
+
+  @Test
   void idleSocketsProveNoJar() throws Exception {
     var lines =
         IntStream.range(0, 20)

@@ -98,7 +98,8 @@ final class Deployer implements AutoCloseable {
       ServingJar serving,
       Schemas schemas,
       Supplier<Turns> counts,
-      IntSupplier format) {
+      IntSupplier format)
+      throws InterruptedException {
     this.format = format;
     this.config = config;
     this.self = self;
@@ -109,6 +110,7 @@ final class Deployer implements AutoCloseable {
     turns = new RecentTurns(counts);
     rehearsal = new DeployRehearsal(config, () -> counts.get().turns().all());
     attempt = new Attempt(0);
+    record.awaitLastReport(self.node()).ifPresent(this::resumeProbation);
     record.follow(this::hear);
     thread = Errands.start("deploy", this::run);
   }
@@ -274,6 +276,19 @@ final class Deployer implements AutoCloseable {
         serving.jar().digest(), _ -> new Probation(self, record, turns.sample()));
   }
 
+  /** A restart neither ends the watch on a jar nor takes its proof away. */
+  private void resumeProbation(JarReport last) {
+    if (last.deploy() != jars.deployment().settledId() || !last.runs().isSameAs(serving.jar())) {
+      return;
+    }
+    if (last.stagesDone() == JarReport.PROVED) {
+      probation().pass();
+    } else if (last.stagesDone() == JarReport.JUDGING) {
+      Turns now = turns.sample();
+      probation().judgeBy(new TurnWatch(now, now, now, config.limits().deadlineNanos()));
+    }
+  }
+
   private void reviewProbation(boolean isAtRest) {
     Deployment deployment = jars.deployment();
     boolean isSettled = isAtRest && deployment.isSettledOn(serving.jar());
@@ -291,6 +306,9 @@ final class Deployer implements AutoCloseable {
         jars.deployment().trial() == null
             ? jars.deployment().isSettledOn(serving.jar())
             : attempt.stagesDone == Stage.values().length && attempt.problem.isEmpty();
+    if (runsItsJar && probation().isJudging()) {
+      return JarReport.JUDGING;
+    }
     return runsItsJar && probation().hasProved() ? JarReport.PROVED : attempt.stagesDone;
   }
 

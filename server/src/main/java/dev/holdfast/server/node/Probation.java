@@ -27,7 +27,7 @@ final class Probation {
   private volatile long surveyDueNanos = System.nanoTime();
   private volatile boolean hasProved;
 
-  /** Until it has a watch, as after a restart, it can only speak for the jar. */
+  /** Until it has a watch, as on a node that missed the deploy, it can only speak for the jar. */
   Probation(Run self, DeploymentRecord record, Turns now) {
     this.self = self;
     this.record = record;

@@ -70,10 +70,14 @@ final class TurnWatch {
     return since.all() - since.failed() > FAILURES_EXCUSED && since.failedShare() <= 0.5;
   }
 
-  /** After a deploy has ended, it takes more than a few bad requests to undo it. */
+  /**
+   * After a deploy has ended, it takes more than a few bad requests to undo it. The authenticator
+   * does not count, since any stranger's malformed tokens may make a sound one throw.
+   */
   Optional<String> lateComplaint(Turns from, Turns now) {
     return failures("turns", Turns::turns, from, now)
-        .filter(_ -> now.turns.since(from.turns).failedShare() > 0.5);
+        .filter(_ -> now.turns.since(from.turns).failedShare() > 0.5)
+        .or(() -> hangs(now).filter(_ -> now.stuckFor(deadlineNanos).size() > FAILURES_EXCUSED));
   }
 
   private Optional<String> failures(

@@ -37,6 +37,16 @@ class TurnWatchTest {
   }
 
   @Test
+  void orIfAThirdTurnHangsButNotForWhatStrangersCanDo() {
+    var watch = new TurnWatch(stuck(), stuck(), stuck(), DEADLINE_NANOS);
+
+    assertThat(watch.lateComplaint(stuck(), stuck(9, 11, 12))).isEmpty();
+    assertThat(watch.lateComplaint(stuck(), stuck(11, 12, 13)).orElseThrow()).contains("hung");
+    assertThat(watch.lateComplaint(stuck(), new Turns(NONE, NONE, new Tally(9, 9), List.of())))
+        .isEmpty();
+  }
+
+  @Test
   void failuresThatBeganShortlyBeforeAreNotHeldAgainstTheNewJar() {
     var watch =
         new TurnWatch(turns(0, 0), turns(1_000_000, 0), turns(1_001_000, 100), DEADLINE_NANOS);
