@@ -4,7 +4,7 @@ An independent test from outside, on unchanged nodes with three coordinators. No
 
 ## What broke
 
-Each repeated, and each script passes with `--control`. All are fixed, and the scripts are in `faults/outside/mended`.
+Each repeated, and each script passes with `--control`. All but the last are fixed, and the scripts are in `faults/outside/mended`.
 
 | script | how it showed | cause |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A full place was never pruned
 
-**Fixed.** `status` showed that the uploads failed.
+**Open.** The change below mends the story, but the script still fails on real processes, and we have not traced why. `status` shows that the uploads fail.
 
 **Found by** an independent test of the backup, on real processes.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Only a node that could upload took over the reading, and the pruner had to write `horizon` before it removed anything.
 
-**Fix.** If no node can upload, the first by name reads all the same. If `horizon` does not fit, it is written after the removal.
+**What was tried.** If no node can upload, the first by name reads all the same. If `horizon` does not fit, it is written after the removal.
 
 **Cost.** In between, a removed moment is refused as lost, and not as too old. While the place is away, one node tries to read it each second.
 
-**Tests.** `ReadBackStoriesTest.aFullPlaceIsPruned…`, and [the script](../../faults/outside/mended/a-full-place-is-never-pruned.py).
+**Tests.** `ReadBackStoriesTest.aFullPlaceIsPruned…`, and [the script](../../faults/outside/open/slow/a-full-place-is-never-pruned.py).
