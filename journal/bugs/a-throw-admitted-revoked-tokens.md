@@ -1,32 +1,23 @@
-# An authenticator that threw half way admitted revoked tokens
+# An authenticator that throws half way admits revoked tokens
 
-**Fixed, unless the same request makes it throw again in the same place.**
+**Open, after a fix that did more harm. Fixed for an overflow that a future swallows.**
 
-**Found by** a reviewer who listed the known bugs from the documents. The fault model had it as a limit.
+**Found by** a reviewer who listed the known bugs from the documents.
 
-**How it showed.** An authenticator noted that it had refreshed, emptied its set of revoked tokens, and threw. Its next calls went by the empty set. The same followed an overflow that a future swallowed.
+**How it shows.** An authenticator notes that it has refreshed, empties its set of revoked tokens, and throws. Its next calls go by the empty set. On real nodes, a revoked token then got 200 16,116 times in 20 s.
 
-**Cause.** Only a stop, or an overflow that reached the application's code, spoiled a load.
+**Cause.** Only a stop or an overflow spoils a load. Libraries throw for each malformed token, so a reload after every throw would be any stranger's to command.
 
-**Fix.** A call that throws is made once more, while its neighbours' answers wait. If it then ends in any other way, the first attempt has changed something, and the load is spoiled as by an overflow (`SoundAuthenticator`).
-`FutureTask` and `CompletableFuture` now report an overflow that they keep (`JdkCheckpoints`).
+**The attempt** (793d4b6b). A call that threw was made once more. If it then ended in another way, it had changed something, and the application was reloaded.
+That admitted no revoked token in the same run, and 10,000 malformed ones brought no reload. But an independent tester broke two correct authenticators with it, on real nodes:
 
-| option | result |
+| the authenticator | what the attempt did |
 |---|---|
-| reload after every throw | Not built. Libraries throw for each malformed or expired token, so any stranger would have the application reloaded every second |
-| have a neighbour spoil the load whenever a slow call has thrown | Written, and changed before it ran. A load's first throw is slow, since it loads classes, so each reload would have brought the next. Neighbours now wait anew for the second attempt |
-| track what a call writes | Not built. Most writes are inside the JDK's collections, which are not rewritten |
+| rereads its keys every five seconds, and keeps the old ones if that throws | While their file was away, each reload failed. All callers waited, and after a minute all three nodes halted |
+| counts wrong passwords, and throws for each | A guess counted twice, and the reload forgot the count. The account never locked, and a used ticket was good again |
 
-On real nodes, one run of 20 s each:
+Our wrong guess was that a change before a throw is a half-made one. These change their state on purpose, and only their author knows that it is whole. Tracking writes would take them for harm too. So the attempt was taken out.
 
-| | before | after |
-|---|---|---|
-| requests with a revoked token that got 200, beside a refresh that throws once in each load | 16,116 | 0, with 20 reloads |
-| reloads for over 10,000 malformed tokens that throw | 0 | 0 |
+**The futures.** `FutureTask` and `CompletableFuture` now report an overflow that they keep, which spoils the load like any other (`JdkCheckpoints`). That costs a call for each task that fails.
 
-**Cost.** A token that throws costs two calls. A throw that does not repeat costs a reload, and so may one that takes over two seconds, or over half a second to repeat beside other calls.
-
-**What is left.** A call that empties the set and throws each time that it is made looks from outside just like one that rejects a malformed token. `ReloaderTest.aRefillThatThrowsAgainForTheSameRequestLeavesNothingHalfChanged` is expected to fail.
-Code that catches its own exception is not seen either. A throw also releases its locks before it is noted. A neighbour of a slow call could pass in that moment, if the thrower loses its core for over a millisecond.
-
-**Tests.** `CheckpointsIT.norByWhatAThrowLeftOrAnOverflowThatTheJdkSwallowed` on real nodes, and in `ReloaderTest`, `aRefillThatThrowsLeavesNothingHalfChanged`, `nobodyIsJudgedByWhatASlowCallLeavesWhileItIsMadeAgain` and `aThrowForAMalformedTokenCostsNoReload`.
+**Tests.** `CheckpointsIT.norByWhatOneLeftThatTheJdkSwallowed`. `ReloaderTest.aRefillThatThrowsLeavesNothingHalfChanged` is expected to fail.

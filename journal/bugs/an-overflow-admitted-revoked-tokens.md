@@ -28,6 +28,6 @@ A neighbour of a slow call now reads the JVM's own count of overflows, which ris
 Beside one that computes, every call pays for a reading. Allocation alone would spare most of those, but the JVM allocates the error before it counts it.
 The count names no thread, so any overflow since the last reading brings a reload beside a slow call.
 
-**An overflow that a future swallows,** and other throws, [were mended later](a-throw-admitted-revoked-tokens.md).
+**An overflow that a future swallows** [was mended later](a-throw-admitted-revoked-tokens.md).
 
 **Tests.** `CheckpointsIT.noCallerIsJudgedByWhatAnOverflowLeftHalfChanged` and, in `ReloaderTest`, `nobodyIsJudgedByWhatASlowCallLeavesAsItOverflows` and `norIfItOverflowsWhollyWithinALockOfTheJdks`.

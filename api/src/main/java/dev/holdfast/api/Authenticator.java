@@ -30,10 +30,8 @@ public interface Authenticator {
    * unauthorized}. If it throws, or takes two seconds, the request is refused with 500. Code that
    * never returns, or fills the heap, may be made to throw in any loop. The node first loads the
    * {@link Application} afresh, so no later call meets what that leaves half changed. Nor does one
-   * meet what an overflow of its stack leaves. A call that throws anything else is made once more,
-   * and the node reloads unless it fails in the same place: so keep what is shared whole if the
-   * same request could break it again. Code that sticks within the JDK cannot be made to throw, and
-   * may stop the node.
+   * meet what an overflow of its stack leaves. Code that sticks within the JDK cannot be made to
+   * throw, and may stop the node.
    */
   Optional<String> callerOf(Knock knock);
 

@@ -2,7 +2,6 @@ package dev.holdfast.sandbox;
 
 import dev.holdfast.api.Authenticator;
 import dev.holdfast.sandbox.Reloader.Load;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,23 +10,17 @@ import java.util.function.Supplier;
 
 /**
  * Asks the newest load's authenticator, and takes an answer only from a load that is still sound
- * afterwards: it has not been replaced for a stop, and no other call has left it half changed.
+ * afterwards: it has not been replaced for a stop, and no other call has overflowed its stack
+ * there.
  *
  * <p>An overflow strikes where no author could foresee it, as half way through refilling a set of
  * revoked tokens. Unlike a stop it cannot be paused, so the calls after it wait for the next load.
- *
- * <p>Any other throw may do the same, but most are for a malformed token, and strangers must not
- * get a reload for each. So a call that throws is made again. If it then ends in another way, it
- * has changed something before it threw, and it too spoils the load.
  */
 final class SoundAuthenticator implements Authenticator {
   private static final int SPINS_MAX = 200;
 
   /** Waits are counted and not timed, so that a pause of the whole process uses up only one. */
   private static final int WAITS_MAX = 2000;
-
-  /** A call that has thrown is waited for anew: its first attempt may have had to load classes. */
-  private static final int WAITS_FOR_REPEAT_MAX = 3 * WAITS_MAX;
 
   private static final long WAIT_NANOS = 50_000;
 
@@ -40,7 +33,6 @@ final class SoundAuthenticator implements Authenticator {
     final Overflows overflows = Overflows.fromNowOn();
     final ApplicationLoader loader;
     volatile boolean isSlow;
-    volatile boolean hasThrown;
 
     Call(ApplicationLoader loader) {
       this.loader = loader;
@@ -87,7 +79,10 @@ final class SoundAuthenticator implements Authenticator {
     running.add(call);
     StoppableThread.tellOfOverflows(loader, call);
     try {
-      return askTwiceIfItThrows(load, call, knock);
+      return load.appDefinition().callerCheck().orElseThrow().authenticator().callerOf(knock);
+    } catch (Throwable thrown) {
+      StoppableThread.onThrown(thrown);
+      throw thrown;
     } finally {
       StoppableThread.tellOfOverflows(null, call);
       running.remove(call);
@@ -95,43 +90,6 @@ final class SoundAuthenticator implements Authenticator {
         loader.askForRetirement();
       }
     }
-  }
-
-  /** Both attempts are made from one line, so that the same failure has the same stack. */
-  private static Optional<String> askTwiceIfItThrows(Load load, Call call, Knock knock) {
-    Authenticator authenticator = load.appDefinition().callerCheck().orElseThrow().authenticator();
-    Throwable first = null;
-    while (true) {
-      Optional<String> caller;
-      try {
-        caller = authenticator.callerOf(knock);
-      } catch (Throwable thrown) {
-        call.hasThrown = true;
-        StoppableThread.onThrown(thrown);
-        if (call.loader.isSpoiled() || call.loader.isRetired()) {
-          throw thrown;
-        } else if (first == null && !HelperThread.isStopped()) {
-          first = thrown;
-          continue;
-        } else if (first == null || !areAlike(first, thrown)) {
-          StoppableThread.spoil(call.loader, call);
-        }
-        throw thrown;
-      }
-      if (first == null) {
-        return caller;
-      }
-      StoppableThread.spoil(call.loader, call);
-      throw new IllegalStateException("it threw, and then did not for the same request", first);
-    }
-  }
-
-  /** Compiled code leaves the stack out of some exceptions that it throws often. */
-  private static boolean areAlike(Throwable first, Throwable second) {
-    StackTraceElement[] one = first.getStackTrace();
-    StackTraceElement[] other = second.getStackTrace();
-    return first.getClass() == second.getClass()
-        && (one.length == 0 || other.length == 0 || Arrays.equals(one, other));
   }
 
   /**
@@ -156,18 +114,11 @@ final class SoundAuthenticator implements Authenticator {
         running.remove(other);
       } else if (running.contains(other)) {
         other.isSlow = true;
-        if (other.overflows.mayHaveHappened() || (other.hasThrown && !endsSoon(other))) {
+        if (other.overflows.mayHaveHappened()) {
           other.loader.spoil(this);
           other.loader.askForRetirement();
         }
       }
     }
-  }
-
-  private boolean endsSoon(Call other) {
-    for (int waits = 0; waits < WAITS_FOR_REPEAT_MAX && running.contains(other); waits++) {
-      LockSupport.parkNanos(WAIT_NANOS);
-    }
-    return !running.contains(other);
   }
 }

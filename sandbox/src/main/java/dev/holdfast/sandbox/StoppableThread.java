@@ -90,21 +90,14 @@ final class StoppableThread extends CheckedThread {
     }
   }
 
-  /** Notes that a call on this thread may have left a load half changed. */
-  static void spoil(ApplicationLoader loader, Object call) {
-    loader.spoil(call);
-    if (currentThread() instanceof StoppableThread self) {
-      self.hasSpoiled = true;
-    }
-  }
-
   /** Looks for an overflow in what was thrown, since reflection and futures wrap one. */
   static void onThrown(Object thrown) {
     if (currentThread() instanceof StoppableThread self && self.spoiledByOverflow != null) {
       Object cause = thrown;
       for (int i = 0; i < CAUSES_MAX && cause instanceof Throwable it; i++) {
         if (it instanceof StackOverflowError) {
-          spoil(self.spoiledByOverflow, self.call);
+          self.spoiledByOverflow.spoil(self.call);
+          self.hasSpoiled = true;
         }
         cause = it.getCause();
       }

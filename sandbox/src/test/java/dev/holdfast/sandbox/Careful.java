@@ -39,7 +39,6 @@ public final class Careful implements Consumer<String> {
   private final LongAdder stepsReached = new LongAdder();
   private volatile boolean refilling;
   private int greed;
-  private boolean hasRefreshed;
 
   @Override
   public void accept(String work) {
@@ -78,13 +77,7 @@ public final class Careful implements Consumer<String> {
           unwindSlowly(() -> Collections.synchronizedList(List.of(1)).forEach(this::overflowLate));
       case "overflowWithinTheJdk" -> overflowWithinTheJdk();
       case "throwing" -> throw new IllegalArgumentException("malformed");
-      case "throwingHalfway" -> refreshIfDue(() -> {});
-      case "throwingLate" -> refreshIfDue(this::awaitStep);
-      case "throwingHalfwayOrAfter" -> {
-        accept("throwingHalfway");
-        accept("throwing");
-      }
-      case "throwingHalfwayAgain" -> {
+      case "throwingHalfway" -> {
         revoked.clear();
         accept("throwing");
       }
@@ -116,16 +109,6 @@ public final class Careful implements Consumer<String> {
       case "stream" -> assertThat(readAll(new Unpadded())).containsExactly(7);
       case String it when it.startsWith("try:") -> tryTo(it.substring("try:".length()));
       default -> refill();
-    }
-  }
-
-  private void refreshIfDue(Runnable pause) {
-    boolean isDue = !hasRefreshed;
-    hasRefreshed = true;
-    pause.run();
-    if (isDue) {
-      revoked.clear();
-      accept("throwing");
     }
   }
 

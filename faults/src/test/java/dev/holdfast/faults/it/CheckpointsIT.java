@@ -74,8 +74,8 @@ class CheckpointsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"overflowInATask", "overflowInAStage", "throwHalfway"})
-  void norByWhatAThrowLeftOrAnOverflowThatTheJdkSwallowed(String mistake) {
+  @ValueSource(strings = {"overflowInATask", "overflowInAStage"})
+  void norByWhatOneLeftThatTheJdkSwallowed(String mistake) {
     node.ask(Call.get("/things/a?mistake=" + mistake));
 
     expect(200, insist(node, Call.get("/things/a?mistake=inspect")));

@@ -124,12 +124,6 @@ public final class Mistakes implements Application {
       case "overflowInAStage" -> {
         var _ = CompletableFuture.completedFuture("overflowHalfway").thenApply(Mistakes::make);
       }
-      case "throwHalfway" -> {
-        if (!halfChanged) {
-          halfChanged = true;
-          make("throw");
-        }
-      }
       case "copies" -> {
         return String.valueOf(Collections.nCopies(1 << 30, "").toArray().length);
       }

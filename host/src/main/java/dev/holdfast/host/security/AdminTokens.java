@@ -17,6 +17,7 @@ public final class AdminTokens {
   private final Credentials credentials;
   private volatile List<String> lastRead;
   private boolean unreadable;
+  private boolean hasLapsed;
 
   public AdminTokens(Credentials credentials) throws IOException {
     this.credentials = credentials;
@@ -50,7 +51,8 @@ public final class AdminTokens {
       }
       unreadable = true;
     }
-    return !unreadable || hasJustChanged() ? lastRead : List.of();
+    hasLapsed = unreadable && (hasLapsed || !hasJustChanged());
+    return hasLapsed ? List.of() : lastRead;
   }
 
   private boolean hasJustChanged() {

@@ -61,6 +61,8 @@ class AdminTokensTest {
     }
 
     assertThat(accepted()).isEmpty();
+    write("");
+    assertThat(accepted()).as("as it is being mended").isEmpty();
     write(NEW);
     assertThat(accepted()).containsExactly(NEW);
   }
