@@ -21,3 +21,4 @@ Our wrong guess was that a change before a throw is a half-made one. These chang
 **The futures.** `FutureTask` and `CompletableFuture` now report an overflow that they keep, which spoils the load like any other (`JdkCheckpoints`). That costs a call for each task that fails.
 
 **Tests.** `CheckpointsIT.norByWhatOneLeftThatTheJdkSwallowed`. `ReloaderTest.aRefillThatThrowsLeavesNothingHalfChanged` is expected to fail.
+The tester's scripts of [the refresh](../../faults/outside/mended/a-failed-refresh-of-keys-stops-every-node.py) and [the lockout](../../faults/outside/mended/a-repeated-throw-undoes-a-lockout.py) pass again.

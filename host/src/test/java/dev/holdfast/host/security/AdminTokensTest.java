@@ -9,6 +9,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,17 @@ class AdminTokensTest {
     assertThat(accepted()).as("as it is being mended").isEmpty();
     write(NEW);
     assertThat(accepted()).containsExactly(NEW);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aRemovedTokenStaysOutThoughNobodyAskedBeforeItsFolderChanged() throws IOException {
+    Files.delete(folder.resolve(Credentials.TOKEN));
+    Files.setLastModifiedTime(folder, FileTime.from(Instant.now().minusSeconds(60)));
+    Files.createFile(folder.resolve("another"));
+
+    assertThat(accepted()).as("the known bug is gone").containsExactly(OLD);
+    Assumptions.abort("known bug: journal/bugs/an-emptied-secret-revokes-nothing.md");
   }
 
   private List<String> accepted() {
