@@ -84,3 +84,5 @@ These are the slowest buyer's waits, in seconds, for every run. Buyers give up a
 
 With half of two cores the sale can still fail. A show that sheds then answers several times fewer than once it has stopped, but runs with no refusal were nearly as far behind, so we left admission alone.
 Once, eight holds of two seconds, from its first second, expired before the provider had read their charges. [That was the provider's own delay](bugs/a-cold-sale-charged-too-late.md).
+
+No script shows it at will. With 24 busy loops on its two cores from the sale's opening, buyers waited up to 22.5 s and none gave up. With 48, the run had not ended after five minutes.

@@ -38,6 +38,22 @@ It costs a voter that is left behind during a large drain up to that long a wait
 
 `LargeDrainStoryTest` has a survey that outlasts its round. It shows that a drain still ends, and nothing of the gain.
 
+## With 65,536 shards
+
+Each is one run, on five cores that other work shared, and with a `/cluster` every 15 s, which took 4 to 7 s itself.
+
+| | |
+|---|---|
+| 24,576 shards, one new disk | full strength after 41 s; no object went 5 s without an answer |
+| 65,536 shards, one new disk | full strength after 161 s. The last 35,000 took 41 s, and reads then waited up to 3.4 s |
+| 65,536 shards, four nodes, a drain | about 70 replicas a second in its first 43 s, with reads of up to 5 s. We did not wait for its end |
+
+So 2.7 times the shards took 3.9 times as long, and the first half was the slower. We did not find out whether that is the censuses, the restart, the neighbours or a walk that is left.
+
+**The refused drain.** With 32,768 shards on four nodes that shared four cores, `drain` had said that only one node would be left, though all four ran. It counts the nodes that answer a census, which waited one second however long their reports were.
+That now waits a second more for each 8,192 shards, up to four, and repeats its question as much less often. The drain above was accepted.
+
 ## Not done
 
-Nothing was run with 65,536 shards. With 32,768 on four nodes that shared four cores, reads waited up to 4 s with no drain under way, and `drain` exited with 1 twice. The one message that we kept said that only one node would be left, though all four ran. It was not traced.
+No accepted loss was run with 65,536 shards. While those four nodes started, a running one still missed the census, and some requests got 503 after ten seconds. So a drain can still be refused there.
+It should ask only who is up, and not for every replica. `CensusTest.aNodeWhoseLinkIsOpenIsUpThoughItsReportIsLate` is expected to fail.

@@ -9,4 +9,4 @@ The 58 other restarts of that run logged their first line after 3 to 24 s.
 
 **What was done.** A node now logs how long its JVM took before it loads the application, so the next such run will show on which side the time went.
 
-**Test.** None shows it at will.
+**Test.** None shows that run's cause. `faults/outside/open/a-minute-is-not-enough.py` has a restart on a crowded core outlast its minute.

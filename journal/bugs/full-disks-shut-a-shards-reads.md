@@ -15,3 +15,4 @@ By reading, a large store could not have freed a replaced copy either, since its
 
 **The tests.** `AilingDiskStoriesTest`, from `fullFollowersStillTakeTheWritesThatWereUnderWay` on, and `HeadroomTest.aCopyThatIsDroppedFreesItsOwnTablesThoughNoCompactionFits`. The first took the place of a story which demanded that a full follower take nothing.
 `faults/outside/mended` has a script for each row: `full-disks-shut-a-shards-reads.py`, `a-called-back-disk-never-recovers.py`, `the-release-never-hears-a-refusal.py` and `a-copy-that-does-not-fit-starts-over.py --beside`.
+The first script had also failed with no writer, which was not traced. It now passes both ways.

@@ -25,6 +25,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -108,6 +109,13 @@ class CensusTest {
 
     assertThat(Duration.ofNanos(System.nanoTime() - beganAtNanos))
         .isGreaterThan(Duration.ofSeconds(3));
+  }
+
+  /** Expected to fail. A drain counts only the nodes that are up by this. */
+  @Test
+  void aNodeWhoseLinkIsOpenIsUpThoughItsReportIsLate() throws Exception {
+    assertThat(health().get().nodes().getFirst().up()).as("the known bug is gone").isFalse();
+    Assumptions.abort("known bug: journal/healing-many-shards.md");
   }
 
   @Test
