@@ -11,8 +11,9 @@
 **Fix.** A node that the service denies closes a sixteenth of its connections, and at most 16 (`Capacity`). The successor gets those, is answered, and so is paced. In one run of the same sale, 52 holds expired, and 140 of 3,767 were charged late.
 The test allows one in fifty, so it still fails.
 
-A successor that is left no connection at all, by a service that accepts and closes them, takes on 64 timed calls and then refuses until it has one (`CallRoom`, `FewConnectionsTest.oneThatIsLeftNoConnectionTakesOnNoMoreTimedCallsUntilItHasOne`).
-A balancer with no live server looks the same. So a takeover of 64 open calls or more, in such an outage, also refuses that object's buyers until it is over.
+A successor that is left no connection at all, by a service that accepts and closes them, takes on 64 calls whose time-outs are 30 s or less, and then refuses until it has one (`CallRoom`, `FewConnectionsTest.oneThatIsLeftNoConnectionTakesOnNoMoreTimedCallsUntilItHasOne`).
+A balancer with no live server looks the same. So a takeover of 64 open calls or more, in such an outage, also refuses the buyers of such short holds until it is over.
+An independent test found that the first version refused holds of two minutes too, all of which would have been paid ([script](../../faults/outside/mended/a-takeover-in-an-outage-refuses-all-buyers.py)).
 
 **Weighed, and not built.**
 

@@ -16,6 +16,9 @@ final class CallRoom {
   /** Calls that have longer than this can wait on disk, as those with no time-out do. */
   static final long NEAR_MILLIS_MAX = 120_000;
 
+  /** A longer time-out is likely to outlast an owner's pause, or an outage that looks the same. */
+  private static final long SHORT_MILLIS_MAX = 30_000;
+
   private static final long SILENCE_MILLIS = Pace.SILENCE_NANOS / 1_000_000;
 
   /** An owner that left fewer calls than this kept too few connections to matter. */
@@ -114,7 +117,7 @@ final class CallRoom {
   /** Only an open call finds out whether there is a connection again. */
   private boolean isShutOut() {
     return answered == 0
-        && caller.isTimed()
+        && caller.timeOutMillis() <= SHORT_MILLIS_MAX
         && !lane.isEmpty()
         && caller.debt().slots().isShutOut();
   }
@@ -122,7 +125,7 @@ final class CallRoom {
   /**
    * A new owner knows no pace yet, so it takes on calls only as they are seen to leave. The last
    * may be frozen with most of the service's connections, and a crowd has waited for the takeover.
-   * If it has left none, that lasts until it wakes.
+   * If it has left none, that lasts until it wakes, for calls with short time-outs.
    */
   private boolean outrunsDepartures(long nowMillis) {
     if (isStarting && isShutOut()) {

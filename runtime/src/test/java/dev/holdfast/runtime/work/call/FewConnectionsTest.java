@@ -224,8 +224,9 @@ class FewConnectionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 64", "false, 800"})
-  void oneThatIsLeftNoConnectionTakesOnNoMoreTimedCallsUntilItHasOne(boolean isTimed, int most) {
+  @CsvSource({"true, 10, 64", "true, 120, 800", "false, 10, 800"})
+  void oneThatIsLeftNoConnectionTakesOnNoMoreTimedCallsUntilItHasOne(
+      boolean isTimed, int seconds, int most) {
     connections = 0;
     rig.onRecall = () -> {};
     takeOverWithOpenCalls();
@@ -237,7 +238,7 @@ class FewConnectionsTest {
       Consumer<Thing> hold =
           x -> {
             Call charge = x.calls.start("/", "0");
-            x.timers.set(name, Duration.ofSeconds(10), isTimed ? List.of(charge) : List.of());
+            x.timers.set(name, Duration.ofSeconds(seconds), isTimed ? List.of(charge) : List.of());
           };
       granted += rig.isServedAtOnce(rig.turn("x", hold)) ? 1 : 0;
       rig.passMillis(STEP_MILLIS);
