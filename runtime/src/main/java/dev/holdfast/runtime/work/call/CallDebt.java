@@ -120,8 +120,7 @@ final class CallDebt {
       return 1;
     } else if (pace.hasQueueBeyond(nowNanos) && timeOutMillis != Lane.NEVER) {
       // Nobody takes turns beyond this node, and an attempt has a time-out too.
-      waitNanos = Math.min(waitNanos, attemptNanos / 2);
-      waitNanos = pace.isQueueShared(nowNanos) ? Math.min(waitNanos, waitNanos()) : waitNanos;
+      waitNanos = Math.min(Math.min(waitNanos, waitNanos()), attemptNanos / 2);
     }
     // Objects take turns. So no other has more calls ahead than this one, but later ones pass it.
     long fair = callers * (own.calls + 1L);

@@ -58,8 +58,6 @@ final class Pace {
 
   private boolean callsQueue;
   private boolean hasQueueOnTheWay;
-  private boolean isNonePrompt;
-  private double promptPart = 1;
   private long newTakenAtNanos;
   private long repeatTakenAtNanos;
 
@@ -114,14 +112,9 @@ final class Pace {
         && !isSilent(nowNanos);
   }
 
-  /** Returns whether calls may be queueing where objects take no turns. */
+  /** Returns whether calls queue where objects take no turns. */
   boolean hasQueueBeyond(long nowNanos) {
     return hasQueueOnTheWay || isBusy(nowNanos);
-  }
-
-  /** Returns whether most of them are. If not, the service may only be slow with some. */
-  boolean isQueueShared(long nowNanos) {
-    return isNonePrompt || promptPart < 0.5 || isBusy(nowNanos);
   }
 
   /** Otherwise a lone call is always taken on, since only its answer can show a change. */
@@ -192,9 +185,7 @@ final class Pace {
     }
     // In a queue no answer is prompt. On a link that drops packets some are, so that takes longer.
     double behindNanos = nowNanos - calmAtNanos - overdueNanos;
-    double lateNanos = 1.5 * time.best() + JITTER_NANOS + it.lagNanos;
-    isNonePrompt = nowNanos - frontNanos > lateNanos;
-    promptPart += ((nowNanos - it.leftAtNanos > lateNanos ? 0 : 1) - promptPart) / ANSWERS_AVERAGED;
+    boolean isNonePrompt = nowNanos - it.lagNanos - frontNanos > 1.5 * time.best() + JITTER_NANOS;
     hasQueueOnTheWay =
         behindNanos >= SPAN_NANOS ? isNonePrompt || isSlow() : behindNanos >= 0 && isNonePrompt;
     callsQueue = hasQueueOnTheWay || (behindNanos >= SPAN_NANOS && waiting > 0);
