@@ -10,7 +10,7 @@
 
 **Fix.** Both are undone, so slow answers bring both limits in again.
 
-**What is left.** If so many pass that they are most of the answers, the pace overstates that of the queue. At 30% of 400 a second, 37 of 352 short holds were late. 
+**What is left.** If so many pass that they are most of the answers, the pace overstates that of the queue. At 30% of 400 a second, 37 of 352 short holds were late. On real nodes, four in ten short holds expired where half of the charges queued.
 We tried to take the prompt part off the pace. It can only be done while that part is small, or a service with a slow tail would be limited, so it did not help.
 
 **Tests.** `CallDebtTest.norIfSomeCallsPassTheQueue`. `norIfThoseAreMostOfTheAnswers` is expected to fail. [A script](../../faults/outside/mended/a-few-prompt-answers-hide-a-queue.py) runs real nodes.
