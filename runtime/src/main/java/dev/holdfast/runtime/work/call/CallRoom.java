@@ -16,6 +16,9 @@ final class CallRoom {
   /** Calls that have longer than this can wait on disk, as those with no time-out do. */
   static final long NEAR_MILLIS_MAX = 120_000;
 
+  /** A longer time-out is likely to outlast an owner's pause, or an outage that looks the same. */
+  private static final long SHORT_MILLIS_MAX = 30_000;
+
   private static final long SILENCE_MILLIS = Pace.SILENCE_NANOS / 1_000_000;
 
   /** An owner that left fewer calls than this kept too few connections to matter. */
@@ -68,12 +71,13 @@ final class CallRoom {
    * service that is down.
    */
   boolean isOut(long nowMillis, long nowNanos) {
-    Slots slots = caller.debt().slots();
-    boolean hasFewConnections = slots.hasFewConnections() || slots.isShutOut();
     // Another thread may have taken the room since this write was let through.
     boolean isFull = !caller.hasRoom() && !caller.debt().isNewlyFull(nowNanos);
     boolean isOut =
-        isFull || isSpent(nowMillis) || (hasFewConnections && outrunsDepartures(nowMillis));
+        isFull
+            || isSpent(nowMillis)
+            || (outrunsDepartures(nowMillis)
+                && (caller.debt().slots().hasFewConnections() || isShutOut()));
     needsRoute |= isOut;
     return isOut;
   }
@@ -110,13 +114,21 @@ final class CallRoom {
             || (isAnswered(nowMillis) && outbox.awaitsRoomForNew()));
   }
 
+  /** Only an open call finds out whether there is a connection again. */
+  private boolean isShutOut() {
+    return answered == 0
+        && caller.timeOutMillis() <= SHORT_MILLIS_MAX
+        && !lane.isEmpty()
+        && caller.debt().slots().isShutOut();
+  }
+
   /**
    * A new owner knows no pace yet, so it takes on calls only as they are seen to leave. The last
    * may be frozen with most of the service's connections, and a crowd has waited for the takeover.
-   * If it has left none, that lasts until it wakes.
+   * If it has left none, that lasts until it wakes, for calls with short time-outs.
    */
   private boolean outrunsDepartures(long nowMillis) {
-    if (isStarting && answered == 0 && caller.debt().slots().isShutOut()) {
+    if (isStarting && isShutOut()) {
       return made >= CALLS_ON_TRUST;
     } else if (isStarting && Math.abs(nowMillis - beganAtMillis) >= 2 * SILENCE_MILLIS) {
       isStarting = false;

@@ -58,7 +58,6 @@ final class Pace {
 
   private boolean callsQueue;
   private boolean hasQueueOnTheWay;
-  private boolean isNonePrompt;
   private long newTakenAtNanos;
   private long repeatTakenAtNanos;
 
@@ -113,9 +112,9 @@ final class Pace {
         && !isSilent(nowNanos);
   }
 
-  /** Returns whether calls queue where objects take no turns, and no call passes another. */
+  /** Returns whether calls queue where objects take no turns. */
   boolean hasQueueBeyond(long nowNanos) {
-    return (hasQueueOnTheWay && isNonePrompt) || isBusy(nowNanos);
+    return hasQueueOnTheWay || isBusy(nowNanos);
   }
 
   /** Otherwise a lone call is always taken on, since only its answer can show a change. */
@@ -186,7 +185,7 @@ final class Pace {
     }
     // In a queue no answer is prompt. On a link that drops packets some are, so that takes longer.
     double behindNanos = nowNanos - calmAtNanos - overdueNanos;
-    isNonePrompt = nowNanos - it.lagNanos - frontNanos > 1.5 * time.best() + JITTER_NANOS;
+    boolean isNonePrompt = nowNanos - it.lagNanos - frontNanos > 1.5 * time.best() + JITTER_NANOS;
     hasQueueOnTheWay =
         behindNanos >= SPAN_NANOS ? isNonePrompt || isSlow() : behindNanos >= 0 && isNonePrompt;
     callsQueue = hasQueueOnTheWay || (behindNanos >= SPAN_NANOS && waiting > 0);
