@@ -185,7 +185,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Watchers yield to buyers](watchers-yield-to-buyers.md), [what a busy feed costs a node with few watchers](folding-for-few-watchers.md), and [the store in a starved sale](the-store-in-a-starved-sale.md).
 - [A hot show goes to its best host](the-best-host.md): one ranking for takeovers, stops and evacuations, and its runs among 33 hosts.
 - [The full size, with hosts that are ranked](the-full-size-with-ranking.md): where the time goes among 309 hosts, which now carry the sale.
-- [The speed work, judged](the-speed-work-judged.md): every run in turn with 2d95dd09, what stands in the way of each miss, and what is not checked yet.
+- [The speed work, judged](the-speed-work-judged.md): every run in turn with 2d95dd09, and what stands in the way of each miss.
 - [The first engine's figures](the-first-engines-figures.md): every run up to 2a26d29, the peers and the fleet included.
 - [The benchmark](benchmark-design.md): how not to measure itself, nor time wrong answers.
 - [The sale](the-sale-benchmark.md): a benchmark with all of the contract's traffic, and how its own clock was made fair.
@@ -247,6 +247,9 @@ Read these first. The sections after this one list every file by topic, includin
 - [The backup and deploys at c623e1b5](the-backup-and-deploys-at-c623e1b5.md): seven bugs, with three coordinators and restores of restored clusters.
 - [Disks and deploys from outside](disks-and-deploys-from-outside.md): what the fixes to full disks and to a jar's defaults broke.
 - [Five changed tests, checked](five-changed-tests-checked.md): none was weaker, and one was tightened.
+- [The fixes to calls, tried](the-fixes-to-calls-tried.md): three regressions, and two providers that are still misjudged.
+- [Trying the guards and the changed judges](trying-the-guards-and-the-changed-judges.md): a fix that halted every node, and one judge that is kinder than its promise.
+- [The long runs at c623e1b5](the-long-runs-at-c623e1b5.md): 60,000 seeds, the outside cases, and a quarter of the long check.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [Old reports, staged again](old-reports-staged-again.md): expired and late holds whose causes had only been guessed.

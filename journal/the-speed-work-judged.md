@@ -19,10 +19,11 @@
 A starved sale's audit takes minutes, so there was time for only two pairs with half taken. [Among 33](the-best-host.md#among-33-hosts) and [309 hosts](the-full-size-with-ranking.md) the goals were met, once each.
 
 The calm sale had a p99 of 14.3, 41.2 and 35.1 at 2d95dd09, and of 10.6, 26.5 and 20.1 at e2ab53f2, so its goal of 10 is missed. One of the later three gave 1,143 answers of 429. The rest of those six runs' output, with their steal, was not kept.
+On an earlier day, 3f26d2c5 had 10.5, 139 and 16.9 with a steal of 2, 40 and 2, in turn with f19c17e4's 81, 444 and 55 with 15, 23 and 2.
 
 ## Faults, and three times the rate
 
-A first run each of these four at e2ab53f2 missed its goal, and was worse than 2d95dd09's. But those had a steal of 200 to 433, against 1 to 109. So they ran again, in turn, with c623e1b5, whose product is nearly the same.
+A first run each of these four at e2ab53f2 missed its goal, and was worse than 2d95dd09's. But those had a steal of 200 to 433, against 1 to 109. So they ran again, in turn, with c623e1b5, whose product is nearly the same, and with 1705fe5d, which has later fixes.
 
 | in turn | 2d95dd09 | c623e1b5 | the goal |
 |---|---|---|---|
@@ -33,8 +34,21 @@ A first run each of these four at e2ab53f2 missed its goal, and was worse than 2
 | **a majority is paused for 10 s:** back after, s | 40; 42; 39 | 31; 28; 26 | 30: met in two runs of three |
 | gave up | 7,825; 7,658; 5,371 | 584; 3; 0 | |
 | steal | 44; 20; 11 | 15; 6; 6 | |
-@@MORE@@
-The run that never came back lost about half of the machine to its host, and granted 7,330 holds a second. The older commit had more steal in the other pairs, so they overstate the gain by an unknown amount.
+
+| in turn | 2d95dd09 | 1705fe5d | the goal |
+|---|---|---|---|
+| **ten cores are taken for 20 s:** back after, s | never; never; never | never; 27; 26 | 5: missed |
+| gave up | 3,577; 25,393; 24,556 | 0; 3,348; 1,705 | |
+| steal | 23; 413; 214 | 1; 2; 27 | |
+| **60,000 a second:** granted | 44,421; 37,902; 44,148 | 24,358; 42,407; 38,529 | all, within 50 ms: missed |
+| p99 | 22,413; 30,540; 22,544 | 30,671; 27,656; 30,409 | |
+| steal | 0; 35; 0 | 409; 18; 59 | |
+| **the calm sale:** p99 | 11.9; 6.9; 231 | 2,048; 67; 6.9 | 10: met in one run of three |
+| steal | 6; 1; 258 | 602; 48; 0 | |
+
+No calm run had a 429. At 60,000 a second both commits' rates follow the steal, so neither a gain nor a loss is shown there.
+
+The run that never came back from a pause lost about half of the machine to its host, and granted 7,330 holds a second. The older commit had more steal in the other pairs with faults, so they overstate the gain by an unknown amount.
 
 ## What each change gains by itself
 
@@ -56,6 +70,7 @@ The run that never came back lost about half of the machine to its host, and gra
 | 18 µs, and with it 40,000 a second within 25 ms | At 22 µs the thread is 88% full, so any stolen moment makes a queue. Its profile is flat, and no timer at all would save only 8%. A show would have to be several objects. |
 | The calm sale within 10 ms | The slowest 1% wait for the show's thread: in [an earlier profile](what-undoes-a-rehearsal.md#what-stands-in-the-way) its mailbox had a p99 of 7.5, and the gate 5. That thread has since gained only 4%. The roofline's own program once had 15.7 on such a machine. |
 | 60,000 a second within 50 ms | That leaves 16.7 µs for a hold on one thread, which needs 21 to 23 at 40,000. |
+| A pause, or a lost majority, within 30 s | Over HTTP/1.1 [the provider's connections](connections-for-a-show-that-is-behind.md) set the pace of catching up. That takes 26 to 31 s, so the goal has no margin. |
 | Ten cores taken | The disk's own worker in the kernel stands still on a taken core, for all five nodes. Moving it takes a privilege. |
 
 ## Tests that became kinder
@@ -73,7 +88,8 @@ Nobody but their authors had checked the changes to `proxies.test.js`, `ChangesI
 
 ## Not checked, and leads
 
-- No independent test has attacked any of these changes on real nodes, nor the new rule for admission.
+This was the list at c623e1b5. [A replay](replaying-the-speed-work.md) and [a record](a-record-at-c623e1b5.md) have since attacked these changes on real nodes, and [bugs/](bugs) has what came of the leads.
+
 - `bench holds` and the crowd of readers were not timed in turn. In `bench/untuned.py`, chat's reads and gets from a giant map were 4 to 7% slower, and its other cases were not all run.
 - An outside case of 3,000 charges in doubt could not be staged in three tries on a crowded machine, and was staged once at 2d95dd09.
 - A paused owner's successor let holds expire in two runs of three, and in none of one at 60317689. A choked HTTP/2 link let up to 675 expire, where it let none in two runs before admission last changed.
