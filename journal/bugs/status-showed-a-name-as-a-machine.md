@@ -9,3 +9,5 @@
 **Cost.** No stored form changes. A node of 2d95dd09 that reads such a stand-in shows it as `?n1`.
 
 **Test.** `ClusterHealthTest.aNodesNameIsShownAsItsMachineOnlyIfItSaidSo`.
+
+`MachineBytesTest` had the old stand-in in its expected values, and failed a full run of the tests. It now has the new one, and the same bytes.

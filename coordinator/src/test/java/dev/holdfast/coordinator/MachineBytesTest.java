@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** Builds that know of machines, and builds that do not, share a coordinator. */
 class MachineBytesTest {
   private static final List<Registrant> KNOWN = List.of(node("a", "left"), node("b", "right"));
-  private static final List<Registrant> UNKNOWN = List.of(node("a", "a"), node("b", "b"));
+  private static final List<Registrant> UNKNOWN = List.of(node("a", "?a"), node("b", "?b"));
   private static final List<ShardMetadata> SHARDS =
       List.of(ShardMetadata.initial(0, List.of(KNOWN.getFirst().member().replica())));
 
