@@ -3,6 +3,7 @@
 
 400 buyers a second ask for holds of 10 s. The provider answers the surplus with 429. With --hangs-up it allows 20 connections,
 and closes each further one unread after 1.5 s. With --ignores it leaves those open and unread, and the first 15 s are excused.
+With --shows=N the buyers are spread over so many shows.
 See journal/bugs/a-service-that-sheds-its-surplus.md.
 Run it from the root of a built checkout. It exits with 1 while the bug is there, with 0 once it is gone, and with 2 if it could not be staged.
 """
@@ -18,6 +19,7 @@ from staging.lib import Cluster
 PACE, RATE, HOLD_SECONDS, JUDGED_SECONDS, ANSWER_SECONDS = 100, 400, 10, 25, 0.2
 IGNORES = "--ignores" in sys.argv
 HANGS_UP = "--hangs-up" in sys.argv or IGNORES
+SHOWS = [f"gala{it}" for it in range(next((int(it[8:]) for it in sys.argv if it.startswith("--shows=")), 1))]
 
 
 class FewLines(Provider):
@@ -49,15 +51,16 @@ async def main() -> int:
     flags = "--nodes", "3", "--shards", "3", "--heap", "600m", "--payments", url, "--node-option=--rehearsal=0s"
     with await asyncio.to_thread(Cluster, "cluster", *flags) as cluster:
         buyers = Buyers([cluster.port(it) for it in cluster.nodes])
-        await buyers.send("PUT", "/shows/gala", {"seats": 100_000, "holdMillis": HOLD_SECONDS * 1000})
-        await buyers.crowd("gala", PACE / 4, 5)
-        await buyers.crowd("gala", RATE, 15 if IGNORES else 5)
-        asks = await buyers.crowd("gala", RATE, JUDGED_SECONDS)
+        for show in SHOWS:
+            await buyers.send("PUT", f"/shows/{show}", {"seats": 100_000, "holdMillis": HOLD_SECONDS * 1000})
+        await buyers.crowd(SHOWS, PACE / 4, 5)
+        await buyers.crowd(SHOWS, RATE, 15 if IGNORES else 5)
+        asks = await buyers.crowd(SHOWS, RATE, JUDGED_SECONDS)
         await asyncio.sleep(HOLD_SECONDS + 2)
-        states = await buyers.states("gala")
+        states = {show: await buyers.states(show) for show in SHOWS}
     granted = [it for it in asks if it.hold]
-    late = sum(provider.approved.get(("gala", it.hold), float("inf")) > it.at + HOLD_SECONDS for it in granted)
-    ends = collections.Counter(states[it.hold] for it in granted)
+    late = sum(provider.approved.get((it.show, it.hold), float("inf")) > it.at + HOLD_SECONDS for it in granted)
+    ends = collections.Counter(states[it.show][it.hold] for it in granted)
     print(f"of {len(asks)} requests, the granted ones ended as {dict(ends)}, and {late} were not charged in their time")
     return int(late > len(granted) / 20 or ends["paid"] < PACE * JUDGED_SECONDS / 2) if granted else 2
 

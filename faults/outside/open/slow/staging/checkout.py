@@ -4,6 +4,7 @@ import asyncio
 import collections
 import itertools
 import json
+import random
 import resource
 import struct
 import time
@@ -132,11 +133,11 @@ class Buyers:
         ask.status, body = await self.send("POST", f"/shows/{ask.show}/holds", {"buyer": "b", "seats": [seat]})
         ask.hold = body["hold"] if ask.status == 201 else ""
 
-    async def crowd(self, show: str, rate: float, seconds: float) -> list[Ask]:
+    async def crowd(self, shows: str | list[str], rate: float, seconds: float) -> list[Ask]:
         began, asks = now(), list[Ask]()
         while now() - began < seconds:
             while len(asks) < (now() - began) * rate:
-                asks.append(Ask(show, now()))
+                asks.append(Ask(shows if isinstance(shows, str) else random.choice(shows), now()))
                 self.asks.append(asks[-1])
                 task = asyncio.create_task(self.buy(asks[-1], len(self.asks)))
                 self.tasks.add(task)
