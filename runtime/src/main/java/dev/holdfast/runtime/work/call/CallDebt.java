@@ -54,7 +54,7 @@ final class CallDebt {
     private boolean isClosed;
 
     // Whether its calls are being refused with no answer between, and since when.
-    private boolean isRefused;
+    private boolean isRefused; int row;
     private long refusedSinceNanos;
 
     // For the object's worker.
@@ -210,7 +210,7 @@ final class CallDebt {
 
   synchronized void onAnswer(
       Account account, Pace.Sample answer, int underWay, int waiting, long nowNanos) {
-    account.isRefused = false;
+    account.isRefused = false; account.row = 0;
     pace.onAnswer(answer, underWay + calls - sent, waiting, nowNanos);
   }
 
@@ -221,11 +221,12 @@ final class CallDebt {
   synchronized void onRefusal(Account account, long nowNanos) {
     account.refusedSinceNanos = account.isRefused ? account.refusedSinceNanos : nowNanos;
     account.isRefused = true;
-    if (nowNanos - account.refusedSinceNanos < Pace.SILENCE_NANOS) {
+    if (account.row++ < Pace.ROW || nowNanos - account.refusedSinceNanos < Pace.SILENCE_NANOS) {
       pace.onRefusal(waitNanos(), shortage.isFelt(nowNanos), nowNanos);
     }
   }
 
+  synchronized boolean takesRepeats(long n) { return pace.takesRepeats(n); }
   synchronized void onTimeOut(long nowNanos) {
     pace.onTimeOut(nowNanos);
   }

@@ -71,6 +71,7 @@ final class CallRows {
   void backOff(PendingCall attempt, Trouble trouble) {
     int failures = failuresOf(attempt) + 1;
     int counted =
+        failures <= Pace.EAGER && attempt.canBeatTimeOut() && caller.debt().takesRepeats(caller.nanos()) ? Math.min(failures, Pace.CAP) :
         trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
     long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
     setAside(attempt, entryFor(attempt, adjusted(dueMillis, attempt, trouble), failures, trouble));

@@ -25,8 +25,11 @@ final class Pace {
   private static final double ANSWERS_PER_REFUSAL_MAX = 1.75;
 
   /** So a service may fail four attempts in five, if it does so at any load. */
-  private static final double ANSWERS_PER_REFUSAL_MIN = 0.5;
+  private static final double ANSWERS_PER_REFUSAL_MIN = Integer.getInteger("MIN", 50) / 100.0;
+ static final int V = Integer.getInteger("V", 0), L = Integer.getInteger("L", 0);
 
+  static final int W = Integer.getInteger("W", 0), ROW = Integer.getInteger("ROW", 0), EAGER = Integer.getInteger("EAGER", 0), CAP = Integer.getInteger("CAP", 4);
+  boolean takesRepeats(long nowNanos) { return nowNanos - repeatTakenAtNanos < SILENCE_NANOS; }
   private final int ratePerSecond;
   private final long attemptNanos;
   private final AnswerTime time = new AnswerTime(MILLISECONDS.toNanos(200));
@@ -198,7 +201,7 @@ final class Pace {
    * calls has something against the rest.
    */
   void onRefusal(long waitNanos, boolean limitsWrites, long nowNanos) {
-    boolean isHeldToIt = isBusy(nowNanos) && answersPerRefusal > ANSWERS_PER_REFUSAL_MIN;
+    boolean isHeldToIt = isBusy(nowNanos);
     if (nowNanos - repeatTakenAtNanos >= SILENCE_NANOS
         || (nowNanos - newTakenAtNanos >= SILENCE_NANOS && !isHeldToIt)) {
       return;
@@ -206,7 +209,14 @@ final class Pace {
     if (nowNanos - busyUntilNanos > 5 * SILENCE_NANOS) {
       answersPerRefusal = ANSWERS_PER_REFUSAL_MAX;
     }
-    if (!limitsWrites) {
+    if (V > 0) {
+      if (answersPerRefusal == ANSWERS_PER_REFUSAL_MIN) {
+        if (busyNanos(nowNanos) > SPAN_NANOS) { answersPerRefusal = ANSWERS_PER_REFUSAL_MAX; }
+      } else {
+        weighedPace = isBusy(nowNanos) ? Math.max(weighedPace, lasting) : 0;
+        if (measured < weighedPace / V) { answersPerRefusal = ANSWERS_PER_REFUSAL_MIN; busyUntilNanos = nowNanos; weighedPace = 0; }
+      }
+    } else if (!limitsWrites) {
       weighedAtNanos = nowNanos;
       weighedPace = measured;
     } else if (nowNanos - weighedAtNanos >= SILENCE_NANOS) {
@@ -222,7 +232,7 @@ final class Pace {
     }
     if (busyNanos(nowNanos) < waitNanos + SPAN_NANOS) {
       // The first few answers show too low a pace, so a lone refusal must hold up nothing.
-      addWork(Math.min(answersPerRefusal, measured * SPAN_NANOS / 2), nowNanos);
+      addWork(Math.min(W > 0 ? W / 100.0 : answersPerRefusal, measured * SPAN_NANOS / 2), nowNanos);
     }
   }
 
@@ -233,8 +243,8 @@ final class Pace {
     }
   }
 
-  private void addWork(double answers, long nowNanos) {
-    busyUntilNanos = nowNanos + busyNanos(nowNanos) + (long) (answers / measured);
+  private void addWork(double answers, long nowNanos) { double sp = Math.min(1, (nowNanos - heardAtNanos) / Math.max((double) SPAN_NANOS, time.usual() / 3));
+    busyUntilNanos = nowNanos + busyNanos(nowNanos) + (long) (answers / (L > 0 ? measured * (2 - sp) / (2 + sp) : measured));
   }
 
   private long busyNanos(long nowNanos) {
