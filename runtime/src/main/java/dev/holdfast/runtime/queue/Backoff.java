@@ -40,6 +40,11 @@ public final class Backoff {
     return random.nextLong(ceiling / 2, ceiling);
   }
 
+  /** Returns the most failures whose pause is no longer than this, and at least one. */
+  public static int failuresWithin(long pauseMillis) {
+    return Math.max(1, Long.SIZE - Long.numberOfLeadingZeros(pauseMillis / FIRST_MILLIS));
+  }
+
   /** Returns the time to store for a retry. */
   public long dueAfter(int failures, long nowMillis) {
     return noted(dueBy(nowMillis) + pauseMillis(failures));

@@ -404,7 +404,7 @@ final class Attempts {
           attempt.doubt(Doubt.STALLED);
         }
         if (kind == CallTransport.Failure.SILENT) {
-          attempt.call.caller().debt().onTimeOut(ranAtNanos);
+          attempt.slot.kind().onTimeOut(ranAtNanos);
         } else {
           attempt.slot.kind().onRefusal(attempt.slot, ranAtNanos);
         }

@@ -26,6 +26,11 @@ final class CallDebt {
   /** An author who declares a far larger backlog wants calls to gather, and gets this part. */
   private static final int BACKLOG_PART = 512;
 
+  /** At a full service, so many of one object's calls in a row may be refused like any other's. */
+  private static final int REFUSALS_BY_CHANCE = 16;
+
+  private static final int PAUSES_PER_TIME_OUT = 24;
+
   // While room is ample, so many questions within so long get the same answer.
   private static final int AMPLE_ANSWERS = 32;
   private static final long AMPLE_NANOS = MILLISECONDS.toNanos(2);
@@ -53,8 +58,8 @@ final class CallDebt {
     private int sent;
     private boolean isClosed;
 
-    // Whether its calls are being refused with no answer between, and since when.
-    private boolean isRefused;
+    // How many of its new calls have been refused with no answer between, and since when.
+    private long refusals;
     private long refusedSinceNanos;
 
     // For the object's worker.
@@ -139,11 +144,25 @@ final class CallDebt {
     return timeOutMillis != Lane.NEVER && ageMillis / 2 < timeOutMillis;
   }
 
-  /** An object that has just been loaded knows no time-out, and goes by its kind's. */
   synchronized boolean isInTime(long ageMillis, long ownTimeOutMillis) {
-    long millis = ownTimeOutMillis == Lane.NEVER ? timeOutMillis : ownTimeOutMillis;
+    long millis = orKinds(ownTimeOutMillis);
     return millis <= CallRoom.NEAR_MILLIS_MAX
         && ageMillis + 1.5 * pace.answerNanos() / 1e6 < millis;
+  }
+
+  /**
+   * Returns the longest back-off of a call. While its service takes repeats, each attempt is a
+   * chance. With the usual ones it would have too few, and lose its turn to ever newer calls.
+   */
+  synchronized long pauseMillisMax(long ageMillis, long ownTimeOutMillis, long nowNanos) {
+    return pace.takesRepeats(nowNanos) && isInTime(ageMillis, ownTimeOutMillis)
+        ? orKinds(ownTimeOutMillis) / PAUSES_PER_TIME_OUT
+        : Long.MAX_VALUE;
+  }
+
+  /** An object that has just been loaded knows no time-out, and goes by its kind's. */
+  private long orKinds(long ownTimeOutMillis) {
+    return ownTimeOutMillis == Lane.NEVER ? timeOutMillis : ownTimeOutMillis;
   }
 
   /**
@@ -210,7 +229,7 @@ final class CallDebt {
 
   synchronized void onAnswer(
       Account account, Pace.Sample answer, int underWay, int waiting, long nowNanos) {
-    account.isRefused = false;
+    account.refusals = 0;
     pace.onAnswer(answer, underWay + calls - sent, waiting, nowNanos);
   }
 
@@ -219,9 +238,9 @@ final class CallDebt {
    * object's calls has something against that object, and may have room for the others'.
    */
   synchronized void onRefusal(Account account, long nowNanos) {
-    account.refusedSinceNanos = account.isRefused ? account.refusedSinceNanos : nowNanos;
-    account.isRefused = true;
-    if (nowNanos - account.refusedSinceNanos < Pace.SILENCE_NANOS) {
+    account.refusedSinceNanos = account.refusals++ > 0 ? account.refusedSinceNanos : nowNanos;
+    if (account.refusals <= REFUSALS_BY_CHANCE
+        || nowNanos - account.refusedSinceNanos < Pace.SILENCE_NANOS) {
       pace.onRefusal(waitNanos(), shortage.isFelt(nowNanos), nowNanos);
     }
   }

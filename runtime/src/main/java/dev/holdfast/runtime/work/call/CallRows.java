@@ -72,6 +72,9 @@ final class CallRows {
     int failures = failuresOf(attempt) + 1;
     int counted =
         trouble.expectedBytes() > 0 ? Math.min(failures, FAILURES_WHILE_DROPPED_MAX) : failures;
+    if (trouble.thrown() + trouble.unusable() == 0) {
+      counted = Math.min(counted, Backoff.failuresWithin(attempt.pauseMillisMax()));
+    }
     long dueMillis = outbox.backoff().dueAfter(counted, turn.wallMillis());
     setAside(attempt, entryFor(attempt, adjusted(dueMillis, attempt, trouble), failures, trouble));
   }

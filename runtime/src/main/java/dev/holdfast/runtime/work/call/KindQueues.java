@@ -40,6 +40,8 @@ final class KindQueues {
   /** The rest of a backlog has one in so many of its turns, or it might never end. */
   private static final int LIVE_TURNS = 8;
 
+  private static final int ENDS_AVERAGED = 16;
+
   final CallQueue newCalls = new CallQueue(Sort.PROMPT);
   final CallQueue repeats = new CallQueue(Sort.BACKLOG);
 
@@ -65,6 +67,11 @@ final class KindQueues {
   private long reviewedAtNanos;
   private boolean unanswered;
   private boolean isTimed;
+
+  /**
+   * A moving average of the part of its attempts that timed out, beside those that were answered.
+   */
+  private double hangingPart;
 
   /** If not, the service may be back, and the calls made since then are no part of its outage. */
   private boolean hasFailedSinceReview;
@@ -145,6 +152,7 @@ final class KindQueues {
       recoveredAtNanos = nowNanos;
     }
     failuresInARow = 0;
+    hangingPart -= hangingPart / ENDS_AVERAGED;
     unanswered = false;
     answeredAtNanos = nowNanos;
   }
@@ -154,6 +162,16 @@ final class KindQueues {
     if (slot.from() == newCalls) {
       debt.onRefusal(slot.call().caller().account(), nowNanos);
     }
+  }
+
+  void onTimeOut(long nowNanos) {
+    debt.onTimeOut(nowNanos);
+    // Those of a silence must not hold it back once that is over.
+    hangingPart += isAnswering(nowNanos) ? (1 - hangingPart) / ENDS_AVERAGED : 0;
+  }
+
+  boolean mostlyHangs() {
+    return hangingPart > 0.5;
   }
 
   /** An attempt that began before the last answer says nothing of the service since then. */
@@ -229,7 +247,15 @@ final class KindQueues {
 
   private boolean mustWait(CallQueue queue, long nowNanos) {
     return (queue.isBacklog() && queue != live && isCrowded(nowNanos))
+        || (queue == repeats && takesBuyersRoom(nowNanos))
         || (queue != newCalls && debt.isCrowdedBy(inFlight() - newCalls.inFlight(), nowNanos));
+  }
+
+  /** While writes are refused, each answer that comes too late costs one that would be in time. */
+  private boolean takesBuyersRoom(long nowNanos) {
+    return repeats.inFlight() > inFlight() / LIVE_TURNS
+        && hasCallersBehind(nowNanos)
+        && repeats.peek().isPastTimeOut();
   }
 
   private boolean isCrowded(long nowNanos) {

@@ -24,8 +24,10 @@ final class Pace {
   /** So four attempts in seven are refused, and about one call in a hundred for ten seconds. */
   private static final double ANSWERS_PER_REFUSAL_MAX = 1.75;
 
-  /** So a service may fail four attempts in five, if it does so at any load. */
-  private static final double ANSWERS_PER_REFUSAL_MIN = 0.5;
+  /**
+   * A repeat's answer counts as half of one, so at a half no part of refusals would be too many.
+   */
+  private static final double ANSWERS_PER_REFUSAL_MIN = 0.6;
 
   private final int ratePerSecond;
   private final long attemptNanos;
@@ -122,6 +124,10 @@ final class Pace {
     return isBusy(nowNanos) && !isSwamped();
   }
 
+  boolean takesRepeats(long nowNanos) {
+    return nowNanos - repeatTakenAtNanos < SILENCE_NANOS;
+  }
+
   /** A call had no room. */
   void onFull(long nowNanos) {
     if (callsQueue) {
@@ -159,10 +165,10 @@ final class Pace {
     boolean wasSwamped = isSwamped();
     long nanos = Math.max(1, it.nanos);
     long gapNanos = nowNanos - heardAtNanos;
-    double spanNanos = Math.max((double) SPAN_NANOS, time.usual() / 3);
+    double spanNanos = spanNanos();
     double spans = Math.min(1, gapNanos / spanNanos);
     // New calls could have had half of the turns that repeats got.
-    measured = measured * (2 - spans) / (2 + spans) + (it.isNew ? 1 : 0.5) / spanNanos;
+    measured = measuredAt(nowNanos) + (it.isNew ? 1 : 0.5) / spanNanos;
     lasting += (measured - lasting) * spans / 8;
     lastPerSecond = Math.max(measured, lasting) * 1e9;
     double weight = hasAnswers ? Math.clamp(spans, 1.0 / ANSWERS_AVERAGED, 0.25) : 1;
@@ -198,9 +204,8 @@ final class Pace {
    * calls has something against the rest.
    */
   void onRefusal(long waitNanos, boolean limitsWrites, long nowNanos) {
-    boolean isHeldToIt = isBusy(nowNanos) && answersPerRefusal > ANSWERS_PER_REFUSAL_MIN;
-    if (nowNanos - repeatTakenAtNanos >= SILENCE_NANOS
-        || (nowNanos - newTakenAtNanos >= SILENCE_NANOS && !isHeldToIt)) {
+    if (!takesRepeats(nowNanos)
+        || (nowNanos - newTakenAtNanos >= SILENCE_NANOS && !isBusy(nowNanos))) {
       return;
     }
     if (nowNanos - busyUntilNanos > 5 * SILENCE_NANOS) {
@@ -212,6 +217,7 @@ final class Pace {
     } else if (nowNanos - weighedAtNanos >= SILENCE_NANOS) {
       // A full service keeps its pace while calls are kept from it. Any other's follows the calls.
       boolean isSteady = Math.abs(measured - weighedPace) < measured / 4;
+      busyUntilNanos -= measured < weighedPace / 2 ? busyNanos(nowNanos) / 2 : 0;
       answersPerRefusal =
           Math.clamp(
               answersPerRefusal * (isSteady ? 2 : 0.5),
@@ -234,7 +240,17 @@ final class Pace {
   }
 
   private void addWork(double answers, long nowNanos) {
-    busyUntilNanos = nowNanos + busyNanos(nowNanos) + (long) (answers / measured);
+    busyUntilNanos = nowNanos + busyNanos(nowNanos) + (long) (answers / measuredAt(nowNanos));
+  }
+
+  /** A service that counts its limit by the second answers in bursts, and refuses between them. */
+  private double measuredAt(long nowNanos) {
+    double spans = Math.min(1, (nowNanos - heardAtNanos) / spanNanos());
+    return measured * (2 - spans) / (2 + spans);
+  }
+
+  private double spanNanos() {
+    return Math.max((double) SPAN_NANOS, time.usual() / 3);
   }
 
   private long busyNanos(long nowNanos) {

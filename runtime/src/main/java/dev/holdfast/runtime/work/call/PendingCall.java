@@ -147,6 +147,15 @@ final class PendingCall extends Outbox.Item {
         .isInTime(caller.millisSince(stored.madeAtMillis()), caller.timeOutMillis());
   }
 
+  boolean isPastTimeOut() {
+    return caller.millisSince(stored.madeAtMillis()) >= caller.timeOutMillis();
+  }
+
+  long pauseMillisMax() {
+    long ageMillis = caller.millisSince(stored.madeAtMillis());
+    return caller.debt().pauseMillisMax(ageMillis, caller.timeOutMillis(), caller.nanos());
+  }
+
   void onSent() {
     if (isOwed && !isSent) {
       isSent = true;

@@ -217,13 +217,13 @@ final class Slots {
   }
 
   /**
-   * A kind that gets no answers may hold only half of the slots that the others leave. Even the
-   * only kind so far leaves a reserve, since a new owner has yet to see the others, and half where
-   * connections are few.
+   * A kind that gets hardly any answers may hold only half of the slots that the others leave. Even
+   * the only kind so far leaves a reserve, since a new owner has yet to see the others, and half
+   * where connections are few.
    */
   private int slotsOf(KindQueues kind) {
     int left = capacity - inFlight + kind.inFlight();
-    return kind.isUnanswered() && (kinds.size() > 1 || hasFewConnections())
+    return (kind.isUnanswered() || kind.mostlyHangs()) && (kinds.size() > 1 || hasFewConnections())
         ? Math.ceilDiv(left, 2)
         : ofOneKind();
   }

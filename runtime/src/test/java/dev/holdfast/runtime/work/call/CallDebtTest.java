@@ -350,6 +350,33 @@ class CallDebtTest extends SaleFixture {
     assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3_000, 10_000, 30_000})
+  void andItsHoldsGetAttemptsEnough(int millis) {
+    givenASale(Limit.LINK, 100_000, 200, millis, 1);
+    refuse(503, _ -> random.nextInt(100) < 70);
+
+    List<Hold> granted = grantedOf(sell(100, 60));
+    rest();
+
+    assertThat(granted.stream().filter(it -> it.paidAfterMillis >= holdMillis).count())
+        .isLessThanOrEqualTo(granted.size() / 500);
+  }
+
+  @Test
+  void theChargesOfExpiredHoldsGetNoBuyersRefused() {
+    givenASale(Limit.CONCURRENCY, 100, 200, 10_000, 1);
+    long untilMillis = rig.wallMillis() + 60_000;
+    refuse(403, call -> rig.wallMillis() < untilMillis && Integer.parseInt(call.request()) % 5 > 0);
+    sell(50, 45);
+    sell(1, 15);
+
+    List<Hold> asked = sell(400, 20);
+    rest();
+
+    assertThat(grantedOf(asked).size()).isGreaterThan(100 * 20 * 9 / 10);
+  }
+
   @Test
   void aServiceThatRefusesMostAttemptsAtAnyLoadLimitsNoSale() {
     givenASale(Limit.LINK, 100_000, 200, 10_000, 1);

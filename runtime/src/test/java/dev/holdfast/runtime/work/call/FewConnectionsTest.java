@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A service that allows far fewer connections than its destination's concurrency. The sale needs 20
- * of them. Refunds always hang.
+ * of them. Refunds hang.
  */
 class FewConnectionsTest {
   private static final int STEP_MILLIS = 10;
@@ -45,6 +45,8 @@ class FewConnectionsTest {
   private HttpCaller<String> refunds;
   private Health health = Health.WELL;
   private int connections = 32;
+  private boolean answersEachTenthRefund;
+  private int refundAttempts;
 
   // The turns that buyers have had, and how many of those they have heard of.
   private int turns;
@@ -128,6 +130,22 @@ class FewConnectionsTest {
     pass(11);
 
     assertPrompt(sell(30), 3000, 50);
+  }
+
+  @Test
+  void alsoIfAFewOfItsCallsAreAnswered() {
+    connections = 80;
+    answersEachTenthRefund = true;
+    sell(3);
+    var granted = new ArrayList<Integer>();
+    for (int second = 0; second < 45; second++) {
+      rig.turn(
+          "x",
+          _ -> IntStream.range(0, 20).forEach(_ -> refunds.start(CallRequest.post("/refund"), "")));
+      granted.add(sell(1).size());
+    }
+
+    assertThat(granted.subList(25, 45)).allMatch(it -> it == 100);
   }
 
   @Test
@@ -431,7 +449,10 @@ class FewConnectionsTest {
 
   private Sent serve(Rig.Call call) {
     long nowMillis = rig.wallMillis();
-    if (health == Health.SILENT || call.attempt().path().equals("/refund")) {
+    boolean isRefund = call.attempt().path().equals("/refund");
+    if (isRefund && answersEachTenthRefund && ++refundAttempts % 10 == 0) {
+      return new Sent(nowMillis + ANSWER_MILLIS, () -> call.answer(200, "ok"));
+    } else if (health == Health.SILENT || isRefund) {
       return new Sent(
           nowMillis + TIMEOUT_MILLIS, () -> call.done().accept(new Failed(Failure.SILENT, "late")));
     } else if (health == Health.REFUSING) {
