@@ -135,8 +135,17 @@ final class Slots {
       PendingCall call = ordered.take();
       return occupy(call, kindOf(call, nowNanos), ordered);
     }
+    // With equal turns, a kind whose attempts take far longer would end up with most of the slots.
+    Slot slot = takeInTurn(false, nowNanos);
+    return slot != null ? slot : takeInTurn(true, nowNanos);
+  }
+
+  private @Nullable Slot takeInTurn(boolean hasMostSlots, long nowNanos) {
     for (var entry : kinds.entrySet()) {
       KindQueues kind = entry.getValue();
+      if (hasMostSlots != (kind.inFlight() > capacity / 2)) {
+        continue;
+      }
       CallQueue queue = kind.next(it -> findsSlot(kind, it, nowNanos), nowNanos);
       if (queue != null) {
         kinds.putLast(entry.getKey(), kind);
@@ -217,13 +226,13 @@ final class Slots {
   }
 
   /**
-   * A kind that gets no answers may hold only half of the slots that the others leave. Even the
+   * A kind that gets hardly any answers may hold only half of the slots that the others leave. Even the
    * only kind so far leaves a reserve, since a new owner has yet to see the others, and half where
    * connections are few.
    */
   private int slotsOf(KindQueues kind) {
     int left = capacity - inFlight + kind.inFlight();
-    return kind.isUnanswered() && (kinds.size() > 1 || hasFewConnections())
+    return (kind.isUnanswered() || kind.mostlyHangs()) && (kinds.size() > 1 || hasFewConnections())
         ? Math.ceilDiv(left, 2)
         : ofOneKind();
   }
