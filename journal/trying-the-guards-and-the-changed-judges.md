@@ -26,7 +26,7 @@ These verdicts come from reading. No judge was run on a build with a planted bug
 | [A refresh of keys fails, and keeps the old ones](../faults/outside/mended/a-failed-refresh-of-keys-stops-every-node.py). The repeat of the call succeeded, which spoiled the load, and `define` failed for the same reason as the refresh | 13 of 354 requests served, and all three nodes halted | 1,116 of 1,162, and none halted | Mended |
 | [A lockout after five wrong passwords](../faults/outside/mended/a-repeated-throw-undoes-a-lockout.py). Each guess counted twice, and the fifth count brought a reload | It never locked, and a used ticket was admitted | It locks | Mended |
 | [A removed admin token, after any change in its folder](../faults/outside/mended/a-removed-admin-token-comes-back.py) | 401, and then 200 | Not run | Mended |
-| [The same if nobody asked meanwhile, and a replaced token during the next rewrite](../faults/outside/open/slow/an-admin-token-that-left-unseen-comes-back.py). The file is read only when somebody asks | 200, for up to 30 s. After one request in between, 401 | Not run | **Open.** Reading the file every second would end it |
+| [The same if nobody asked meanwhile, and a replaced token during the next rewrite](../faults/outside/mended/an-admin-token-that-left-unseen-comes-back.py). The file is read only when somebody asks | 200, for up to 30 s. After one request in between, 401 | Not run | [Mended](bugs/an-admin-token-that-left-unseen-came-back.md) |
 
 The first two came from [making a call that throws once more](bugs/a-throw-admitted-revoked-tokens.md), which was taken out again.
 

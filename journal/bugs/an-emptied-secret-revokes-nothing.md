@@ -18,10 +18,7 @@ So the value stays, and the node warns. `SecretWatcherTest.aFileThatStaysEmptyFo
 
 ## The admin token
 
-It only ever admits, so refusing harms no data. A file that has been unusable for half a minute now admits nobody (`AdminTokens`). The time is that of the file's last change, or its folder's, since the file is read only when somebody asks.
-
-A tester found that a later change to the folder brought lapsed tokens back for half a minute. They now stay lapsed, once any request has found them so.
-If none has, the last tokens that were read still hold for half a minute after each such change. `AdminTokensTest.aRemovedTokenStaysOutThoughNobodyAskedBeforeItsFolderChanged` is expected to fail.
+It only ever admits, so refusing harms no data. A file that has been unusable for half a minute now admits nobody (`AdminTokens`). We first took that time from the file's date, which [let tokens come back](an-admin-token-that-left-unseen-came-back.md).
 
 **Cost.** After a failed write, commands and Prometheus get 401 until it is mended. Health probes need no token.
 

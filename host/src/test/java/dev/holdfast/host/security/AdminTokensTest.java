@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,11 +20,12 @@ class AdminTokensTest {
 
   private @TempDir Path folder;
   private AdminTokens tokens;
+  private long nanos;
 
   @BeforeEach
   void start() throws IOException {
     write(OLD);
-    tokens = new AdminTokens(new Credentials(folder));
+    tokens = new AdminTokens(new Credentials(folder), () -> nanos);
   }
 
   @Test
@@ -52,14 +51,13 @@ class AdminTokensTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "short", "missing"})
   void oneThatStaysSoAdmitsNobodyUntilItIsMended(String contents) throws IOException {
-    var aMinuteAgo = FileTime.from(Instant.now().minusSeconds(60));
     write(contents);
-    Path file = Files.setLastModifiedTime(folder.resolve(Credentials.TOKEN), aMinuteAgo);
     if (contents.equals("missing")) {
-      Files.delete(file);
-      assertThat(accepted()).containsExactly(OLD);
-      Files.setLastModifiedTime(folder, aMinuteAgo);
+      Files.delete(folder.resolve(Credentials.TOKEN));
     }
+    pass(29);
+    assertThat(accepted()).containsExactly(OLD);
+    pass(1);
 
     assertThat(accepted()).isEmpty();
     write("");
@@ -68,15 +66,42 @@ class AdminTokensTest {
     assertThat(accepted()).containsExactly(NEW);
   }
 
-  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
   @Test
   void aRemovedTokenStaysOutThoughNobodyAskedBeforeItsFolderChanged() throws IOException {
     Files.delete(folder.resolve(Credentials.TOKEN));
-    Files.setLastModifiedTime(folder, FileTime.from(Instant.now().minusSeconds(60)));
+    pass(30);
     Files.createFile(folder.resolve("another"));
 
-    assertThat(accepted()).as("the known bug is gone").containsExactly(OLD);
-    Assumptions.abort("known bug: journal/bugs/an-emptied-secret-revokes-nothing.md");
+    assertThat(accepted()).isEmpty();
+  }
+
+  @Test
+  void aFileThatIsEmptiedAgainAndAgainKeepsNoTokenInForce() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      write("");
+      assertThat(accepted()).containsExactly(OLD);
+      pass(10);
+    }
+    write("");
+
+    assertThat(accepted()).isEmpty();
+  }
+
+  @Test
+  void aRewriteFallsBackOnTheLastTokensThoughNobodyHasSentThem() throws IOException {
+    write(NEW);
+    pass(600);
+    write("");
+
+    assertThat(accepted()).containsExactly(NEW);
+  }
+
+  /** The file is read meanwhile, as by a node. */
+  private void pass(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      nanos += Duration.ofSeconds(1).toNanos();
+      tokens.read();
+    }
   }
 
   private List<String> accepted() {
