@@ -36,5 +36,5 @@ The first version dropped what was changed through the table's views, or in a ta
 The JDK cannot remove a security property, so one that a load added is left as an empty text, which no load sees (`SecurityProperties`).
 
 **Still open.** A load is not seen to reach an instance's method by reflection, or to use a class loader of its own. `ProcessWideTest.soDoesOneThatAClassOfItsOwnLoaderSet` is expected to fail.
-While a jar is checked, the JDK already follows its defaults.
+While a jar is checked, the JDK already follows its properties, though [not its zone or locale](a-jar-inherited-its-forerunners-locale.md).
 A native library that another one needs is opened once, by the system's linker, so its state is shared.

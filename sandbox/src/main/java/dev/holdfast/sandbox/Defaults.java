@@ -41,6 +41,14 @@ public final class Defaults {
   private static final Place<Locales> LOCALES =
       new Place<>(Locales.shown(), it -> requireNonNull(it).show());
 
+  static {
+    JdkDefaults.answer(ProxySelector.class, PROXIES, it -> it);
+    JdkDefaults.answer(TimeZone.class, ZONE, it -> it);
+    JdkDefaults.answer(Locale.class, LOCALES, it -> requireNonNull(it).general);
+    JdkDefaults.answer(Category.DISPLAY, LOCALES, it -> requireNonNull(it).display);
+    JdkDefaults.answer(Category.FORMAT, LOCALES, it -> requireNonNull(it).format);
+  }
+
   /** Asking for these has the JDK read its trust store, so only a load that sets one does. */
   private static final class Tls {
     static final Place<SSLContext> CONTEXT = new Place<>(context(), SSLContext::setDefault);
@@ -50,6 +58,10 @@ public final class Defaults {
             HttpsURLConnection::setDefaultHostnameVerifier);
     static final Place<SSLSocketFactory> SOCKETS =
         new Place<>(context().getSocketFactory(), HttpsURLConnection::setDefaultSSLSocketFactory);
+
+    static {
+      JdkDefaults.answer(SSLContext.class, CONTEXT, it -> it);
+    }
 
     static SSLContext context() {
       try {
@@ -155,12 +167,13 @@ public final class Defaults {
 
   /** A null has the JDK choose again, by a property that the load may have set. */
   public static void set(@Nullable TimeZone value) {
-    ZONE.put(callersLoad(), value == null ? null : (TimeZone) value.clone());
+    ZONE.put(
+        callersLoad(),
+        value == null ? ZONE.askJdk(Defaults::chosenZone) : (TimeZone) value.clone());
   }
 
   public static TimeZone timeZone() {
-    TimeZone own = ZONE.seenByCaller(TimeZone::getDefault);
-    return own == null ? TimeZone.getDefault() : (TimeZone) own.clone();
+    return (TimeZone) requireNonNull(ZONE.seenByCaller(TimeZone::getDefault)).clone();
   }
 
   public static ZoneId zoneId() {
@@ -219,6 +232,11 @@ public final class Defaults {
 
   public static @Nullable Long longProperty(@Nullable String key, @Nullable Long otherwise) {
     return parsed(key, Long::decode, otherwise);
+  }
+
+  private static TimeZone chosenZone() {
+    TimeZone.setDefault(null);
+    return TimeZone.getDefault();
   }
 
   private static Locales locales() {

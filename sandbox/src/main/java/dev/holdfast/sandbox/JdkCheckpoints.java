@@ -13,8 +13,10 @@ import java.lang.StackWalker.Option;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassDefinition;
@@ -25,7 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -38,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * may do.
  *
  * <p>{@link Runtime} is rewritten too, so that a class from a loader of the application's own
- * cannot end the process. So are the futures, so that they hide no overflow of a stack.
+ * cannot end the process. So are the futures, so that they hide no overflow of a stack, and the
+ * getters of {@link JdkDefaults}.
  */
 public final class JdkCheckpoints {
   private static final List<String> ALLOCATING =
@@ -93,6 +98,7 @@ public final class JdkCheckpoints {
 
   private static final ClassDesc LISTENER = ClassDesc.of(LongConsumer.class.getName());
   private static final ClassDesc CATCHER = ClassDesc.of(Consumer.class.getName());
+  private static final ClassDesc FILTER = ClassDesc.of(BiFunction.class.getName());
   private static final MethodTypeDesc TAKES_LENGTH_AND_WIDTH =
       MethodTypeDesc.of(CD_int, CD_int, CD_int);
 
@@ -132,19 +138,32 @@ public final class JdkCheckpoints {
       Consumer<Object> catches = StoppableThread::onThrown;
       catches.accept(jvm);
       bridge.getField("catches").set(null, catches);
+      BiFunction<@Nullable Object, Object, @Nullable Object> defaults = JdkDefaults::resultOf;
+      var _ = defaults.apply(null, jvm);
+      bridge.getField("defaults").set(null, defaults);
       var rewritten = new ArrayList<ClassDefinition>();
       for (String name : Stream.of(ALLOCATING, LINKING, FUTURES).flatMap(List::stream).toList()) {
-        try (var in = base.getResourceAsStream("java/" + name.replace('.', '/') + ".class")) {
-          // A later JDK may do without one of its private classes.
-          if (in != null) {
-            Class<?> type = Class.forName("java." + name, false, null);
-            rewritten.add(new ClassDefinition(type, withCheckpoints(type, in.readAllBytes())));
-          }
-        }
+        rewrite("java." + name, JdkCheckpoints::withCheckpoints).ifPresent(rewritten::add);
+      }
+      for (String name : JdkDefaults.GETTERS.keySet()) {
+        rewritten.add(rewrite(name, JdkCheckpoints::withOwnDefaults).orElseThrow());
       }
       jvm.redefineClasses(rewritten.toArray(ClassDefinition[]::new));
     } catch (ReflectiveOperationException | UnmodifiableClassException e) {
       throw new IllegalStateException("cannot put checkpoints into this JDK", e);
+    }
+  }
+
+  /** A later JDK may do without one of its private classes. */
+  private static Optional<ClassDefinition> rewrite(
+      String name, BiFunction<Class<?>, byte[], byte[]> change)
+      throws IOException, ClassNotFoundException {
+    try (var in = Object.class.getModule().getResourceAsStream(name.replace('.', '/') + ".class")) {
+      if (in == null) {
+        return Optional.empty();
+      }
+      Class<?> type = Class.forName(name, false, null);
+      return Optional.of(new ClassDefinition(type, change.apply(type, in.readAllBytes())));
     }
   }
 
@@ -184,6 +203,7 @@ public final class JdkCheckpoints {
                     .withField("listener", LISTENER, ACC_PUBLIC | ACC_STATIC)
                     .withField("exits", LISTENER, ACC_PUBLIC | ACC_STATIC)
                     .withField("catches", CATCHER, ACC_PUBLIC | ACC_STATIC)
+                    .withField("defaults", FILTER, ACC_PUBLIC | ACC_STATIC)
                     .withMethodBody(
                         "before",
                         TAKES_LENGTH_AND_WIDTH,
@@ -195,6 +215,26 @@ public final class JdkCheckpoints {
     out.getstatic(BRIDGE, "listener", LISTENER).iload(0).i2l().iload(1).i2l().lmul();
     out.invokeinterface(LISTENER, "accept", MethodTypeDesc.of(CD_void, CD_long));
     out.iload(0).ireturn();
+  }
+
+  private static byte[] withOwnDefaults(Class<?> type, byte[] classFile) {
+    ClassDesc owner = ClassDesc.of(type.getName());
+    return new Rewriter(classFile)
+        .withEachBody((code, out) -> {
+          MethodModel method = code.parent().orElseThrow();
+          boolean isGetter =
+              method.methodName().stringValue().equals(JdkDefaults.GETTERS.get(type.getName()));
+          for (CodeElement element : code) {
+            if (isGetter && element instanceof ReturnInstruction) {
+              out.getstatic(BRIDGE, "defaults", FILTER).swap();
+              JdkDefaults.identify(owner, method, out);
+              out.invokeinterface(
+                  FILTER, "apply", MethodTypeDesc.of(CD_Object, CD_Object, CD_Object));
+              out.checkcast(owner);
+            }
+            out.with(element);
+          }
+        });
   }
 
   private static byte[] withCheckpoints(Class<?> type, byte[] classFile) {

@@ -1,5 +1,6 @@
 package dev.holdfast.sandbox;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -17,6 +18,9 @@ final class Place<V> {
   private final Consumer<@Nullable V> show;
   private volatile boolean isEmpty = true;
 
+  /** A copy of the values, which turns read with no lock. */
+  private volatile Map<ApplicationLoader, @Nullable V> published = Map.of();
+
   Place(@Nullable V original, Consumer<@Nullable V> show) {
     this.original = original;
     this.show = show;
@@ -27,6 +31,7 @@ final class Place<V> {
       isEmpty = false;
       show.accept(value);
       values.putLast(load, value);
+      published = new HashMap<>(values);
     }
     load.holdings().add(this, () -> remove(load));
   }
@@ -34,6 +39,7 @@ final class Place<V> {
   synchronized void remove(ApplicationLoader load) {
     boolean wasShown = !values.isEmpty() && values.lastEntry().getKey().equals(load);
     values.remove(load);
+    published = new HashMap<>(values);
     load.holdings().forget(this);
     if (wasShown) {
       Map.Entry<ApplicationLoader, @Nullable V> latest = values.lastEntry();
@@ -47,13 +53,18 @@ final class Place<V> {
   }
 
   /** Returns what a load would find here if it were the only one. */
-  synchronized @Nullable V seenBy(ApplicationLoader load) {
-    return values.getOrDefault(load, original);
+  @Nullable V seenBy(ApplicationLoader load) {
+    return published.getOrDefault(load, original);
   }
 
   /** Returns what the calling load must see. Unless a load has set it, the JDK knows best. */
   @Nullable V seenByCaller(Supplier<@Nullable V> jdks) {
     return isEmpty() ? jdks.get() : seenBy(ProcessWide.callersLoad());
+  }
+
+  /** The JDK's getters answer {@code question} with what they hold, whichever load is asking. */
+  synchronized V askJdk(Supplier<V> question) {
+    return question.get();
   }
 
   /** Returns the value of the load that is likeliest to serve. */

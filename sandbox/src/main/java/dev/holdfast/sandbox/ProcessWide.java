@@ -7,6 +7,7 @@ import java.security.Provider;
 import java.security.Security;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.logging.Handler;
@@ -178,14 +179,17 @@ public final class ProcessWide {
     }
   }
 
-  /** The caller may be the JDK's reflection, or a method reference, whose frame is hidden. */
   static ApplicationLoader callersLoad() {
+    return callersLoadIfAny().orElseThrow();
+  }
+
+  /** The caller may be the JDK's reflection, or a method reference, whose frame is hidden. */
+  static Optional<ApplicationLoader> callersLoadIfAny() {
     return STACK.walk(frames ->
         frames
             .map(it -> it.getDeclaringClass().getClassLoader())
             .filter(ApplicationLoader.class::isInstance)
             .map(ApplicationLoader.class::cast)
-            .findFirst()
-            .orElseThrow());
+            .findFirst());
   }
 }

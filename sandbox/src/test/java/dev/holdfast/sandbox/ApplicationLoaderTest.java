@@ -378,7 +378,7 @@ class ApplicationLoaderTest {
     }
   }
 
-  private static String agentIn(Path folder) throws IOException {
+  static String agentIn(Path folder) throws IOException {
     var manifest = new Manifest();
     manifest.getMainAttributes().putValue("Manifest-Version", "1.0");
     manifest.getMainAttributes().putValue("Premain-Class", OwnLoader.class.getName());
@@ -388,7 +388,7 @@ class ApplicationLoaderTest {
     return "-javaagent:" + agent;
   }
 
-  private static ProcessBuilder java(Class<?> main, String... flags) {
+  static ProcessBuilder java(Class<?> main, String... flags) {
     var words = new ArrayList<String>();
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     words.addAll(List.of(flags));
