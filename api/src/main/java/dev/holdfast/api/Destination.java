@@ -25,7 +25,8 @@ import java.util.function.IntPredicate;
  *     eighth of them to others.
  * @param ratePerSecond how many attempts a node may start in a second
  * @param backlog how many unanswered calls a shard may have. Past that, its objects that declare
- *     calls to this service refuse all requests but {@code GET} with 429. No call is ever dropped.
+ *     calls to this service refuse all requests but {@code GET} with 429. Routes whose calls could
+ *     not beat their timers get 429 sooner. No call is ever dropped.
  * @param answers which statuses are answers; after any other, the call is tried again. It is asked
  *     once about each status from 100 to 599, when the destination is declared.
  * @param credentials the secret headers of every attempt

@@ -20,7 +20,8 @@ import java.util.List;
  * could not be handled. A refusal by status, a failure to connect and silence cause no doubt. Doubt
  * has no time limit. It lasts until an answer has been handled, or the call expires, is cancelled
  * or is ended by an operator. While a guarded attempt is under way, a timer also waits for an
- * answer in transit, so it and the object's later timers can be 950 ms late.
+ * answer in transit, so it and the object's later timers can be 950 ms late, and later by as long
+ * as the node's own stalls keep answers from it.
  *
  * <p>A timer that waits for a call in doubt delays no request and no other timer. A request never
  * passes any other timer that was over 900 ms late when the request came.
