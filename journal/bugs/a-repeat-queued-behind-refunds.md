@@ -1,5 +1,7 @@
 # An approved hold expired while its repeat waited for a connection behind refused refunds
 
+What is left open here was ended by [one rule for calls in doubt](../calls-in-doubt.md).
+
 **Fixed for a service that refuses with a status.** Approved holds expired, and their buyers were refunded.
 
 **How it showed.** Found by a tester, on real processes, who killed the owner while the provider was refusing refunds. Approved holds expired after 13 of 19 kills at e5fba434, and after 3 of 11 at 50b9371e.

@@ -1,5 +1,7 @@
 # Refunds that the provider hung up on starved charges of connections
 
+`HangUps` and its test [have since been replaced](../calls-by-the-batch.md). The rest of this entry describes them.
+
 **Mended.** A path on which a service keeps hanging up, while it answers another, no longer slows the dials.
 
 **How it showed.** Over HTTP/1.1, a provider read each refund and closed its connection. The node then made about 38 attempts a second in all, and 1,772 of 2,000 holds expired.

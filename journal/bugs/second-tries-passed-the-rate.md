@@ -1,5 +1,7 @@
 # A second try at another address did not count against the rate
 
+`Scout` and its test [have since been replaced](../calls-by-the-batch.md). The rest of this entry describes them.
+
 **Mended, but the try is paid for after it has been made.** Each second try now delays the destination's next attempts by one permit.
 
 **How it showed.** Found by a tester of the calls, by reading. It was caused by [the fix for an old address](calls-stayed-at-an-old-address.md).

@@ -1,5 +1,7 @@
 # Three stories failed under rare salts
 
+[Catching up from disk](../catching-up-from-disk.md) has since mended the install of 48 s that is left open here.
+
 **All three showed faults of the system, and the third also a mistake in the test.** None lost anything. They were found by a search for [tests that passed by luck](tests-that-passed-by-luck.md).
 
 ## A handover of a resting shard paused too long
