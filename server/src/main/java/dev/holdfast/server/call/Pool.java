@@ -333,7 +333,7 @@ final class Pool {
     boolean found =
         unheard.allowsOneBeside(dialing)
             && (open.size() + dialing < CONNECTIONS_ASSURED || sockets.hasRoomForCall());
-    if (!found) {
+    if (!found && !unheard.hasWrittenOff()) {
       capacity.onDenied(System.nanoTime());
     }
     return found;

@@ -1,14 +1,17 @@
 package dev.holdfast.server.call;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * A pool's HTTP/1.1 connections on which the service has yet to say anything. A full service may
  * leave those unaccepted, or close them later than {@link Vetting} waits. So once several in a row
  * have lost their calls, and an old connection has served one of those, only a few are tried at a
- * time. For the pool's thread only.
+ * time. So it is if they still wait, and an old one has served a much later call like theirs. For
+ * the pool's thread only.
  */
 final class Unheard {
   private static final int LOSSES_IN_A_ROW = 8;
@@ -22,8 +25,19 @@ final class Unheard {
   /** A full service goes on answering. One that does not may have hung with every connection. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A call that left so much earlier than one which has been served is overdue. */
+  private static final long PASSED_NANOS = Duration.ofMillis(300).toNanos();
+
   private final Set<CallConnection> unused = new HashSet<>();
   private final Set<Call> firstCalls = new HashSet<>();
+
+  /** The earliest of those that were sent since a new connection was last heard. */
+  private final List<Call> row = new ArrayList<>();
+
+  /**
+   * Those that were under way as the service was found full. Its recovery need not wait for them.
+   */
+  private final Set<Call> writtenOff = new HashSet<>();
 
   /** The keys of the calls that were sent since a new connection was last heard, and lost. */
   private final Set<String> lost = new HashSet<>();
@@ -43,6 +57,11 @@ final class Unheard {
         || nowNanos - servedAtNanos > SILENCE_NANOS;
   }
 
+  /** Returns whether open connections are known to carry nothing, so that they show no limit. */
+  boolean hasWrittenOff() {
+    return !writtenOff.isEmpty();
+  }
+
   void onOpened(CallConnection connection) {
     if (connection instanceof Http1Connection) {
       unused.add(connection);
@@ -56,14 +75,23 @@ final class Unheard {
   void onSent(Call call, CallConnection connection) {
     if (!unused.isEmpty() && unused.remove(connection)) {
       firstCalls.add(call);
+      if (row.size() < LOSSES_IN_A_ROW) {
+        row.add(call);
+      }
     }
   }
 
   void onEnd(Call call) {
     String key = call.attempt().idempotencyKey();
-    if (firstCalls.isEmpty() || !firstCalls.remove(call)) {
+    if (!removeFirst(call)) {
       if (lost.size() >= LOSSES_IN_A_ROW && call.wasServed() && lost.contains(key)) {
         allowed = TRIED_WHILE_FULL;
+      } else if (row.size() == LOSSES_IN_A_ROW && call.wasServed() && hasPassedRow(call)) {
+        allowed = TRIED_WHILE_FULL;
+        lostAtNanos = System.nanoTime();
+        writtenOff.addAll(firstCalls);
+        firstCalls.clear();
+        row.clear();
       }
       if (allowed < UNLIMITED && call.hasStatus()) {
         servedAtNanos = System.nanoTime();
@@ -71,6 +99,7 @@ final class Unheard {
     } else if (call.hasStatus()) {
       heardAtNanos = System.nanoTime();
       lost.clear();
+      row.clear();
       allowed += GROWTH;
     } else if (call.sentAtNanos() - heardAtNanos > 0) {
       lostAtNanos = System.nanoTime();
@@ -78,5 +107,20 @@ final class Unheard {
         lost.add(key);
       }
     }
+  }
+
+  private boolean removeFirst(Call call) {
+    if (!firstCalls.isEmpty() && firstCalls.remove(call)) {
+      row.remove(call);
+      return true;
+    }
+    return hasWrittenOff() && writtenOff.remove(call);
+  }
+
+  /** Calls to another path may hang for their own sake. */
+  private boolean hasPassedRow(Call served) {
+    long laterNanos = served.sentAtNanos() - row.getLast().sentAtNanos();
+    return laterNanos > Math.max(PASSED_NANOS, served.nanosSinceSent())
+        && row.stream().anyMatch(it -> it.attempt().path().equals(served.attempt().path()));
   }
 }

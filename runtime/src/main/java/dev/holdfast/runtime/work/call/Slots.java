@@ -135,8 +135,17 @@ final class Slots {
       PendingCall call = ordered.take();
       return occupy(call, kindOf(call, nowNanos), ordered);
     }
+    // With equal turns, a kind whose attempts take far longer would end up with most of the slots.
+    Slot slot = takeInTurn(false, nowNanos);
+    return slot != null ? slot : takeInTurn(true, nowNanos);
+  }
+
+  private @Nullable Slot takeInTurn(boolean hasMostSlots, long nowNanos) {
     for (var entry : kinds.entrySet()) {
       KindQueues kind = entry.getValue();
+      if (hasMostSlots != (kind.inFlight() > capacity / 2)) {
+        continue;
+      }
       CallQueue queue = kind.next(it -> findsSlot(kind, it, nowNanos), nowNanos);
       if (queue != null) {
         kinds.putLast(entry.getKey(), kind);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,6 +193,31 @@ class ParkedReplayTest {
 
     assertThat(tried.size()).isEqualTo(16 * 8 + 484);
     assertThat(tried.stream().distinct()).hasSize(500);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void oneBehindThemThatThrowsOnlyOnceNeedsNoFurtherRetry() {
+    for (int i = 0; i <= 16; i++) {
+      String name = i < 16 ? "broken" + i : "shaky";
+      Duration delay = Duration.ofMillis(1000 + i);
+      rig.turn("x", x -> x.timers.set(name, delay));
+    }
+    quarantine().suspend(X);
+    rig.passMillis(3000);
+    rig.onLine =
+        line -> {
+          if (line.startsWith("broken") || count++ == 0) {
+            throw new IllegalStateException("it fails");
+          }
+        };
+
+    rig.retry("x");
+    rig.passMillis(5000);
+
+    assertThat(count).as("its tries, while the known bug shows").isOne();
+    assertThat(rig.diary("x")).isEmpty();
+    Assumptions.abort("known bug: journal/bugs/sound-timers-undid-the-shortcut.md");
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +202,20 @@ class DeadlinesTest {
 
     assertThat(rig.parked()).isEmpty();
     assertThat(rig.calls).hasSize(1);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void andNeedsNoOperatorForOneThrowWhenThereIsNone() {
+    throwsLeft = 1;
+    charge();
+    rig.passMillis(2000);
+
+    answer("x".repeat(40_000));
+    rig.passMillis(5000);
+
+    assertThat(rig.parked()).as("the known bug still shows").hasSize(1);
+    Assumptions.abort("known bug: journal/bugs/an-answered-call-expired.md");
   }
 
   @Test

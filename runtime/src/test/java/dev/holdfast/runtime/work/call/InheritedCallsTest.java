@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,6 +112,20 @@ class InheritedCallsTest {
     }
     rig.passMillis(20);
     assertThat(lines).containsOnlyOnce("2999=approved", "charge=approved").endsWith("expiry");
+  }
+
+  /** Expected to fail. */
+  @Test
+  void andNotEvenAPlainTimerOnceTheCallsThatWereSentAreAnswered() {
+    startWorkingOffABacklog(Limits.DEFAULTS);
+    rig.passMillis(1000);
+
+    takeOverAfterAnOutage();
+    rig.passMillis(5000);
+
+    assertThat(lines).contains("charge=approved");
+    assertThat(lines).as("the known bug still shows").doesNotContain("expiry");
+    Assumptions.abort("known bug: journal/bugs/inherited-calls-wait-behind-their-own-backlog.md");
   }
 
   @Test
