@@ -27,7 +27,6 @@ The date errs on the late side, by a tick of the kernel's clock. Six more runs o
 | The provider's thread gets a higher priority, or rehearses its accepts | That changes the test, and a slow provider is worth testing with |
 | A timer waits for a call on a connection that has never answered | It cannot be told from silence, so holds would be late |
 
-**What is left.** A service that leaves surplus connections unaccepted, instead of closing them, is seen to be full only [once calls on those have timed out](a-slow-denial-defeated-pacing.md), since until then they look like slow calls. The holds of those first ten seconds can expire, and two in each ten seconds after that.
-In `a-provider-sheds-its-surplus.py --ignores`, 0 and 3 then expired where 3,217 had. But only about half of what the provider carries was sold, untraced, so **that script failed** in two runs of three. So give its destination a concurrency within its limit.
+**What is left** is [a service that leaves surplus connections unaccepted](ignored-connections-lost-holds.md).
 
 **Test.** `LaggingProviderTest`, whose two cases fail without the kernel's dates.

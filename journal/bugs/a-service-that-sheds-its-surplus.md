@@ -33,7 +33,9 @@ Refusals also go on counting when no new call has been taken for a second. At a 
 
 The first version also limited a service that refuses every first attempt and answers later ones, and it charged a refusal at the pace of one answer. `PaceStoriesTest` caught both. Now some new calls must be taken at once too, and one refusal counts for a quarter of a second at most.
 
-**What is left.** The holds that come before the first repeat is answered, as with [any crowd](a-crowd-swamps-a-small-provider.md). And a service that [leaves connections unaccepted](a-cold-sale-charged-too-late.md) refuses nothing until its kernel's queue of them is full.
+The weights and the nine attempts [have since changed](several-nodes-lost-holds-at-a-shedding-provider.md), since several nodes lost holds by them.
+
+**What is left.** The holds that come before the first repeat is answered, as with [any crowd](a-crowd-swamps-a-small-provider.md). And a service that [leaves connections unaccepted](a-cold-sale-charged-too-late.md) refuses nothing, and is found by another sign.
 
 **Tests.** `CallDebtTest.aServiceThatRefusesItsSurplusLimitsTheSaleToo` fails without the fix, and `aServiceThatRefusesMostAttemptsAtAnyLoadLimitsNoSale` is expected to fail.
 [a-provider-sheds-its-surplus.py](../../faults/outside/mended/a-provider-sheds-its-surplus.py) runs real nodes.

@@ -19,7 +19,7 @@ Such failures [limit admission](a-service-that-sheds-its-surplus.md), but with c
 An independent test of the first version found that two hangs of a second, 20 s apart, stopped all charges for ten seconds. The first left a row of lost calls, and in the second both new connections hung.
 So a loss now counts only if no new connection was heard since its call was sent, and the limit holds only while the service answers ([script](../../faults/outside/mended/a-second-hiccup-stops-all-charges.py)).
 
-Weighed, and not built: to let a scout wait for longer, which a service that closes idle connections would turn into a minute with no new one. And to go by calls that are merely overdue, which any slow call is.
+Weighed, and not built: to let a scout wait for longer, which a service that closes idle connections would turn into a minute with no new one. To go by calls that are overdue, and passed on old connections, [came later](ignored-connections-lost-holds.md).
 
 **Cost.** Connections to such a service open more slowly. By reading, a service that both hangs up on calls and drops unused connections within a second can be taken for full for a minute.
 

@@ -9,7 +9,7 @@
 **Fix.** A call with a deadline keeps such an answer with its retry, and gets it in place of the expiry (`Answer.handleLater`). That field was there for parked answers, so the format is the same.
 An answer of over 32 KiB is not kept so, since a page of retries could take 128 MiB. It is parked at once if its deadline is under a second away. With ten seconds, an independent test of the fix had 20 of 20 answers parked that a repeat would have brought.
 
-**Cost.** Such a large answer needs an operator after one throw or one wait.
+**Cost.** Such a large answer needs an operator after one throw or one wait. `DeadlinesTest.andNeedsNoOperatorForOneThrowWhenThereIsNone` is expected to fail.
 
 **What the first step left.** An answer that finds no room is never read whole, so there is nothing to keep. A former owner's answer is not kept either, if its handler then throws. Nor is a large one with time to spare, though the service may then fail until the deadline. We built none of these:
 

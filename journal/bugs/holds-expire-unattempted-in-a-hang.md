@@ -22,6 +22,9 @@ And [open holds go first](open-holds-waited-behind-expired-ones.md) once it is b
 2d95dd09 met it by refusing nearly all, which was [undone on purpose](a-choked-provider-gets-holds-that-it-cannot-charge.md): a silent service is to get 9,000 open calls at least.
 With 1,024 slots it could be met by spending every slot on holds that are about to expire. That pays for none of them, and leaves no slot free for the service's return, so it was not built.
 
+**No rule can save these holds and keep that promise.** A hold that falls due before the hang ends cannot be charged, attempted or not. When it is asked for, a hang that will last has sent the same bytes as one that ends in a second: none.
+So a node that grants through a short hang also grants at the start of a long one, and the 9,000 calls are the agreed length of that start. The eased limit is that promise's cost.
+
 All are charged later, and Larkfield refunds them.
 
 **Test.** `HangingServiceTest.andWithoutThemToo` is expected to fail. Its neighbours pin what holds.

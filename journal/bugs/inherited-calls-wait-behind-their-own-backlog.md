@@ -12,3 +12,4 @@
   The timer's own charge is answered within that second, though, and usually cancels it.
 
 **Tests.** `FailingNeighboursTest.aPlainTimersChargeIsRepeatedAheadOfItsOwnObjectsRefunds` has its old limit. `InheritedCallsTest.aBacklogThatNobodyHasSentDelaysOnlyTheTimersThatGuardIt` replaces the test that wanted the timer to pass its calls.
+`andNotEvenAPlainTimerOnceTheCallsThatWereSentAreAnswered` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `ParkedReplayTest.alsoIfSomeAmongThemWork` failed without the fix.
 
-**Cost.** After 16 hopeless timers, any later one that would have worked at its second try stays parked until the next retry.
+**Cost.** After 16 hopeless timers, any later one that would have worked at its second try stays parked until the next retry. `ParkedReplayTest.oneBehindThemThatThrowsOnlyOnceNeedsNoFurtherRetry` is expected to fail.

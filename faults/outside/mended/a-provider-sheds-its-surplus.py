@@ -61,7 +61,7 @@ async def main() -> int:
     granted = [it for it in asks if it.hold]
     late = sum(provider.approved.get((it.show, it.hold), float("inf")) > it.at + HOLD_SECONDS for it in granted)
     ends = collections.Counter(states[it.show][it.hold] for it in granted)
-    print(f"of {len(asks)} requests, the granted ones ended as {dict(ends)}, and {late} were not charged in their time. The provider: {dict(provider.counts)}")
+    print(f"of {len(asks)} requests, the granted ones ended as {dict(ends)}, and {late} were not charged in their time")
     return int(late > len(granted) / 20 or ends["paid"] < PACE * JUDGED_SECONDS / 2) if granted else 2
 
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +74,21 @@ class UnheardTest {
     start(50, "/held");
 
     await().atMost(PATIENCE.dividedBy(3)).until(() -> provider.accepted.get() > before + 2);
+  }
+
+  /** Expected to fail. */
+  @Test
+  void soDoThoseOfTheFirstBurst() {
+    caller.call(service, "/");
+    List<CompletableFuture<String>> burst = start(20, "/held");
+    await().atMost(PATIENCE).until(() -> provider.accepted.get() > 1 + 2);
+
+    provider.release();
+
+    await("the known bug still shows")
+        .during(A_WHILE)
+        .until(() -> burst.stream().filter(CompletableFuture::isDone).count() <= 1);
+    Assumptions.abort("known bug: journal/bugs/ignored-connections-lost-holds.md");
   }
 
   private void passIgnoredCallsTo(String path) {

@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +46,24 @@ class SheddingServiceTest {
         .filteredOn(it -> it.paidAfterMillis >= HOLD_MILLIS)
         .size()
         .isLessThanOrEqualTo(CARRIED * 25 / 500);
+  }
+
+  /** Expected to fail. The other nodes have taken all of the room, which looks like an outage. */
+  @Test
+  void andAtANodeWhoseEveryCallIsRefused() {
+    while (nodes.size() < NODES) {
+      addNode(1, 0);
+    }
+    sell(CARRIED / 4, 5);
+    nodes.getFirst().rig.service = call -> call.answer(429, "full");
+
+    List<Hold> asked = sell(400, 10);
+    sell(0, HOLD_MILLIS / 1000);
+
+    assertThat(SaleFixture.grantedOf(asked))
+        .as("the known bug still shows")
+        .anyMatch(it -> it.paidAfterMillis >= HOLD_MILLIS);
+    Assumptions.abort("known bug: journal/bugs/several-nodes-lost-holds-at-a-shedding-provider.md");
   }
 
   private void addNode(int shows, int windowMillis) {
