@@ -1,6 +1,6 @@
 # A shard was still moving a minute after a slow start
 
-**Repair and balancing are not at fault, and nothing was changed.** The failure stands in the record. It can come again on a machine so overloaded that a node needs half a minute to start.
+**Narrowed:** a node now [gets its share back over twice as fast](#four-at-a-time). The failure stands in the record. It can come again on a machine so overloaded that a node needs most of the minute to start.
 
 **How it showed.** `./holdfast check --tls --seed 270105002` failed `SERVICE` on an overloaded machine. A killed node needed 39 s to start, and one shard was still moving at 60 s.
 At b603f79 a node had needed 28 s, and the last move ended at 63 s.
@@ -36,3 +36,29 @@ pass by seeing less. More replicas at a time would only share the same repair cr
 In a traced run the killed node needed 40 s to start, 22 of them before its first line, and was replaced. `drain` returned at full strength. Five seconds later the balancer began to give that node its share back, which took ten.
 Local clusters on few cores now start without the second compiler. With that the case passed once, at d639d108, but restarts still outlasted the grace, so it can fail again.
 In `a-minute-is-not-enough.py`, with that cheaper start, after 61 s the cluster was still short of full strength. Letting a starting node keep its copies was not tried.
+
+## Four at a time
+
+**How it showed.** [A quarter of the long check](../the-long-runs-at-c623e1b5.md#a-quarter-of-the-long-check) failed with four of 80 shards being copied, a minute after an emptied disk. So had the long check at 50b9371.
+Four is what the balancer sent to one node at once. The logs of that run were not kept, but a staging has the same picture: no copy is slow, and those are the latest four of 48.
+
+    ./holdfast check --tls --rate 3000 --faults 9 --operations 1000 --seed 120462458 --applications larkfield --episodes MID_REPLICA_CHANGE     # on four cores
+
+**Cause.** A snapshot took about 0.3 s, and its move about 1.7. The rest was waiting: for the coordinator's three writes, the newcomer's read and receipt, often a handover, and the balancer's next round.
+So we were wrong above to say that more at a time would only share the same credit. That holds for large shards alone.
+
+**Fix.** The nodes that lack their share may have 16 copies arriving between them, and each still at least four (`ReplicaMoves`). A fleet that grows by many nodes moves as it did.
+
+| one run each, on a machine with a load of 60 to 90 | before | now |
+|---|---|---|
+| all 48 replicas given back in | 21 s | 8, 9 and 7 s |
+| the longest wait for full strength | 39.9 s | 34.4 s |
+| of that, the node's start | 16 s | 19 s |
+
+Before, the check went on in the middle of the other two returns, at a moment when no shard was moving. Its waits were then 26 and 20 s, and are now 27 and 24.
+
+**Cost.** Large shards share the same repair rate, so each of 16 takes longer than one of four did, and its entries are kept for longer. That was not measured.
+
+**Test.** `BalancingTest.theFewerNodesLackTheirShareTheMoreIsEachSentAtOnce`.
+
+**What is left.** The start itself, and a share whose bytes need most of a minute at the repair rate. `/cluster` still counts a moving shard as short.

@@ -132,6 +132,19 @@ class BalancingTest {
         .allMatch(move -> move.voters().contains(members.getLast().replica()));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,16", "2,8", "4,4", "8,4"})
+  void theFewerNodesLackTheirShareTheMoreIsEachSentAtOnce(int empty, int atOnce) {
+    List<Member> members = members(12 + empty).stream().map(BalancingTest::inOneZone).toList();
+    found(members.subList(0, 12));
+    var draft = new Draft(map, members, Map.of(), Map.of(), Set.of());
+
+    var _ = new ReplicaMoves(draft).propose();
+
+    assertThat(members.subList(12, 12 + empty))
+        .allMatch(it -> draft.stationOf(it.replica()).arriving == atOnce);
+  }
+
   @Test
   void aHotShardStaysAndItsNeighboursLeave() {
     found(members(12));
