@@ -8,4 +8,7 @@
 
 **What was mended.** Watchers of such shards [are sent away](007-frozen-watchers.md) after 20 s.
 
-**Test.** `CutOffStoriesTest.aNodeThatHearsHalfOfItsPeersButNoMajorityOfOneShardSendsOnlyItsWatchersAway` pins today's behaviour.
+**Why the rest stays,** by reasoning. Each half hears just what it would if the other were dead, and then it must go on taking clients. A rule that failed one half, such as that without the lowest name, would fail the only survivors in that case.
+It would gain little in a split: each half has the majority of about half of the shards, so a client's repeat at another node can succeed only while both take clients.
+
+**Tests.** `CutOffStoriesTest.soDoesOneHalfOfAnEvenSplit` is expected to fail. `CutOffStoriesTest.aNodeThatHearsHalfOfItsPeersButNoMajorityOfOneShardSendsOnlyItsWatchersAway` pins today's behaviour.

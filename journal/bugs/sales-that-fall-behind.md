@@ -12,7 +12,7 @@ The scripts are in [open/slow](../../faults/outside/open/slow).
 | After a paused owner, ten seconds without a majority, or a surge, thousands of buyers gave up. | **Narrowed** for the first two. | [connections](../connections-for-a-show-that-is-behind.md), [in turn](../the-speed-work-judged.md) | `a-sale-stays-down-after-a-lost-majority.py`, `a-sale-stays-down-after-a-surge.py` |
 | After two deaths, a new owner with the first one's watchers lacked sockets for its charges. | **Open.** The contract lets no node send those watchers away. | [coming back](../coming-back-from-a-fault.md) | `a-sale-lacks-sockets-after-two-deaths.py` |
 | A cold cluster on half of two cores left buyers unanswered. | **Open.** | [two cores](../a-cold-cluster-on-two-cores.md#what-is-left) | |
-| Behind a proxy with few connections nobody is shed, and the wait outside grows. | **Open.** | [credits](../waiting-for-credits.md#what-it-costs) | |
+| Behind a proxy with few connections nobody is shed, and the wait outside grows. | **Open.** | [a small pool](a-crowd-waits-outside-a-small-pool.md) | |
 | A starved node with no outputs was not found starved. | **Fixed** in `StealWatch`, and not measured. | [the cures](../where-the-time-goes.md#the-cures) | |
 
 What is only slow has no file here. Each line of [the known issues](../../docs/known-issues.md#a-correct-application-can-be-slow) links to its entry.

@@ -16,4 +16,4 @@ Whoever places the guests knows, and says so with `--machine` or `--zone`.
 
 **After a reboot** a machine's nodes have two names until all are back. Repair may then put a second copy there, which the balancer moves away again. That was not changed.
 
-**Test.** None can show it. To a node, and so to the simulator, it is the loss of a majority.
+**Test.** `CopysetsTest.norDoesAHostWhoseGuestsEachPassForAMachine` is expected to fail. It shows the placement. The rest is the loss of a majority.

@@ -64,6 +64,19 @@ class CutOffStoriesTest extends Stories {
   }
 
   @Test
+  @KnownBug("neither-half-fails-its-probes")
+  void soDoesOneHalfOfAnEvenSplit() {
+    shards = 20;
+    givenNodes(4, 3, 0);
+    pass(seconds(5));
+
+    partition(a, b);
+    pass(seconds(5));
+
+    assertThat(everCutOff()).hasSize(2);
+  }
+
+  @Test
   void shardsWithoutAMajorityCutNobodyOff() {
     givenManyShardsOnFiveNodes();
 

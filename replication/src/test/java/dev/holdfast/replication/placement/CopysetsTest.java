@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +89,19 @@ class CopysetsTest {
     List<Member> apart = fleet.stream().map(it -> it.on(it.node().name())).toList();
     double evenMax = mostOnANode(Copysets.place(apart, records.size(), replicas));
     assertThat(mostOnANode(records)).isLessThan(1.05 * evenMax);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void norDoesAHostWhoseGuestsEachPassForAMachine() {
+    List<Member> fleet = Fleets.onMachines(3, 4, 1);
+    Map<NodeId, String> hostOf = fleet.stream().collect(toMap(Member::node, Member::machine));
+    List<Member> guests = fleet.stream().map(it -> it.on(it.node().name())).toList();
+
+    assertThat(Copysets.place(guests, 192, 3))
+        .as("the known bug is gone")
+        .anyMatch(record -> record.members().stream().map(hostOf::get).distinct().count() < 3);
+    Assumptions.abort("known bug: journal/bugs/virtual-machines-hide-their-host.md");
   }
 
   @Test

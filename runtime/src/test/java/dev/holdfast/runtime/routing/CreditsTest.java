@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,6 +128,16 @@ class CreditsTest {
     assertThat(crowd.refusals).isZero();
     assertThat(crowd.unusedTurns).isZero();
     assertHeldToItsCredits(7);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void yetNobodyWaitsOutsideThatPoolForOverTenSeconds() {
+    crowd.connections = POOL;
+    play(0, _ -> 7);
+
+    assertThat(crowd.outside / 7).as("the known bug is gone").isGreaterThan(10_000);
+    Assumptions.abort("known bug: journal/bugs/a-crowd-waits-outside-a-small-pool.md");
   }
 
   @ParameterizedTest
