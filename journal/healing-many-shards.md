@@ -48,10 +48,44 @@ Each is one run, on five cores that other work shared, and with a `/cluster` eve
 | 65,536 shards, one new disk | full strength after 161 s. The last 35,000 took 41 s, and reads then waited up to 3.4 s |
 | 65,536 shards, four nodes, a drain | about 70 replicas a second in its first 43 s, with reads of up to 5 s. We did not wait for its end |
 
-So 2.7 times the shards took 3.9 times as long, and the first half was the slower. We did not find out whether that is the censuses, the restart, the neighbours or a walk that is left.
+So 2.7 times the shards took 3.9 times as long, and the first half was the slower. [The censuses and several walks](#what-was-not-linear) were to blame.
 
 **The refused drain.** With 32,768 shards on four nodes that shared four cores, `drain` had said that only one node would be left, though all four ran. It counts the nodes that answer a census, which waited one second however long their reports were.
 That now waits a second more for each 8,192 shards, up to four, and repeats its question as much less often. The drain above was accepted.
+
+## What was not linear
+
+We profiled a new disk with 65,536 shards. Three nodes and their coordinator had four cores, heaps of 2 GB and only the quick compiler, on a machine with a load of 60 to 100. A `/cluster` was asked for every 15 s.
+
+In its first 140 s hardly a snapshot was sent. **Nodes kept each other's replicas awake.** A tick visited all that were awake, which made the node's heartbeat late. That woke all its peers' followers, whose ticks then made their heartbeats late.
+The emptied node doubted an owner 190,000 times, and thousands of shards changed owners for nothing. Takeovers and snapshots are admitted by the tick, so they slowed as the shards grew.
+
+**The rule now: the loop visits only so many replicas at once, however many the node has.**
+
+| on the loop at once | of the first node's loop | now |
+|---|---|---|
+| ticking all that are awake | 27% | 1,024 a tick, in turn (`Host`) |
+| bringing their heartbeats' lines up to date, three times for each heartbeat | 13% | in such a throng, with each one's tick or new record |
+| looking in on all, whenever a neighbour seemed to go or come, and with each heartbeat of a starved node | 8% | 1,024 a tick (`Vigil`) |
+| the balancer's draft, every 8 s | 7% | not while over 64 records change in a round, if there are 8,192 shards or more |
+| a census: making a report, and reading three | 4%, in stalls of about a second | 2,048 replicas at a time, and coded on other threads (`Census`, `Canvass`) |
+| making a heartbeat afresh for a new record that did not change it | 3%, and 10% once the rest was mended | the last one is kept |
+| copying all records to find three peers | 2% | it stops at the third |
+
+Each snapshot also began with a buffer of 256 kB, which was a seventh of all garbage.
+
+The census was the surprise. A node that had just made its own report had been silent for so long that its peers' reports called it down. So 30,898 shards read as short for a minute after the last was whole, and asking caused takeovers.
+
+| one run each | the last copy was in after | `/cluster` read 0 after |
+|---|---|---|
+| before | 255 s | not in 254 s |
+| without the changes to the census and to heartbeats | 150 s | 211 s |
+| now | 104 s | 114 s |
+| now, with 24,576 shards | 22 s | 31 s |
+
+**Cost.** While over 1,024 of a node's replicas are awake, each is ticked less often, a busy one too. A census's report is no longer of one moment, though each of its shards is. With fewer replicas, nothing is visited later than it was.
+
+**Tests.** `ThrongStoriesTest` and `CensusTest.andDoesOtherWorkWhileItMakesItsReport`. Only the runs above show the others.
 
 ## Not done
 

@@ -27,6 +27,7 @@ import dev.holdfast.replication.upkeep.Repair;
 import dev.holdfast.replication.wire.MalformedException;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -37,6 +38,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One node's side of the protocol, for all its shards. It has no thread, socket, file or clock of
@@ -184,7 +186,8 @@ public final class Replicator {
 
   /** For how long no tick is needed, unless something happens: zero while any replica is awake. */
   public long restNanos() {
-    return ready && host.isAtRest() ? Math.max(0, heartbeats.nanosUntilDue()) : 0;
+    boolean isAtRest = ready && host.isAtRest() && !vigil.isSweeping();
+    return isAtRest ? Math.max(0, heartbeats.nanosUntilDue()) : 0;
   }
 
   /** To be called about every {@link Settings#TICK_NANOS}, except for {@link #restNanos}. */
@@ -194,6 +197,7 @@ public final class Replicator {
       if (heartbeats.nanosUntilDue() <= 0) {
         vigil.look();
       }
+      vigil.sweep();
       heartbeats.tick();
       host.tickAwakeReplicas();
       repair.tick();
@@ -210,9 +214,18 @@ public final class Replicator {
     return replicas.values().stream().map(Replica::status).toList();
   }
 
+  /** The same, each as of when it is asked for. Other events may come between. */
+  public Iterator<ShardStatus> statusInTurn() {
+    return List.copyOf(replicas.keySet()).stream()
+        .map(replicas::get)
+        .filter(Objects::nonNull)
+        .map(Replica::status)
+        .iterator();
+  }
+
   /** The records of the shards of which this node has a replica. */
-  public List<ShardMetadata> records() {
-    return replicas.values().stream().map(Replica::record).toList();
+  public Stream<ShardMetadata> records() {
+    return replicas.values().stream().map(Replica::record);
   }
 
   /** How many replicas are being ticked. The others cost nothing. */

@@ -122,7 +122,7 @@ class AilingDiskStoriesTest extends Stories {
 
     assertThat(d.node().orElseThrow().replicator().records()).isEmpty();
     d.node().orElseThrow().replicator().giveNoCopiesTo(Set.of());
-    await(() -> !d.node().orElseThrow().replicator().records().isEmpty());
+    await(() -> d.node().orElseThrow().replicator().replicaCount() > 0);
     itEndsWell();
   }
 

@@ -21,7 +21,14 @@ public final class Neighbours {
   private final SortedMap<NodeId, Neighbour> byNode = new TreeMap<>();
 
   /** What one replica adds to the heartbeats. */
-  record Part(ShardMetadata record, boolean isInCharge) {}
+  record Part(ShardMetadata record, boolean isInCharge) {
+    /** Most new records change no heartbeat, and making one afresh takes all its shards. */
+    boolean addsTheSameAs(Part other) {
+      return isInCharge == other.isInCharge
+          && record.epoch() == other.record.epoch()
+          && record.members().equals(other.record.members());
+    }
+  }
 
   private static final class Neighbour {
     final SortedMap<Integer, Message.Serving> lines = new TreeMap<>();

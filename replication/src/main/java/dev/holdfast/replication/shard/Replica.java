@@ -62,6 +62,7 @@ public final class Replica {
     roleEpoch = record.epoch();
     host.hearings.listenAfresh();
     stir();
+    announce();
   }
 
   public ShardMetadata record() {
@@ -146,6 +147,7 @@ public final class Replica {
       become(host.self.equals(newer.owner()) ? new Candidate(this) : new Follower(this));
     } else {
       role.onRecord();
+      announce();
     }
   }
 
@@ -229,7 +231,7 @@ public final class Replica {
       copy.checkInvariants();
     }
     awake = !retired && !isAtRest();
-    if (!awake) {
+    if (!awake || host.isThronged()) {
       announce();
     }
     return awake;
@@ -237,7 +239,7 @@ public final class Replica {
 
   /** Ticks a replica that rests, since its {@link Vigil} thinks that it may have work. */
   void lookIn() {
-    if (!awake) {
+    if (!awake && !retired) {
       role.onWake();
       role.tick();
       announce();
@@ -254,15 +256,18 @@ public final class Replica {
   /** Has the node's heartbeats say what is now true of this shard. */
   void announce() {
     Neighbours.Part part = retired ? null : new Neighbours.Part(record, role.isInCharge());
-    if (!Objects.equals(part, announced)) {
+    if (Objects.equals(part, announced)) {
+      return;
+    }
+    if (part == null || announced == null || !part.addsTheSameAs(announced)) {
       if (announced != null) {
         host.neighbours.remove(announced);
       }
       if (part != null) {
         host.neighbours.add(part);
       }
-      announced = part;
     }
+    announced = part;
   }
 
   /** Whether this node owns the shard, and keeps a crowd waiting. */
@@ -306,6 +311,7 @@ public final class Replica {
     rewindCheck.stop();
     previous.end();
     next.begin();
+    announce(); // In a throng its tick may come after its followers have given up on it.
   }
 
   /** R6: to be called before any entry of this epoch's owner goes into the log. */

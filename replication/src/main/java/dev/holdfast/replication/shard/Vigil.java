@@ -1,6 +1,7 @@
 package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.cluster.NodeId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,12 @@ public final class Vigil {
   private int lastShard = -1;
   private int turnCredit;
 
+  /** Those that the present look at all has yet to reach. */
+  private final ArrayDeque<Replica> unswept = new ArrayDeque<>();
+
+  private boolean isSweepOwed;
+  private long sweptAt;
+
   /**
    * @param comebacks tells of a node that was down only between two looks
    * @param arriving those of the nodes that are down from which a long frame is on its way
@@ -47,12 +54,35 @@ public final class Vigil {
   public void look() {
     host.hearings.wakeTheUnheard();
     Circumstances now = circumstances();
-    if (!now.equals(last) || host.probation.shouldShed()) {
+    if (!now.equals(last) || isDueToShed()) {
       last = now;
-      replicas.values().forEach(Replica::lookIn);
+      isSweepOwed = true;
     } else {
       lookInOnAFew();
     }
+  }
+
+  /** To be called with each tick, after any {@link #look}. A look at all may take many. */
+  public void sweep() {
+    if (isSweepOwed && unswept.isEmpty()) {
+      isSweepOwed = false;
+      sweptAt = host.now();
+      unswept.addAll(replicas.values());
+    }
+    for (int left = Math.min(unswept.size(), host.visitsPerTickMax()); left > 0; left--) {
+      unswept.remove().lookIn();
+    }
+  }
+
+  public boolean isSweeping() {
+    return isSweepOwed || !unswept.isEmpty();
+  }
+
+  /** A starved node may find nobody to shed to, and must not spend its little time on asking. */
+  private boolean isDueToShed() {
+    long heartbeats = replicas.size() / host.visitsPerTickMax();
+    return host.probation.shouldShed()
+        && host.hasPassed(heartbeats * host.settings.heartbeatNanos(), sweptAt);
   }
 
   private Circumstances circumstances() {

@@ -39,6 +39,9 @@ public final class Balancer {
   /** Evening out reads the whole map on a loop that serves, so a larger map is read less often. */
   private static final int SHARDS_PER_ROUND = 8192;
 
+  /** Nor is it read while more records than this change in a round, as when a node is healing. */
+  private static final int CHANGES_PER_ROUND_MAX = 64;
+
   // Rounds that a report is believed for.
   private static final int ANNOUNCEMENT_ROUNDS = 5;
   private static final int DEMAND_ROUNDS = 2;
@@ -59,6 +62,7 @@ public final class Balancer {
   private long ranAt;
   private long glancedAt;
   private long reportedAt;
+  private int changesInRound;
   private boolean hasNews = true;
   private boolean hasHotNews;
   private boolean hasReports;
@@ -113,6 +117,7 @@ public final class Balancer {
     if (host.hasPassed(roundNanos, ranAt)) {
       ranAt = host.now();
       runRound();
+      changesInRound = 0;
     }
     if (!available.isEmpty()) {
       glance();
@@ -168,7 +173,9 @@ public final class Balancer {
   }
 
   private boolean isDueToEvenOut() {
-    return host.hasPassed(host.map().shardCount() / SHARDS_PER_ROUND * roundNanos, evenedOutAt);
+    int rounds = host.map().shardCount() / SHARDS_PER_ROUND;
+    return host.hasPassed(rounds * roundNanos, evenedOutAt)
+        && (rounds == 0 || changesInRound <= CHANGES_PER_ROUND_MAX);
   }
 
   private void glance() {
@@ -225,6 +232,7 @@ public final class Balancer {
 
   private void onRecord(ShardMetadata record) {
     hasNews = true;
+    changesInRound++;
     rebounds.onRecord(record);
     if (lastHeats.getOrDefault(record.shard(), 1) >= Weights.HOT_MIN) {
       hasHotNews = true;

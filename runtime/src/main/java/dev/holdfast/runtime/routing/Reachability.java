@@ -133,7 +133,8 @@ public final class Reachability {
   private Set<NodeId> findPeers() {
     var peers = new LinkedHashSet<NodeId>();
     long all = roster.members().keySet().stream().filter(it -> !roster.isBarred(it)).count();
-    replicator.records().stream()
+    replicator
+        .records()
         .takeWhile(_ -> peers.size() != all)
         .forEach(shard -> peers.addAll(votersOf(shard)));
     int wanted = peers.size() + OTHER_PEERS;

@@ -65,6 +65,11 @@ final class Canvass<A> {
         Function<Decoder, A> reader) {
       this(protocol, askingsMax, 1, answerer, writer, reader);
     }
+
+    /** Whether an answer is too much work for the loop to do at once. */
+    boolean isLarge() {
+      return slowness > 1;
+    }
   }
 
   record Heard<A>(List<Member> members, SortedMap<NodeId, A> answers) {
@@ -78,8 +83,8 @@ final class Canvass<A> {
   private final Reach reach;
   private final Question<A> question;
 
-  /** Nodes whose answers are being compressed. Their repeats of the question would only pile up. */
-  private final Set<NodeId> deflatingFor = new HashSet<>();
+  /** Nodes whose large answers are being made. Their repeats of the question would only pile up. */
+  private final Set<NodeId> answering = new HashSet<>();
 
   private long rounds;
   private @Nullable Round current;
@@ -100,13 +105,15 @@ final class Canvass<A> {
     long run = in.number();
     long number = in.number();
     if (kind == Kind.QUESTION) {
-      if (!deflatingFor.contains(from.node())) {
+      if (question.isLarge() ? answering.add(from.node()) : !answering.contains(from.node())) {
         question.answerer.accept(answer -> reply(from.node(), run, number, answer));
       }
     } else if (current != null && run == reach.self.run() && number == current.number) {
-      var body = new Decoder(kind == Kind.ANSWER ? in.bytes() : Deflated.inflate(in.bytes()));
-      current.heard.put(from.node(), question.reader.apply(body));
-      current.stopAwaiting(from.node());
+      if (kind == Kind.ANSWER) {
+        current.onAnswer(from.node(), question.reader.apply(new Decoder(in.bytes())));
+      } else {
+        current.readLater(from.node(), in.bytes());
+      }
     }
   }
 
@@ -138,21 +145,39 @@ final class Canvass<A> {
     }
   }
 
-  /** An answer grows with the node's shards, and a frame that is too large would halt the node. */
   private void reply(NodeId to, long run, long number, A answer) {
-    var out = new Encoder();
-    question.writer.accept(answer, out);
-    byte[] body = out.toBytes();
-    if (body.length <= PLAIN_BYTES_MAX) {
-      send(to, start(Kind.ANSWER, run, number).bytes(body));
+    if (question.isLarge()) {
+      sendLater(to, () -> frameOf(run, number, encode(answer)));
       return;
     }
-    deflatingFor.add(to);
-    CompletableFuture.supplyAsync(() -> Deflated.of(body), errands)
+    byte[] body = encode(answer);
+    if (body.length <= PLAIN_BYTES_MAX) {
+      send(to, frameOf(run, number, body));
+    } else {
+      sendLater(to, () -> frameOf(run, number, body));
+    }
+  }
+
+  private byte[] encode(A answer) {
+    var out = new Encoder();
+    question.writer.accept(answer, out);
+    return out.toBytes();
+  }
+
+  /** An answer grows with the node's shards, and a frame that is too large would halt the node. */
+  private Encoder frameOf(long run, long number, byte[] body) {
+    return body.length <= PLAIN_BYTES_MAX
+        ? start(Kind.ANSWER, run, number).bytes(body)
+        : start(Kind.DEFLATED_ANSWER, run, number).bytes(Deflated.of(body));
+  }
+
+  private void sendLater(NodeId to, Supplier<Encoder> frame) {
+    answering.add(to);
+    CompletableFuture.supplyAsync(frame, errands)
         .thenAcceptAsync(
-            deflated -> {
-              deflatingFor.remove(to);
-              send(to, start(Kind.DEFLATED_ANSWER, run, number).bytes(deflated));
+            made -> {
+              answering.remove(to);
+              send(to, made);
             },
             reach.loop);
   }
@@ -181,6 +206,7 @@ final class Canvass<A> {
     private final long number = ++rounds;
     private final List<Member> asked = reach.members.get();
     private final Set<NodeId> awaited = new HashSet<>(askable(asked).toList());
+    private final Set<NodeId> beingRead = new HashSet<>();
     private final SortedMap<NodeId, A> heard = new TreeMap<>();
     private final CompletableFuture<Heard<A>> result;
     private int askings;
@@ -193,25 +219,53 @@ final class Canvass<A> {
       if (current != this) {
         return;
       }
+      List<NodeId> silent = awaited.stream().filter(node -> !beingRead.contains(node)).toList();
       if (askings++ == question.askingsMax) {
-        finish();
+        silent.forEach(awaited::remove);
+        finishIfAllAreIn();
         return;
       }
-      awaited.forEach(node -> send(node, start(Kind.QUESTION, reach.self.run(), number)));
+      silent.forEach(node -> send(node, start(Kind.QUESTION, reach.self.run(), number)));
       reach.loop.after(ASK_AGAIN.toNanos() * question.slowness, this::ask);
+    }
+
+    /** A loop that read it would be silent for long enough to be taken for dead. */
+    void readLater(NodeId from, byte[] deflated) {
+      if (beingRead.add(from)) {
+        var _ =
+            CompletableFuture.supplyAsync(
+                    () -> question.reader.apply(new Decoder(Deflated.inflate(deflated))), errands)
+                .whenCompleteAsync(
+                    (answer, failure) -> {
+                      if (failure == null) {
+                        onAnswer(from, answer);
+                      } else {
+                        log.warn("Cannot read the answer of {}", from, failure);
+                        stopAwaiting(from);
+                      }
+                    },
+                    reach.loop);
+      }
+    }
+
+    void onAnswer(NodeId from, A answer) {
+      if (current == this) {
+        heard.put(from, answer);
+        stopAwaiting(from);
+      }
     }
 
     void stopAwaiting(NodeId node) {
       awaited.remove(node);
-      if (awaited.isEmpty()) {
-        finish();
-      }
+      finishIfAllAreIn();
     }
 
-    private void finish() {
-      current = null;
-      result.completeAsync(() -> new Heard<>(asked, heard), errands);
-      startNext();
+    private void finishIfAllAreIn() {
+      if (current == this && awaited.isEmpty()) {
+        current = null;
+        result.completeAsync(() -> new Heard<>(asked, heard), errands);
+        startNext();
+      }
     }
   }
 }

@@ -10,9 +10,11 @@ import dev.holdfast.replication.port.Network;
 import dev.holdfast.runtime.node.shard.Stage;
 import dev.holdfast.server.loop.Loop;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,13 @@ public final class Census {
   /** A request may wait for the census before its own, and has ten seconds in all. */
   private static final int SLOWNESS_MAX = 4;
 
+  /** A loop that looked at very many more at once would be taken for dead by its peers. */
+  static final int REPLICAS_AT_ONCE = 2048;
+
+  private static final long PAUSE_NANOS = 1_000_000;
+
+  private final Loop loop;
+  private final IntFunction<Stage> stages;
   private final ShardMap map;
   private final Canvass<Report> canvass;
   private volatile BooleanSupplier takesClients = () -> false;
@@ -39,15 +48,17 @@ public final class Census {
   /** One node's answer. */
   record Report(boolean takesClients, List<ReplicaReport> replicas) {}
 
-  /** The suppliers are called on the loop. */
+  /** The suppliers are called on the loop, and the replicas are taken over several bursts. */
   public Census(
       Loop loop,
       Network network,
       Peer self,
       ShardMap map,
       Supplier<List<Member>> members,
-      Supplier<List<ShardStatus>> replicas,
+      Supplier<Iterator<ShardStatus>> replicas,
       IntFunction<Stage> stages) {
+    this.loop = loop;
+    this.stages = stages;
     this.map = map;
     canvass =
         new Canvass<>(
@@ -56,13 +67,7 @@ public final class Census {
                 PROTOCOL,
                 ASKINGS_MAX,
                 Math.min(1 + map.shardCount() / SHARDS_PER_QUARTER_SECOND, SLOWNESS_MAX),
-                done ->
-                    done.accept(
-                        new Report(
-                            takesClients.getAsBoolean(),
-                            replicas.get().stream()
-                                .map(it -> ReplicaReport.of(it, stages))
-                                .toList())),
+                done -> gather(replicas.get(), new ArrayList<>(), done),
                 (report, out) ->
                     ReplicaReport.writeAll(report.replicas(), out.flag(report.takesClients())),
                 in -> new Report(in.flag(), ReplicaReport.readAll(in))));
@@ -95,5 +100,16 @@ public final class Census {
       known.add(map.record(shard));
     }
     return canvass.take().thenApply(heard -> Survey.of(heard.members(), known, heard.answers()));
+  }
+
+  private void gather(Iterator<ShardStatus> left, List<ReplicaReport> made, Consumer<Report> done) {
+    for (int i = 0; i < REPLICAS_AT_ONCE && left.hasNext(); i++) {
+      made.add(ReplicaReport.of(left.next(), stages));
+    }
+    if (left.hasNext()) {
+      loop.after(PAUSE_NANOS, () -> gather(left, made, done));
+    } else {
+      done.accept(new Report(takesClients.getAsBoolean(), made));
+    }
   }
 }

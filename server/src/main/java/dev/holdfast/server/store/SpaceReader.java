@@ -9,12 +9,15 @@ import org.rocksdb.Snapshot;
  * it makes no garbage for each. One thread uses it.
  */
 final class SpaceReader {
+  private static final int FIRST_BYTES = 1 << 10;
+
   private final Database database;
   private final Snapshot pin;
   private final byte[] end;
   private byte[] next;
   private byte[] key = new byte[256];
   private byte[] value = new byte[1024];
+  private boolean hasRead;
 
   SpaceReader(Database database, Snapshot pin, Space space) {
     this.database = database;
@@ -25,7 +28,9 @@ final class SpaceReader {
 
   /** Reads at least one row if any is left, and then as many as fit in about {@code bytesMax}. */
   Part read(int bytesMax) {
-    var rows = new PackedRows(bytesMax);
+    // Most of a node's many shards are nearly empty, and a whole part's room would be garbage.
+    var rows = new PackedRows(hasRead ? bytesMax : FIRST_BYTES);
+    hasRead = true;
     boolean hasMore = database.iterate(next, end, pin, at -> add(at, rows, bytesMax));
     return new Part(rows.pack(), !hasMore);
   }

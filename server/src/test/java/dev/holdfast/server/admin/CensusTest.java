@@ -18,12 +18,12 @@ import dev.holdfast.runtime.node.shard.Stage;
 import dev.holdfast.server.Mutations;
 import dev.holdfast.server.loop.Loop;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -45,6 +45,8 @@ class CensusTest {
   private final Census owner = census(OWNER, reports);
 
   private volatile int replicas = 1;
+  private int looks;
+  private final CompletableFuture<Integer> looksBeforeOtherWork = new CompletableFuture<>();
 
   @AfterEach
   void closeLoop() {
@@ -111,6 +113,21 @@ class CensusTest {
         .isGreaterThan(Duration.ofSeconds(3));
   }
 
+  @Test
+  void andDoesOtherWorkWhileItMakesItsReport() throws Exception {
+    map = new ShardMap(65_536);
+    replicas = 65_536;
+    Census large = census(OWNER, reports);
+    asker.take();
+    byte[] question = questions.take();
+
+    loop.execute(() -> large.onFrame(ASKER, question));
+
+    assertThat(looksBeforeOtherWork.get()).isLessThan(2 * Census.REPLICAS_AT_ONCE);
+    reports.take();
+    assertThat(loop.ask(() -> looks).get()).isEqualTo(replicas);
+  }
+
   /** Expected to fail. A drain counts only the nodes that are up by this. */
   @Test
   void aNodeWhoseLinkIsOpenIsUpThoughItsReportIsLate() throws Exception {
@@ -155,6 +172,13 @@ class CensusTest {
     return reports.take();
   }
 
+  private ShardStatus look(ShardStatus status) {
+    if (looks++ == 0) {
+      loop.execute(() -> looksBeforeOtherWork.complete(looks));
+    }
+    return status;
+  }
+
   private Census census(Peer self, BlockingQueue<byte[]> outbox) {
     var network =
         new Network() {
@@ -178,7 +202,7 @@ class CensusTest {
         self,
         map,
         () -> List.of(member),
-        () -> Collections.nCopies(replicas, status),
+        () -> Stream.generate(() -> look(status)).limit(replicas).iterator(),
         _ -> Stage.OPEN);
   }
 }
