@@ -37,8 +37,8 @@ def build() -> str:
 
 
 class Premises:
-    def __init__(self, folder: Path, nodes: int, flags: list[str]) -> None:
-        self.folder, self.jar = folder, build()
+    def __init__(self, folder: Path, nodes: int, flags: list[str], jar: str) -> None:
+        self.folder, self.jar = folder, jar or build()
         options = SimpleNamespace(nodes=nodes, replicas=3, light_jit=True, tls=False, clocks=True, server="./holdfast")
         self.cluster = rig.Cluster(str(folder), options, ["--app", self.jar, "--set", PROVIDER, *flags])
         self.nodes: list[str] = list(self.cluster.nodes)
@@ -83,7 +83,7 @@ class Premises:
 
 
 @contextlib.contextmanager
-def premises(*flags: str, nodes: int = 3, disk_megabytes: int = 800) -> Iterator[Premises]:
+def premises(*flags: str, nodes: int = 3, disk_megabytes: int = 800, jar: str = "") -> Iterator[Premises]:
     """The nodes' logs are copied to the folder that KEEP_LOGS names, if any."""
     folder = scratch()
     with contextlib.ExitStack() as stack:
@@ -91,7 +91,7 @@ def premises(*flags: str, nodes: int = 3, disk_megabytes: int = 800) -> Iterator
             (disk := folder / f"cluster/n{number}").mkdir(parents=True)
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={disk_megabytes}m,mode=700", "none", disk], check=True)
             stack.callback(subprocess.call, ["umount", "-l", disk])
-        it = Premises(folder, nodes, list(flags))
+        it = Premises(folder, nodes, list(flags), jar)
         stack.callback(keep_logs, folder)
         stack.callback(it.cluster.close)
         it.cluster.cut("none")
