@@ -11,7 +11,7 @@ An independent test of 353c4c5f, on unchanged nodes that shared four cores with 
 | Clocks leapt forward while it was away. The right dates before that were refused | once | the same, with `--ahead` |
 | [A spared disk refused the snapshot that its shard needed](bugs/a-spared-disk-refused-the-snapshot-that-was-needed.md), so one failed link stopped its reads | 2 of 2. It passed with a dead node instead, and with room | `a-spared-disk-refuses-the-snapshot-that-is-needed.py` |
 
-The first three have one cause: a reader judged how far an era went by the files that are named in it.
+The first three have one cause: a reader judged how far an era went by the files that are named in it. With its fix, at 64d6e0e6, all three forms passed once, and so did `shallows.py --seed 5` with tables.
 
 ## What held
 
@@ -19,7 +19,7 @@ The scripts are in `faults/outside/rooms`.
 
 | run | result |
 |---|---|
-| `shallows.py`, seeds 1 and 2, on three and four nodes. Another program left 30 to 400 MB of some disks, under kills, pauses, cuts and a place that was away | Every answer, the stream's lines, its tables in the first run, and 16 moments were right. In the second, no run of `changes --cursor` falsely said that files were gone |
+| `shallows.py`, seeds 1 and 2, on three and four nodes. Another program left 30 to 400 MB of some disks, under kills, pauses, cuts and a place that was away | Every answer, the stream's lines, its tables in the first run, and 16 moments were right. In the second, no run of `changes --cursor` falsely said that files were gone. Three failed around the outages of the place, and we did not keep their words |
 | `arrivals.py`: three restores of 360 MB under kills, a stop, a pause and emptied disks. In two, one disk had 500 and 300 MB | Each equalled its source, also without one node. No node stopped |
 | `backlog.py`: 1,300 MB went through disks of 1,000 MB while the place was away | Writes paused for 5 s at most, and the backup went on afterwards. With one such disk, none paused, and its copies returned |
 | `halls.py`, on three and five nodes: saved messages of up to 900 kB, and folds of up to 1.2 s, while single links failed | 24,808 messages came once and in order, every view was right, and nobody was closed |
