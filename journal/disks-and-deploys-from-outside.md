@@ -11,7 +11,7 @@ An independent tester read those fixes, and ran real nodes on small disks in mem
 | Beside owners of 2d95dd09, a refused snapshot stayed stuck once there was room. | Once. With all nodes upgraded it healed in 13 s. | `mended/the-release-never-hears-a-refusal.py` |
 | Changes through the views of `System.getProperties()`, or to the table given to `setProperties`, are dropped. 2d95dd09 keeps them. | 2 of 2, with two jars. The control passed. | `mended/a-jars-changes-to-its-properties-are-dropped.py` |
 | A deployed jar's static formats and clocks keep the last jar's locale and zone until a restart. | 2 of 2. The control passed. | `mended/a-deployed-jar-inherits-its-forerunners-locale.py` |
-| Of two failing jars that are deployed without traffic, the second goes back to the first, and `status` is well. | 3 of 3. One such jar alone went back. | `open/slow/a-second-bad-jar-goes-back-to-the-first.py` |
+| Of two failing jars that are deployed without traffic, the second goes back to the first, and `status` is well. | 3 of 3. One such jar alone went back. | `mended/a-second-bad-jar-goes-back-to-the-first.py` |
 
 By reading, `OwnProperties` wraps no view, the JDK's own code sees the old load's `Place` while the new one initializes, and `failedLate` settles on a jar that was never proved.
 

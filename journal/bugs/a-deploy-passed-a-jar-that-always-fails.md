@@ -32,7 +32,11 @@ A trial without turns shows nothing, so such a jar was still deployed, and staye
 The coordinator keeps the report, so the data folder needs nothing new. Taking every jar for unproved after a start would let one bad object undo last month's deploy. A start costs one more read, and a restarted node has forgotten how often the jar before failed.
 `TurnWatchTest`, `DeployOrdersIT.soItDoesThoughTheNodeThatRunsThemHasBeenRestarted` and [a script](../../faults/outside/mended/an-unproved-jar-stays-though-it-serves-nobody.py) show both.
 
-**Still open.** An unproved jar stays if its authenticator fails for everybody ([script](../../faults/outside/open/slow/an-unproved-jar-keeps-a-broken-authenticator.py)). We weighed two rules, and built neither.
-Counting its failures would let any stranger undo a deploy with three malformed tokens, at which many sound authenticators throw. Asking it about a made-up request would refuse one that parses its own routes' paths.
+**A broken authenticator** was first left out. Counting its failures would let any stranger undo a deploy with three malformed tokens, at which many sound authenticators throw. Asking it only about a made-up request would refuse sound ones that expect more of a request.
+Now both must hold, and the jar before is the measure. Most of its first calls have failed, and it fails on a made-up request without credentials, which the jar before had answered (`Stranger`).
+That costs one made-up call of the old authenticator in each node at each deploy, and at most one of the new. `DeployOrdersIT.soDoesOneWhoseAuthenticatorFails…` and [a script](../../faults/outside/mended/an-unproved-jar-keeps-a-broken-authenticator.py) show it, and [another](../../faults/outside/mended/a-stranger-undoes-no-deploy.py) that strangers undo nothing.
+
+**Still open.** An unproved jar stays if its authenticator fails only on requests with credentials ([script](../../faults/outside/open/slow/an-unproved-jar-that-fails-on-every-token-stays.py)). Until a sound token has been admitted, that looks just like a sound one that strangers have sent malformed tokens.
+A node that has restarted since the deploy no longer knows what the jar before answered, and does not judge the authenticator.
 
 **Limits.** A rebuild of the coordinator ends the watch. As in any trial, only the routes that are used are judged, so a missing library that one reaches by reflection may go unnoticed.

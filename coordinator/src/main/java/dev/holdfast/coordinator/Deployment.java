@@ -24,19 +24,25 @@ import org.jspecify.annotations.Nullable;
  * @param stop why the latest one did not come to its end
  * @param restarts for each node that has been restarted on another jar since the settled deploy,
  *     that jar's digest
+ * @param fallback where to go back to in the end, if a jar was replaced before any node had seen
+ *     its turns succeed: the one before the first of those
  */
 public record Deployment(
     long revision,
     @Nullable Settled settled,
     @Nullable Trial trial,
     @Nullable Stop stop,
-    Map<String, String> restarts) {
+    Map<String, String> restarts,
+    @Nullable Jar fallback) {
   /** That of a cluster whose nodes all run their own {@code --app}. */
-  public static final Deployment NONE = new Deployment(0, null, null, null, Map.of());
+  public static final Deployment NONE = new Deployment(0, null, null, null, Map.of(), null);
 
   private static final int NODES_PER_FIRST = 10;
   private static final int FIRST_MAX = 5;
   private static final String ROLLBACK_FAILED = "no node can go back to it, and ";
+
+  /** It is stored among the restarts, under what is no node's name. */
+  private static final String FALLBACK = "";
 
   /** A node of an earlier release tells of no restarts. */
   public Deployment {
@@ -171,10 +177,21 @@ public record Deployment(
     boolean isSettled = isSettledOn(jar);
     if (settled != null && isSettled && nodes.stream().allMatch(it -> it.runs().isSameAs(jar))) {
       // Anew, for the nodes that are away.
-      return settle(new Settled(revision + 1, jar, settled.replaces, settled.isRollback), null);
+      return settle(new Settled(revision + 1, jar, settled.replaces, settled.isRollback), null)
+          .withFallback(fallback);
     }
     Jar earlier = settled == null ? null : isSettled ? settled.replaces : settled.jar;
-    return begin(jar, jar.isSameAs(replaces) ? earlier : replaces, false, told, nodes);
+    return begin(jar, jar.isSameAs(replaces) ? earlier : replaces, false, told, nodes)
+        .withFallback(isSettled ? fallback : fallbackAfter(nodes));
+  }
+
+  public Deployment withFallback(@Nullable Jar jar) {
+    return new Deployment(revision, settled, trial, stop, restarts, jar);
+  }
+
+  /** Whether the cluster has gone back to a jar whose turns no node has yet seen succeed. */
+  public boolean isBackOnUnproved() {
+    return fallback != null && settled != null && stop != null && settled.id > stop.id;
   }
 
   /**
@@ -209,7 +226,8 @@ public record Deployment(
 
   /**
    * Undoes a deploy that was settled for want of traffic, and whose first turns have since failed.
-   * Nothing changes once any node has proved the jar, or an operator has given a later order.
+   * Nothing changes once any node has proved the jar, or an operator has given a later order. If
+   * the jar before is unproved too, it is judged in its turn.
    */
   public Deployment failedLate(long id, String why, List<JarReport> nodes) {
     if (trial != null
@@ -220,8 +238,9 @@ public record Deployment(
         || nodes.stream().anyMatch(it -> it.prefersOwn() || it.hasProved(id))) {
       return this;
     }
-    var before = new Settled(revision + 1, settled.replaces, null, false);
-    return settle(before, new Stop(id, settled.jar, why, false));
+    Jar further = settled.replaces.isSameAs(fallback) ? null : fallback;
+    var before = new Settled(revision + 1, settled.replaces, further, false);
+    return settle(before, new Stop(id, settled.jar, why, false)).withFallback(further);
   }
 
   /**
@@ -246,7 +265,9 @@ public record Deployment(
         return settle(new Settled(settled.id, jar, null, false), null);
       }
     }
-    return next.equals(restarts) ? this : new Deployment(revision + 1, settled, trial, stop, next);
+    return next.equals(restarts)
+        ? this
+        : new Deployment(revision + 1, settled, trial, stop, next, fallback);
   }
 
   /** Returns what follows from the reports of the nodes that are running. */
@@ -275,24 +296,25 @@ public record Deployment(
       return this;
     }
     if (now.stage == Stage.ALL) {
-      return settle(new Settled(now.id, now.jar, now.replaces, false), null);
+      return settle(new Settled(now.id, now.jar, now.replaces, false), null).withFallback(fallback);
     }
     Stage next = Stage.values()[now.stage.ordinal() + 1];
     var further = new Trial(now.id, now.jar, now.replaces, false, now.first, next);
-    return new Deployment(revision + 1, settled, further, null, restarts);
+    return new Deployment(revision + 1, settled, further, null, restarts, fallback);
   }
 
-  /** Reads all but the restarts, which each node remembers for itself. */
+  /** Reads all but the fallback, and the restarts, which each node remembers for itself. */
   public static Deployment read(Decoder in) {
     return new Deployment(
         in.number(),
         readIfAny(in, Settled::read),
         readIfAny(in, Trial::read),
         readIfAny(in, Stop::read),
-        Map.of());
+        Map.of(),
+        null);
   }
 
-  /** Writes all but the restarts. */
+  /** Writes all but the restarts and the fallback. */
   public void write(Encoder out) {
     out.number(revision);
     writeIfAny(settled, out, Settled::write);
@@ -303,15 +325,36 @@ public record Deployment(
   static Deployment readWhole(Decoder in) {
     Deployment it = read(in);
     var restarts = new TreeMap<String, String>();
+    Jar fallback = null;
     while (in.hasMore()) {
-      restarts.put(in.text(), in.text());
+      String node = in.text();
+      if (node.equals(FALLBACK)) {
+        fallback = Jar.read(in);
+      } else {
+        restarts.put(node, in.text());
+      }
     }
-    return new Deployment(it.revision, it.settled, it.trial, it.stop, restarts);
+    return new Deployment(it.revision, it.settled, it.trial, it.stop, restarts, fallback);
   }
 
   void writeWhole(Encoder out) {
     write(out);
     restarts.forEach((node, digest) -> out.text(node).text(digest));
+    if (fallback != null) {
+      fallback.write(out.text(FALLBACK));
+    }
+  }
+
+  /** Returns the fallback for a deploy that replaces the settled jar. */
+  private @Nullable Jar fallbackAfter(List<JarReport> nodes) {
+    List<Integer> stages =
+        nodes.stream().filter(it -> isSettledOn(it.runs())).map(JarReport::stagesDone).toList();
+    if (settled == null
+        || !stages.contains(JarReport.JUDGING)
+        || stages.contains(JarReport.PROVED)) {
+      return null;
+    }
+    return fallback != null ? fallback : settled.replaces;
   }
 
   /** It waits for no one node, since the jar that it leaves may be killing them. */
@@ -342,7 +385,7 @@ public record Deployment(
             .limit(Math.clamp(nodes.size() / NODES_PER_FIRST, 1, FIRST_MAX))
             .toList();
     var begun = new Trial(revision + 1, jar, replaces, isRollback, first, Stage.CHECK);
-    return new Deployment(revision + 1, settled, begun, null, restarts);
+    return new Deployment(revision + 1, settled, begun, null, restarts, fallback);
   }
 
   /**
@@ -364,21 +407,21 @@ public record Deployment(
     if (before == null || !hadOneJar || mayBeLost || isSettledOn(ended.jar)) {
       return stopped(ended, why, isRollback);
     }
-    var again =
-        settled != null && settled.jar.isSameAs(before)
-            ? new Settled(revision + 1, before, settled.replaces, settled.isRollback)
-            : new Settled(revision + 1, before, null, false);
-    return settle(again, new Stop(ended.id, ended.jar, why, isRollback));
+    var end = new Stop(ended.id, ended.jar, why, isRollback);
+    return settled != null && settled.jar.isSameAs(before)
+        ? settle(new Settled(revision + 1, before, settled.replaces, settled.isRollback), end)
+            .withFallback(fallback)
+        : settle(new Settled(revision + 1, before, null, false), end);
   }
 
   private Deployment stopped(Trial ended, String why, boolean isRollback) {
     var end = new Stop(ended.id, ended.jar, why, isRollback);
-    return new Deployment(revision + 1, settled, null, end, restarts);
+    return new Deployment(revision + 1, settled, null, end, restarts, fallback);
   }
 
   /** Gives every node that jar. */
   private Deployment settle(Settled on, @Nullable Stop after) {
-    return new Deployment(revision + 1, on, null, after, Map.of());
+    return new Deployment(revision + 1, on, null, after, Map.of(), null);
   }
 
   private static <T> @Nullable T readIfAny(Decoder in, Function<Decoder, T> reader) {

@@ -13,6 +13,7 @@ import dev.holdfast.replication.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,52 @@ class DeploymentTest {
 
     assertThat(now.failedLate(id, "one object fails", reports(id, JarReport.PROVED, "")))
         .isEqualTo(now);
+  }
+
+  @Test
+  void aJarThatWasReplacedUnprovedIsJudgedInItsTurn() {
+    finish();
+    now = now.deploy(OTHER, NEW, TOLD, settledReports(JarReport.JUDGING));
+    finish();
+    assertThat(requireNonNull(now.rollBack(TOLD, List.of()).trial()).jar()).isEqualTo(NEW);
+
+    now = copyOf(now).failedLate(now.settledId(), "it fails", settledReports(JarReport.JUDGING));
+    assertThat(now.isSettledOn(NEW) && now.isBackOnUnproved()).isTrue();
+
+    now = now.failedLate(now.settledId(), "so does this", settledReports(JarReport.JUDGING));
+    assertThat(now.isSettledOn(OLD) && !now.isBackOnUnproved()).isTrue();
+  }
+
+  @Test
+  void whateverWasDeployedWithoutTrafficTheFirstTurnsLeadBackNoFurtherThanTheLastProvedJar() {
+    for (int seed = 0; seed < 300; seed++) {
+      var dice = new Random(seed);
+      now = Deployment.NONE.deploy(OLD, null, TOLD, List.of(report(TOLD, 0, 0, "")));
+      finish();
+      Jar proved = OLD;
+      for (int i = 0; i < 20; i++) {
+        Jar jar = new Jar(dice.nextInt(3) == 0 ? "good" : "bad", "%064d".formatted(i + 10));
+        Jar before = requireNonNull(now.settled()).jar();
+        int stage = before.equals(proved) ? JarReport.PROVED : JarReport.JUDGING;
+        now = now.deploy(jar, before, TOLD, settledReports(stage));
+        IntStream.range(0, dice.nextInt(3)).forEach(_ -> step());
+        if (dice.nextInt(4) == 0) {
+          now = now.advance(settledReports(0).stream().map(it -> failing(it, trial())).toList());
+        }
+        finish();
+        now = copyOf(now);
+        if (dice.nextInt(4) == 0) {
+          while (requireNonNull(now.settled()).jar().name().equals("bad")) {
+            now = now.failedLate(now.settledId(), "it fails", settledReports(JarReport.JUDGING));
+            boolean isJudged = now.isBackOnUnproved() && now.settledId() == now.revision();
+            assertThat(isJudged).as("seed %d", seed).isNotEqualTo(now.isSettledOn(proved));
+          }
+          Jar rests = requireNonNull(now.settled()).jar();
+          assertThat(rests.digest()).isGreaterThanOrEqualTo(proved.digest());
+          proved = rests;
+        }
+      }
+    }
   }
 
   @Test
@@ -267,8 +314,21 @@ class DeploymentTest {
   }
 
   private static JarReport report(Run run, long deploy, int stagesDone, String problem) {
+    return report(run, OLD, deploy, stagesDone, problem);
+  }
+
+  private static JarReport report(Run run, Jar runs, long deploy, int stagesDone, String problem) {
     return new JarReport(
-        run, "", 0, List.of(), OLD, false, deploy, stagesDone, problem, List.of(), false);
+        run, "", 0, List.of(), runs, false, deploy, stagesDone, problem, List.of(), false);
+  }
+
+  private List<JarReport> settledReports(int stagesDone) {
+    Jar jar = requireNonNull(now.settled()).jar();
+    return runs.stream().map(it -> report(it, jar, now.settledId(), stagesDone, "")).toList();
+  }
+
+  private static JarReport failing(JarReport node, Trial trial) {
+    return report(node.self(), node.runs(), trial.id(), 0, "it fails");
   }
 
   private static Deployment copyOf(Deployment original) {

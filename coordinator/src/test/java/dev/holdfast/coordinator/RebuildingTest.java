@@ -248,7 +248,8 @@ class RebuildingTest extends CoordinatorFixture {
   private static Deployment deploymentOn(String node) {
     long id = node.equals("n1") ? 9 : 4;
     var jar = new Deployment.Jar("app.jar", "digest-of-" + id);
-    return new Deployment(id, new Deployment.Settled(id, jar, null, false), null, null, Map.of());
+    return new Deployment(
+        id, new Deployment.Settled(id, jar, null, false), null, null, Map.of(), null);
   }
 
   /** A history of jars with these fingerprints, which declare nothing. */

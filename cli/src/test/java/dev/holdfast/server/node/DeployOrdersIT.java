@@ -13,6 +13,7 @@ import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -169,6 +170,38 @@ class DeployOrdersIT extends DeployFixture {
   }
 
   @Test
+  void soDoesTheUnprovedJarThatItGoesBackTo() throws Exception {
+    for (String name : List.of("bad", "worse")) {
+      String fails = "if (true) throw new Error(\"%s\");".formatted(name);
+      cluster.output("deploy", jarOf(name, "", "", fails, "").toString());
+      assertThat(cluster.call("POST", "/tills/t").statusCode()).isEqualTo(500);
+    }
+
+    await(() -> cluster.call("POST", "/tills/t").statusCode() == 200);
+
+    await(() -> namesAtEachNode().stream().allMatch("\"first\""::equals));
+  }
+
+  @Test
+  void soDoesOneWhoseAuthenticatorFailsOnAnybodyButNotOneThatAStrangerMakesThrow()
+      throws Exception {
+    var _ = guarded("guarded", "false");
+    install(folder.resolve("guarded"));
+    cluster.stopNodes();
+    cluster.awaitStarts(cluster.startNodes());
+    cluster.output("deploy", guarded("picky", "knock.header(\"Token\").isPresent()").toString());
+    for (int i = 0; i < 5; i++) {
+      assertThat(cluster.call("GET", "/tills/t", "Token", "malformed").statusCode()).isEqualTo(500);
+    }
+    cluster.output("deploy", guarded("broken", "true").toString());
+
+    await(() -> cluster.call("POST", "/tills/t").statusCode() == 200);
+
+    await(() -> jarsInStatus().stream().allMatch("picky.jar"::equals));
+    assertThat(cluster.admin(0, "GET", "/deployment", "").body()).contains("authenticator failed");
+  }
+
+  @Test
   void idleSocketsProveNoJar() throws Exception {
     var lines =
         IntStream.range(0, 20)
@@ -219,6 +252,12 @@ class DeployOrdersIT extends DeployFixture {
                 .findFirst();
     await(() -> search.get().isPresent());
     return search.get().orElseThrow();
+  }
+
+  private Path guarded(String name, String throwsIf) throws Exception {
+    String guard =
+        "; app.authenticator(knock -> { if (%s) throw new Error(); return Optional.of(\"a\"); })";
+    return jarOf(name, "", "", "", guard.formatted(throwsIf));
   }
 
   private Path named(String name) throws Exception {

@@ -21,7 +21,7 @@ public record Build(String release, String commit, Versions links, Versions form
   /** Frames changed within versions 8 and 9, which no release has as its newest. */
   private static final Versions LINKS = new Versions(10, 18);
 
-  private static final Versions FORMATS = new Versions(6, 15);
+  private static final Versions FORMATS = new Versions(6, 16);
 
   /** From this format on, every node follows a deploy. */
   public static final int FORMAT_WITH_DEPLOYS = 9;
@@ -31,6 +31,9 @@ public record Build(String release, String commit, Versions links, Versions form
 
   /** From this one on, every node says when it has seen a deployed jar's turns succeed. */
   public static final int FORMAT_WITH_PROOFS = 14;
+
+  /** From this one on, the coordinator knows the way back past jars that were never proved. */
+  public static final int FORMAT_WITH_FALLBACKS = 16;
 
   public static final Build CURRENT = current();
 

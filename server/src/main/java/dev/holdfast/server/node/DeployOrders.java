@@ -1,5 +1,6 @@
 package dev.holdfast.server.node;
 
+import dev.holdfast.coordinator.Deployment;
 import dev.holdfast.coordinator.Deployment.Jar;
 import dev.holdfast.coordinator.Deployment.Run;
 import dev.holdfast.coordinator.DeploymentRecord;
@@ -86,9 +87,7 @@ final class DeployOrders implements Deploys, AutoCloseable {
   @Override
   public CompletableFuture<Survey> deploy(Jar jar) {
     return offLoop(() -> offer(jar))
-        .thenCompose(_ ->
-            record.change((now, nodes) ->
-                now.deploy(jar, jars.lendableHomeIn(now), selfAmong(nodes), nodes)));
+        .thenCompose(_ -> record.change((now, nodes) -> begin(jar, now, nodes)));
   }
 
   @Override
@@ -100,6 +99,11 @@ final class DeployOrders implements Deploys, AutoCloseable {
   public void close() throws IOException {
     thread.shutdownNow();
     forgetUpload();
+  }
+
+  private Deployment begin(Jar jar, Deployment now, List<JarReport> nodes) {
+    Deployment next = now.deploy(jar, jars.lendableHomeIn(now), selfAmong(nodes), nodes);
+    return format.getAsInt() < Build.FORMAT_WITH_FALLBACKS ? next.withFallback(null) : next;
   }
 
   private Jar offer(Jar jar) throws IOException {

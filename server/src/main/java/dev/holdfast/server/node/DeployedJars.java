@@ -152,7 +152,7 @@ final class DeployedJars {
     }
   }
 
-  /** Keeps the deployed jar and the one before it, and deletes the rest. */
+  /** Keeps the deployed jar and those that it may go back to, and deletes the rest. */
   void tidy(ApplicationJar running) throws InterruptedException {
     long revision = deployment().revision();
     try {
@@ -179,7 +179,9 @@ final class DeployedJars {
     Settled settled = deployment().settled();
     return settled == null
         ? List.of()
-        : Stream.of(settled.jar(), settled.replaces()).filter(Objects::nonNull).toList();
+        : Stream.of(settled.jar(), settled.replaces(), deployment().fallback())
+            .filter(Objects::nonNull)
+            .toList();
   }
 
   private ApplicationJar obtain(Jar jar, List<JarReport> nodes)

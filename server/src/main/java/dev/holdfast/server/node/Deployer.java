@@ -56,6 +56,7 @@ final class Deployer implements AutoCloseable {
   private final Schemas schemas;
   private final RecentTurns turns;
   private final DeployRehearsal rehearsal;
+  private final Stranger stranger;
   private final IntSupplier format;
   private final Semaphore news = new Semaphore(0);
 
@@ -70,6 +71,9 @@ final class Deployer implements AutoCloseable {
   private CompletableFuture<?> reporting = CompletableFuture.completedFuture(null);
   private @Nullable Candidate candidate;
   private Attempt attempt;
+
+  /** Whether the authenticator of a jar to go back to has answered the {@link Stranger}. */
+  private boolean answeredStrangers;
 
   /** How far the node has come with one deploy. */
   private final class Attempt {
@@ -109,6 +113,7 @@ final class Deployer implements AutoCloseable {
     this.schemas = schemas;
     turns = new RecentTurns(counts);
     rehearsal = new DeployRehearsal(config, () -> counts.get().turns().all());
+    stranger = new Stranger(serving.appDefinition());
     attempt = new Attempt(0);
     record.awaitLastReport(self.node()).ifPresent(this::resumeProbation);
     record.follow(this::hear);
@@ -247,6 +252,7 @@ final class Deployer implements AutoCloseable {
       if (!trial.equals(heard.trial())) {
         return;
       }
+      answeredStrangers = stranger.getsAnAnswer() || (answeredStrangers && probation().isJudging());
       Turns atSwitch = turns.sample();
       attempt.watch =
           new TurnWatch(turns.oldest(), attempt.before, atSwitch, config.limits().deadlineNanos());
@@ -262,7 +268,11 @@ final class Deployer implements AutoCloseable {
     if (attempt.watch.isOver(now, nanos)
         && !(trial.stage() == Stage.FIRST && attempt.watch.awaitsTurns(now, nanos))) {
       if (attempt.stagesDone < due && trial.stage() == Stage.ALL) {
-        probation().judgeBy(attempt.watch);
+        if (jars.deployment().fallback() == null) {
+          probation().judgeBy(attempt.watch);
+        } else {
+          judgeAfresh(); // The failures of an unproved jar excuse none.
+        }
         if (format.getAsInt() < Build.FORMAT_WITH_PROOFS) {
           probation().pass(); // An earlier release may serve any number of turns in silence.
         }
@@ -273,7 +283,12 @@ final class Deployer implements AutoCloseable {
 
   private Probation probation() {
     return probations.computeIfAbsent(
-        serving.jar().digest(), _ -> new Probation(self, record, turns.sample()));
+        serving.jar().digest(),
+        _ -> new Probation(self, record, turns.sample(), this::failsOnAnybody));
+  }
+
+  private boolean failsOnAnybody() {
+    return answeredStrangers && !stranger.getsAnAnswer();
   }
 
   /** A restart neither ends the watch on a jar nor takes its proof away. */
@@ -284,9 +299,13 @@ final class Deployer implements AutoCloseable {
     if (last.stagesDone() == JarReport.PROVED) {
       probation().pass();
     } else if (last.stagesDone() == JarReport.JUDGING) {
-      Turns now = turns.sample();
-      probation().judgeBy(new TurnWatch(now, now, now, config.limits().deadlineNanos()));
+      judgeAfresh();
     }
+  }
+
+  private void judgeAfresh() {
+    Turns now = turns.sample();
+    probation().judgeBy(new TurnWatch(now, now, now, config.limits().deadlineNanos()));
   }
 
   private void reviewProbation(boolean isAtRest) {
@@ -294,6 +313,9 @@ final class Deployer implements AutoCloseable {
     boolean isSettled = isAtRest && deployment.isSettledOn(serving.jar());
     if (isAtRest) {
       probations.keySet().retainAll(Set.of(serving.jar().digest()));
+    }
+    if (isSettled && deployment.isBackOnUnproved() && !probation().hasBegun()) {
+      judgeAfresh();
     }
     probation()
         .review(

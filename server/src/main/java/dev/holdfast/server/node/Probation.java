@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +22,22 @@ final class Probation {
 
   private final Run self;
   private final DeploymentRecord record;
+  private final BooleanSupplier failsOnAnybody;
+  private @Nullable Boolean isAuthenticatorBroken;
+  private boolean hasBegun;
   private Turns from;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
   private volatile @Nullable TurnWatch watch;
   private volatile long surveyDueNanos = System.nanoTime();
   private volatile boolean hasProved;
 
-  /** Until it has a watch, as on a node that missed the deploy, it can only speak for the jar. */
-  Probation(Run self, DeploymentRecord record, Turns now) {
+  /**
+   * Until it has a watch, as on a node that missed the deploy, it can only speak for the jar.
+   *
+   * @param failsOnAnybody tries whether the authenticator has begun to fail whatever it is sent
+   */
+  Probation(Run self, DeploymentRecord record, Turns now, BooleanSupplier failsOnAnybody) {
+    this.failsOnAnybody = failsOnAnybody;
     this.self = self;
     this.record = record;
     from = now;
@@ -36,6 +45,11 @@ final class Probation {
 
   void judgeBy(TurnWatch trial) {
     watch = trial;
+    hasBegun = true;
+  }
+
+  boolean hasBegun() {
+    return hasBegun;
   }
 
   /** The node has switched to the jar, and the turns so far were another's. */
@@ -66,7 +80,10 @@ final class Probation {
       return;
     }
     long id = settledId.getAsLong();
-    Optional<String> complaint = judge.lateComplaint(from, now);
+    Optional<String> complaint =
+        judge
+            .lateComplaint(from, now)
+            .or(() -> judge.lateSuspicion(from, now).filter(_ -> isAuthenticatorBroken()));
     if (complaint.isPresent()) {
       String why = self.node() + " says: " + complaint.get();
       asking =
@@ -76,6 +93,14 @@ final class Probation {
     } else if (System.nanoTime() - surveyDueNanos >= 0) {
       asking = record.survey().thenAccept(survey -> hear(survey, id));
     }
+  }
+
+  /** It is tried once, or strangers could have the node make up calls without end. */
+  private boolean isAuthenticatorBroken() {
+    if (isAuthenticatorBroken == null) {
+      isAuthenticatorBroken = failsOnAnybody.getAsBoolean();
+    }
+    return isAuthenticatorBroken;
   }
 
   /** It gives up if it was overruled, but not if another order has merely come between. */

@@ -70,14 +70,21 @@ final class TurnWatch {
     return since.all() - since.failed() > FAILURES_EXCUSED && since.failedShare() <= 0.5;
   }
 
-  /**
-   * After a deploy has ended, it takes more than a few bad requests to undo it. The authenticator
-   * does not count, since any stranger's malformed tokens may make a sound one throw.
-   */
+  /** After a deploy has ended, it takes more than a few bad requests to undo it. */
   Optional<String> lateComplaint(Turns from, Turns now) {
-    return failures("turns", Turns::turns, from, now)
-        .filter(_ -> now.turns.since(from.turns).failedShare() > 0.5)
+    return mostFail("turns", Turns::turns, from, now)
         .or(() -> hangs(now).filter(_ -> now.stuckFor(deadlineNanos).size() > FAILURES_EXCUSED));
+  }
+
+  /** It needs a proof, since any stranger's malformed tokens may make a sound one throw. */
+  Optional<String> lateSuspicion(Turns from, Turns now) {
+    return mostFail("calls of the authenticator", Turns::authenticator, from, now);
+  }
+
+  private Optional<String> mostFail(
+      String what, Function<Turns, Tally> kind, Turns from, Turns now) {
+    return failures(what, kind, from, now)
+        .filter(_ -> kind.apply(now).since(kind.apply(from)).failedShare() > 0.5);
   }
 
   private Optional<String> failures(

@@ -78,7 +78,7 @@ class JarChoiceTest {
 
   private static Deployment settled(long id, Jar jar) {
     return new Deployment(
-        id + 4, new Deployment.Settled(id, jar, null, false), null, null, Map.of());
+        id + 4, new Deployment.Settled(id, jar, null, false), null, null, Map.of(), null);
   }
 
   private static Jar jar(String digit) {
