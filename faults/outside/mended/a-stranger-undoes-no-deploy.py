@@ -16,7 +16,7 @@ DEFINE = GUARD % ('.or(() -> { throw new IllegalStateException("no token"); })' 
 
 with Shops(shop("a", DEFINE=DEFINE)) as rig:
     staged(rig.whole() and rig.deploy(shop("b", DEFINE=DEFINE)) == 0, "the quiet deploy did not pass")
-    for node in rig.nodes * 10:
+    for node in list(rig.nodes) * 10:
         staged(rig.ask(node, "GET", "/tills/t", headers={} if BARE else {"Token": "x"})[0] == 500, "the authenticator did not throw")
     time.sleep(10)
     status, seen = rig.ask("n1", "GET", "/tills/t", headers={"Token": "7"})
