@@ -4,7 +4,8 @@ import java.util.Optional;
 
 /**
  * Says who is calling. It is asked about every request and every watcher, on the node that the
- * client reached and before any object hears of them. Assets are served without it.
+ * client reached and before any object hears of them. Assets are served without it. A deploy may
+ * also ask it about a made-up request without credentials, which never runs.
  *
  * <p>It runs on many threads at once, each with many clients to serve, so it must not block: check
  * a signature, and do not ask a service. Holdfast neither stores nor logs what it reads.
