@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +49,34 @@ class JdkDefaultsTest {
             "the one that set them: " + OWN,
             "beside one that has the JDK choose its zone: " + OWN,
             "the node afterwards: " + PLAIN);
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void andWithItsOwnProperties(@TempDir Path folder) throws Exception {
+    Process node =
+        ApplicationLoaderTest.java(NodeWithAProperty.class, ApplicationLoaderTest.agentIn(folder))
+            .start();
+
+    assertThat(node.inputReader(UTF_8).readLine()).as("the known bug is gone").endsWith("HTTP");
+    Assumptions.abort("known bug: journal/bugs/a-deploy-dropped-a-jars-defaults.md");
+  }
+
+  public static final class NodeWithAProperty {
+    private NodeWithAProperty() {}
+
+    static void main() throws Exception {
+      Node.run(Node.load(), SetsAProperty.class);
+      System.out.println(Node.run(Node.load(), Shows.class));
+    }
+  }
+
+  public static final class SetsAProperty implements Callable<String> {
+    @Override
+    public String call() {
+      System.setProperty("http.proxyHost", "proxy.invalid");
+      return "";
+    }
   }
 
   public static final class Node {

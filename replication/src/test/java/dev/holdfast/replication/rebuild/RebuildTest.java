@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class RebuildTest {
@@ -160,6 +161,17 @@ class RebuildTest {
         .contains("there is no report from [c]");
     assertThat(new Rebuild(1, 3, reports, Set.of(), found).records(NEW).getFirst().voters())
         .isEqualTo(seats(A, B, C));
+  }
+
+  /** Expected to fail: it is skipped while the bug is there, and fails the build once it is not. */
+  @Test
+  void aReusedNameNeedsNoWordThoughOneDiskRemembersTheBarOnItsFormerHolder() {
+    var roster = List.of(member("c", 9).in(BARRED));
+    var stale = new DiskReport(D, NEW, new Remembered(1, List.of(), roster));
+    var reports = List.of(report(A, FIRST), report(B, FIRST), report(C, FIRST), stale);
+
+    assertThat(obstacle(reports)).as("the known bug is gone").contains("--found");
+    Assumptions.abort("known bug: journal/bugs/limits-of-the-tools.md");
   }
 
   private static String obstacle(List<DiskReport> reports, String... lost) {
