@@ -256,8 +256,9 @@ class DeployOrdersIT extends DeployFixture {
 
   private Path guarded(String name, String throwsIf) throws Exception {
     String guard =
-        "; app.authenticator(knock -> { if (%s) throw new Error(); return Optional.of(\"a\"); })";
-    return jarOf(name, "", "", "", guard.formatted(throwsIf));
+        "; app.authenticator(knock -> { if (%s) throw new Error(); return Optional.of(\"a\"); })"
+            .formatted(throwsIf);
+    return jarOf(name, "", "", "", guard);
   }
 
   private Path named(String name) throws Exception {
