@@ -13,7 +13,7 @@
 | before | 774 to 979 | 2,312 of 4,500 granted |
 | the first part alone (ce5e997b) | 1,999 | 3,975. Refunds take every slot that charges leave for a moment |
 | the second alone | 1,728 | nobody is refused after 25 s |
-| both | BOTH | the same |
+| both | 2,000 | the same |
 
 **Cost.** None was seen. The full sale was not run.
 

@@ -3,6 +3,7 @@ package dev.holdfast.runtime.work.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
@@ -106,6 +107,26 @@ class CallDebtTest extends SaleFixture {
     List<Hold> asked = sell(10_000, 1);
 
     assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+  }
+
+  /** Expected to fail. */
+  @Test
+  void norBesideManySmallShowsWhereConnectionsAreFew() {
+    givenASale(Limit.CONNECTIONS, 6000, 200, 10_000, 100);
+    hotPercent = 80;
+    scatterPercent = 50;
+    var asked = new ArrayList<Hold>();
+    for (int millis = 0; millis < 13_000; millis += STEP_MILLIS) {
+      health = millis >= 6000 && millis < 8000 ? Health.REFUSING : Health.WELL;
+      while (asked.size() < 5 * millis) {
+        asked.add(ask());
+      }
+      step();
+    }
+    rest();
+
+    assertThat(grantedOf(asked).size()).as("the known bug still shows").isLessThan(asked.size());
+    Assumptions.abort("known bug: journal/bugs/a-short-outage-gets-a-few-buyers-refused.md");
   }
 
   @Test
