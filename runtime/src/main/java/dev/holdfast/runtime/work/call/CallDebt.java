@@ -245,6 +245,10 @@ final class CallDebt {
     }
   }
 
+  synchronized void onRefusedRepeat(long nowNanos) {
+    pace.onRefusedRepeat(nowNanos);
+  }
+
   synchronized void onTimeOut(long nowNanos) {
     pace.onTimeOut(nowNanos);
   }

@@ -161,6 +161,8 @@ final class KindQueues {
   void onRefusal(Slots.Slot slot, long nowNanos) {
     if (slot.from() == newCalls) {
       debt.onRefusal(slot.call().caller().account(), nowNanos);
+    } else {
+      debt.onRefusedRepeat(nowNanos);
     }
   }
 

@@ -62,6 +62,7 @@ final class Pace {
   private boolean hasQueueOnTheWay;
   private long newTakenAtNanos;
   private long repeatTakenAtNanos;
+  private long repeatRefusedAtNanos;
 
   /** When the service will have worked off the attempts that have failed for want of room. */
   private long busyUntilNanos;
@@ -89,6 +90,7 @@ final class Pace {
     shortage = new Shortage(nowNanos);
     newTakenAtNanos = nowNanos - SILENCE_NANOS;
     repeatTakenAtNanos = newTakenAtNanos;
+    repeatRefusedAtNanos = newTakenAtNanos;
   }
 
   /** Returns how many calls may be ahead of one that is to queue for no longer than this. */
@@ -226,10 +228,20 @@ final class Pace {
       weighedAtNanos = nowNanos;
       weighedPace = measured;
     }
-    if (busyNanos(nowNanos) < waitNanos + SPAN_NANOS) {
+    // A full service refuses repeats too, though a slow refusal shows that only late.
+    boolean takesEveryRepeat =
+        answersPerRefusal < ANSWERS_PER_REFUSAL_MAX
+            && nowNanos - repeatRefusedAtNanos >= SILENCE_NANOS;
+    if (takesEveryRepeat) {
+      addWork(0, nowNanos); // Its spell goes on, and with it the lower weight.
+    } else if (busyNanos(nowNanos) < waitNanos + SPAN_NANOS) {
       // The first few answers show too low a pace, so a lone refusal must hold up nothing.
       addWork(Math.min(answersPerRefusal, measured * SPAN_NANOS / 2), nowNanos);
     }
+  }
+
+  void onRefusedRepeat(long nowNanos) {
+    repeatRefusedAtNanos = nowNanos;
   }
 
   /** A queue that has outgrown the attempts' time-out still has those that were given up. */

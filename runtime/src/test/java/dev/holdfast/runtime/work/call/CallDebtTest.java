@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToIntFunction;
@@ -369,6 +370,17 @@ class CallDebtTest extends SaleFixture {
     List<Hold> asked = sell(offered, 20);
 
     assertThat(grantedOf(asked).size()).isEqualTo(asked.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {80, 95})
+  void soDoesOneThatRefusesMostFirstAttemptsAndNoRepeat(int percent) {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    var seen = new HashSet<String>();
+    refuse(503, call -> seen.add(call.request()) && random.nextInt(100) < percent);
+    sell(100, 10);
+
+    assertThat(grantedOf(sell(100, 30)).size()).isEqualTo(3000);
   }
 
   @ParameterizedTest
