@@ -12,6 +12,6 @@
 
 **Cost.** Once any load has set a default, the application's own calls of its getter walk the stack to their caller. We did not measure that.
 
-**Limit.** The JDK's own code sees the latest load's properties, so a jar that decides by what the JDK does whether to set one still loses it. Its zone and locale are [no longer so](a-jar-inherited-its-forerunners-locale.md).
+**Limit.** The JDK's own code sees the latest load's properties, so a jar that decides by what the JDK does whether to set one still loses it. `JdkDefaultsTest.andWithItsOwnProperties` is expected to fail. Its zone and locale are [no longer so](a-jar-inherited-its-forerunners-locale.md).
 
 **Tests.** `ProcessWideTest.aLoadThatSetsDefaultsOnlyIfTheyDiffer…`, and [the script](../../faults/outside/mended/a-deploy-drops-the-jars-defaults.py).

@@ -35,8 +35,9 @@ The coordinator keeps the report, so the data folder needs nothing new. Taking e
 **A broken authenticator** was first left out. Counting its failures would let any stranger undo a deploy with three malformed tokens, at which many sound authenticators throw. Asking it only about a made-up request would refuse sound ones that expect more of a request.
 Now both must hold, and the jar before is the measure. Most of its first calls have failed, and it fails on a made-up request without credentials, which the jar before had answered (`Stranger`).
 That costs one made-up call of the old authenticator in each node at each deploy, and at most one of the new. `DeployOrdersIT.soDoesOneWhoseAuthenticatorFails…` and [a script](../../faults/outside/mended/an-unproved-jar-keeps-a-broken-authenticator.py) show it, and [another](../../faults/outside/mended/a-stranger-undoes-no-deploy.py) that strangers undo nothing.
+The first version asked each jar about its own first route. An independent test of the fix added a route, at which an unchanged authenticator threw, and a stranger undid that deploy. Both now get the same request ([script](../../faults/outside/mended/a-new-route-lets-a-stranger-undo-a-deploy.py)).
 
 **Still open.** An unproved jar stays if its authenticator fails only on requests with credentials ([script](../../faults/outside/open/slow/an-unproved-jar-that-fails-on-every-token-stays.py)). Until a sound token has been admitted, that looks just like a sound one that strangers have sent malformed tokens.
-A node that has restarted since the deploy no longer knows what the jar before answered, and does not judge the authenticator.
+A node that has restarted since the deploy no longer knows what the jar before answered, and does not judge the authenticator. Nor is it judged in a jar that has dropped the route of the made-up request.
 
 **Limits.** A rebuild of the coordinator ends the watch. As in any trial, only the routes that are used are judged, so a missing library that one reaches by reflection may go unnoticed.

@@ -72,9 +72,6 @@ final class Deployer implements AutoCloseable {
   private @Nullable Candidate candidate;
   private Attempt attempt;
 
-  /** Whether the authenticator of a jar to go back to has answered the {@link Stranger}. */
-  private boolean answeredStrangers;
-
   /** How far the node has come with one deploy. */
   private final class Attempt {
     final long id;
@@ -252,7 +249,7 @@ final class Deployer implements AutoCloseable {
       if (!trial.equals(heard.trial())) {
         return;
       }
-      answeredStrangers = stranger.getsAnAnswer() || (answeredStrangers && probation().isJudging());
+      stranger.tryPresentJar(probation().isJudging());
       Turns atSwitch = turns.sample();
       attempt.watch =
           new TurnWatch(turns.oldest(), attempt.before, atSwitch, config.limits().deadlineNanos());
@@ -284,11 +281,7 @@ final class Deployer implements AutoCloseable {
   private Probation probation() {
     return probations.computeIfAbsent(
         serving.jar().digest(),
-        _ -> new Probation(self, record, turns.sample(), this::failsOnAnybody));
-  }
-
-  private boolean failsOnAnybody() {
-    return answeredStrangers && !stranger.getsAnAnswer();
+        _ -> new Probation(self, record, turns.sample(), stranger::isNowFailed));
   }
 
   /** A restart neither ends the watch on a jar nor takes its proof away. */

@@ -7,29 +7,56 @@ import dev.holdfast.runtime.app.Routed;
 import dev.holdfast.sandbox.HelperThread;
 import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the serving jar's authenticator about a made-up request without credentials, for the object
- * 0 on one of the jar's routes. The request never runs. No client chooses any of it, so none can
- * make a sound authenticator seem broken.
+ * Asks one jar's authenticator, and later another's, about the same made-up request. That has no
+ * credentials, is for the object 0, and never runs. No client chooses any of it, so none can make a
+ * sound authenticator seem broken. For the {@link Deployer}'s thread.
  */
-record Stranger(AppDefinition application) {
+final class Stranger {
   private static final Routed FAILED = new Routed.Refused(Problems.NODE_FAILED);
 
-  /** Whether the authenticator admits or refuses it, and neither throws nor hangs. */
-  boolean getsAnAnswer() {
-    CallerCheck check = application.callerCheck().orElse(null);
+  /** It follows each switch of jars. */
+  private final AppDefinition application;
+
+  /** On which a jar to go back to has admitted or refused the request. */
+  private @Nullable String answeredRoute;
+
+  Stranger(AppDefinition application) {
+    this.application = application;
+  }
+
+  /** Call it before a switch. An unproved jar that fails leaves its forerunner as the measure. */
+  void tryPresentJar(boolean isUnproved) {
     SortedMap<String, String> routes = application.router().typesByRoute();
-    if (check == null || routes.isEmpty()) {
-      return true;
+    if (!routes.isEmpty() && !failsOn(routes.firstKey())) {
+      answeredRoute = routes.firstKey();
+    } else if (!isUnproved) {
+      answeredRoute = null;
     }
-    String[] route = routes.firstKey().split(" ", 2);
-    String path = route[1].replace("{}", "0");
-    Routed request = application.router().route(route[0], path, new byte[0], null);
+  }
+
+  /** Whether the serving jar throws or hangs at the very request that the earlier one answered. */
+  boolean isNowFailed() {
+    String route = answeredRoute;
+    return route != null
+        && application.router().typesByRoute().containsKey(route)
+        && failsOn(route);
+  }
+
+  private boolean failsOn(String route) {
+    CallerCheck check = application.callerCheck().orElse(null);
+    if (check == null) {
+      return false;
+    }
+    String method = route.substring(0, route.indexOf(' '));
+    String path = route.substring(method.length() + 1).replace("{}", "0");
+    Routed request = application.router().route(method, path, new byte[0], null);
     var isAnswered = new AtomicBoolean();
     var _ =
         HelperThread.run(
-            () -> isAnswered.set(!check.admit(request, route[0], path, _ -> null).equals(FAILED)));
-    return isAnswered.get();
+            () -> isAnswered.set(!check.admit(request, method, path, _ -> null).equals(FAILED)));
+    return !isAnswered.get();
   }
 }
