@@ -4,17 +4,21 @@
     unshare -n sh -c 'ip link set lo up; faults/outside/old-data.py ../earlier-checkout'
 
 The earlier nodes are killed with charges and refunds unanswered. This build must give the same answers to all reads and
-keys, repeat those calls under their keys, and go on with the sale. It exits with 0 only if so.
+keys, repeat those calls under their keys, and go on with the sale. With --continuous, that also goes for a restore of the earlier
+build's continuous backup, and its cursor and PostgreSQL's tables must go on where its readers stopped. It exits with 0 only if so.
 """
 import argparse
+import contextlib
 import os
 import shutil
 import signal
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
+from old_backup import OldBackup
 from small_sale import SHOWS, Provider, ask, cluster, holds, is_settled, open_provider, sell, tickets, until
 
 HOLDS = 1500
@@ -60,6 +64,49 @@ def verify(what: str, tries: int, state: list[object], answers: list[Any], answe
     )
 
 
+def check(old: Path, new: Path, folder: Path, app: str, backup: OldBackup | None, is_backup_only: bool) -> None:
+    place = [f"--backup={backup.place}"] if backup else []
+    with cluster(old, folder / "data", *place) as nodes:
+        for number in range(SHOWS):
+            ask("PUT", f"/shows/s{number}", {"seats": 60_000, "holdMillis": 3_600_000})
+        tries = 2 if keeps_refusals() else 1
+        print("Tries for each seat:", tries, flush=True)
+        if backup:
+            backup.read_with(old)
+        began, answers = time.time(), sell(range(HOLDS // 2), tries)
+        if backup:
+            backup.stop_readers()
+        answers += sell(range(HOLDS // 2, HOLDS), tries)
+        until("the sale settles", is_settled)
+        ended, state = time.time(), everything()
+        subprocess.run([old / "holdfast", "backup", folder / "backup"], check=True)
+        if backup:
+            backup.await_moment(old, ended)
+        for pid in nodes:
+            os.kill(pid, signal.SIGKILL)
+    answered = set(Provider.answered)
+    for name in ["backup", *["place"] * bool(backup)]:
+        Provider.is_open, Provider.answered = False, set(answered)
+        with cluster(new, folder / f"restored-{name}", app, f"--restore={folder}/{name}"):
+            verify(name, tries, state, answers, answered)
+    if is_backup_only:
+        return
+    Provider.is_open, Provider.answered = False, set(answered)
+    with cluster(new, folder / "data", app, *place):
+        if backup:
+            backup.read_with(new)
+            assert not backup.restarts(), "the stream goes on from its cursor"
+        verify("data folders", tries, state, answers, answered)
+        state = everything()
+        subprocess.run([new / "holdfast", "finish-upgrade"], check=True)
+        assert everything() == state, "the new format changes no read"
+        sell(range(HOLDS + 100, HOLDS + 200))
+        until("the sale settles", is_settled)
+        if backup:
+            backup.verify_readers(new)
+            backup.verify_moments(old, new, [began + (ended - began) * it / 5 for it in range(6)], holds(), began - 1)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("earlier", type=Path, help="a built checkout")
@@ -67,29 +114,13 @@ def main() -> None:
     parser.add_argument(
         "--app", default="examples/larkfield/target/holdfast-larkfield.jar", help="the jar that this build runs"
     )
+    parser.add_argument("--continuous", action="store_true", help="for a build that has a continuous backup")
     options = parser.parse_args()
     old, new, folder = options.earlier.resolve(), Path.cwd(), Path(tempfile.mkdtemp(prefix="old-data-"))
-    app = f"--app={os.path.abspath(options.app)}"
     print("After a failure, see", folder, flush=True)
     open_provider()
-    with cluster(old, folder / "data") as nodes:
-        for number in range(SHOWS):
-            ask("PUT", f"/shows/s{number}", {"seats": 60_000, "holdMillis": 3_600_000})
-        tries = 2 if keeps_refusals() else 1
-        print("Tries for each seat:", tries, flush=True)
-        answers = sell(range(HOLDS), tries)
-        until("the sale settles", is_settled)
-        state = everything()
-        subprocess.run([old / "holdfast", "backup", folder / "backup"], check=True)
-        for pid in nodes:
-            os.kill(pid, signal.SIGKILL)
-    answered = set(Provider.answered)
-    with cluster(new, folder / "restored", app, f"--restore={folder}/backup"):
-        verify("backup", tries, state, answers, answered)
-    if not options.backup_only:
-        Provider.is_open, Provider.answered = False, set(answered)
-        with cluster(new, folder / "data", app):
-            verify("data folders", tries, state, answers, answered)
+    with contextlib.closing(OldBackup(folder)) if options.continuous else contextlib.nullcontext() as backup:
+        check(old, new, folder, f"--app={os.path.abspath(options.app)}", backup, options.backup_only)
     shutil.rmtree(folder)
 
 

@@ -19,6 +19,9 @@ SHOWS, ACCOUNTS, PROVIDER_PORT = 7, 11, 6999
 # The nodes that are asked. Only if there are several may one of them be down.
 doors = ["http://127.0.0.1:7000"]
 
+# By show and version: when each hold was first asked for, and when it was granted.
+grants: dict[tuple[str, int], tuple[float, float]] = {}
+
 
 class Provider(BaseHTTPRequestHandler):
     """Treats a hold by its buyer's name. Until it is open, it refuses refunds and the charges of those who wait."""
@@ -99,7 +102,12 @@ def buy(number: int, tries: int) -> list[tuple[int, Any]]:
     """Takes a seat, may try for it again, and may give it back, each under a key."""
     path, buyer = f"/shows/s{number % SHOWS}/holds", ["waits", "poor", "fickle", *["pays"] * 7][number % 10]
     body = {"buyer": buyer, "seats": [number], "account": f"a{number % ACCOUNTS}"}
-    answers = [ask("POST", path, body, f"try-{each}-{number}") for each in range(tries)]
+    answers = []
+    for each in range(tries):
+        asked = time.time()
+        answers.append(ask("POST", path, body, f"try-{each}-{number}"))
+        if answers[-1][0] == 201:
+            grants.setdefault((f"s{number % SHOWS}", answers[-1][1]["version"]), (asked, time.time()))
     assert answers[0][0] == 201, answers
     if buyer == "fickle":
         answers.append(ask("DELETE", f"{path}/{answers[0][1]['hold']}", key=f"release-{number}"))
