@@ -94,8 +94,9 @@ def check(old: Path, new: Path, folder: Path, app: str, backup: OldBackup | None
     Provider.is_open, Provider.answered = False, set(answered)
     with cluster(new, folder / "data", app, *place):
         if backup:
+            had = len(backup.lines())
             backup.read_with(new)
-            assert not backup.restarts(), "the stream goes on from its cursor"
+            assert "restart" not in backup.await_line(had), "the stream goes on from its cursor"
         verify("data folders", tries, state, answers, answered)
         state = everything()
         subprocess.run([new / "holdfast", "finish-upgrade"], check=True)

@@ -74,6 +74,10 @@ class OldBackup:
     def lines(self) -> list[Any]:
         return [line for run in range(self.runs) for line in moments.whole_lines((self.folder / f"lines.{run + 1}.out").read_text())]
 
+    def await_line(self, index: int) -> Any:
+        until("the stream goes on", lambda: len(self.lines()) > index)
+        return self.lines()[index]
+
     def restarts(self) -> list[str]:
         return [line["restart"] for line in self.lines() if "restart" in line]
 

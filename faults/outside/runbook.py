@@ -49,7 +49,8 @@ class Operator(Machines):
         """In turn. Half way, a node of each build gets a new disk, and so needs the jar from a peer."""
         old, could_deploy = self.checkout, self.can_deploy()
         self.checkout = Path.cwd()
-        self.must("check-app", self.jar, f"--payments=http://127.0.0.1:{PROVIDER_PORT}")
+        if could_deploy:
+            self.must("check-app", self.jar, f"--payments=http://127.0.0.1:{PROVIDER_PORT}")
         for node, checkout, is_emptied in ("n1", Path.cwd(), True), ("n2", Path.cwd(), False), ("n3", old, True):
             self.checkout = checkout
             self.stop(node, how=signal.SIGTERM)
