@@ -127,6 +127,8 @@ const KEY_AHEAD_MILLIS_MAX = 5 * 60_000;
 const KEY_AGE_MILLIS_MAX = 50 * 60_000;
 /** Once this machine's clock has been set by more, the cluster's time is asked for again. */
 const CLOCK_STEP_MILLIS_MAX = 60_000;
+/** A proxy's own answer to a greeting is taken for its last word once nodes were heard there between so many greetings. */
+const HEARINGS_UNTIL_BELIEVED = 3;
 const GUESSES_MAX = 1_000;
 const DECIMAL = /^-?(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([-+]?\d+))?$/;
 /** A double keeps every number that has fewer digits, and a shorter exponent. */
@@ -160,6 +162,9 @@ export class Holdfast {
   #failedGreetings = 0;
   /** The `clockSetting` at each address's greeting. */
   readonly #greeted = new Map<string, number>();
+  /** The addresses at which a node was heard since the last greeting, and before how many greetings that was so. */
+  readonly #heard = new Set<string>();
+  readonly #hearings = new Map<string, number>();
 
   constructor(options: Options = {}) {
     this.#options = options;
@@ -320,11 +325,14 @@ export class Holdfast {
   async #greet(node: string, credentials: HeadersInit | undefined, timeoutMillis: number, over: AbortSignal) {
     const headers = new Headers(credentials);
     headers.set("Holdfast-Key-Time", "0");
+    const hearings = (this.#hearings.get(node) ?? 0) + Number(this.#heard.delete(node));
+    this.#hearings.set(node, hearings);
     const [{ status, headers: answered }] = await this.#ask(node, "/.holdfast/greeting", { method: "GET", headers }, timeoutMillis, over);
     this.#cluster ??= answered.get("Holdfast-Answered-By") ?? undefined;
     const isNode = answered.has("Holdfast-Time");
-    // A proxy that does not pass this path on is not asked again either.
-    if (isNode ? status === 412 : status < 500 && status !== 429) this.#greeted.set(node, clockSetting());
+    // A proxy that has no node for a moment may answer like one that never passes this path on.
+    const isKeptBack = !isNode && status < 500 && status !== 429 && hearings >= HEARINGS_UNTIL_BELIEVED;
+    if (status === 412 || isKeptBack) this.#greeted.set(node, clockSetting());
     return isNode && (status === 401 || status === 404) ? "stripped" : "answered";
   }
 
@@ -340,6 +348,7 @@ export class Holdfast {
       throw error;
     });
     this.#silent.delete(node);
+    if (response.headers.has("Holdfast-Time") || response.headers.has("Holdfast-Success")) this.#heard.add(node);
     const nodesTime = Number(response.headers.get("Holdfast-Time") ?? NaN);
     if (Number.isSafeInteger(nodesTime)) [this.#offsetMillis, this.#offsetSetting] = [nodesTime - Date.now(), clockSetting()];
     return [response, text] as const;
@@ -380,9 +389,12 @@ export class Holdfast {
           if (stop.signal.aborted) return;
           if (turn && node !== this.#node) continue; // Those before it have given this node up.
           const target = this.#cluster ? withParameter(nextTarget(), "holdfast-cluster", this.#cluster) : nextTarget();
-          const learnCluster = () => this.#learnCluster(node, headers, stop.signal);
-          learnCluster();
-          const ending = await this.#follow(new URL(node + target), headers ?? {}, listener, firstMessageMillis, stop.signal, learnCluster, turn);
+          this.#learnCluster(node, headers, stop.signal);
+          const onHeard = () => {
+            this.#heard.add(node);
+            this.#learnCluster(node, headers, stop.signal);
+          };
+          const ending = await this.#follow(new URL(node + target), headers ?? {}, listener, firstMessageMillis, stop.signal, onHeard, turn);
           if (ending === "heard") [failures, cuts, firstMessageMillis] = [0, 0, SILENCE_MILLIS];
           if (ending === "cut") cuts++;
           // A script sees nothing of a message until all of it is there, and a large view may be slow.

@@ -698,3 +698,35 @@ test("a watch whose greeting failed learns its cluster before its next connectio
 
   assert.match(sockets[1].url, /holdfast-cluster=ours/);
 });
+
+for (const status of [404, 401, 200]) {
+  test(`a client learns its cluster though a proxy answered its first greetings itself, with ${status}`, async () => {
+    const door = new Doorstep();
+    let isAway = true;
+    const holdfast = door.client({ fetch: async (url, init) => (isAway ? new Response(null, { status }) : door.fetch(url, init)) });
+    for (let i = 0; i < 5; i++) await assert.rejects(holdfast.get("/a"));
+    isAway = false;
+    await holdfast.post("/a", {}, { key: "first" });
+    door.cluster = "theirs";
+
+    await assert.rejects(holdfast.post("/a", {}, { key: "second" }), OutcomeUnknown);
+
+    assert.deepEqual(door.ran, ["first"]);
+  });
+}
+
+test("a proxy that never passes the greeting on is not asked for ever", async (t) => {
+  const door = new Doorstep();
+  let greetings = 0;
+  const fetch = async (url, init) => (url.pathname === GREETING && ++greetings ? new Response(null, { status: 404 }) : door.fetch(url, init));
+  const holdfast = door.client({ fetch });
+  for (let i = 0; i < 20; i++) await holdfast.post("/a", {});
+  assert.equal(greetings, 4);
+
+  const sockets = [];
+  t.after(door.client({ fetch, openSocket: () => sockets[sockets.push({ close() {} }) - 1] }).watch("/w", {}));
+  const hear = () => new Promise((resolve) => setTimeout(resolve, 20)).then(() => sockets[0]?.onmessage({ data: "" }));
+  for (let i = 0; i < 1000 && greetings < 8; i++) await hear();
+  for (let i = 0; i < 100; i++) await hear();
+  assert.equal(greetings, 8);
+});

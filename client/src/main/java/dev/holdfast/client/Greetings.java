@@ -5,6 +5,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -17,18 +18,32 @@ import java.util.function.Consumer;
  */
 final class Greetings {
   private static final long CLOCK_STEP_MILLIS_MAX = 60_000;
+  private static final Duration REST = Duration.ofSeconds(2);
+
+  /**
+   * A proxy that has no node for a moment may answer like one that never passes this path on. It is
+   * taken for the latter once nodes were heard at its address between so many greetings.
+   */
+  private static final int HEARINGS_UNTIL_BELIEVED = 3;
 
   private final Wire wire;
   private final ClusterClock clock;
   private final Consumer<HttpResponse<?>> learner;
   private final Map<URI, Greeting> byNode = new ConcurrentHashMap<>();
 
-  private record Greeting(CompletableFuture<Outcome> outcome, long clockSettingMillis) {}
+  /** The addresses at which a node was heard since the last greeting. */
+  private final Set<URI> heard = ConcurrentHashMap.newKeySet();
+
+  private record Greeting(
+      CompletableFuture<Outcome> outcome,
+      long clockSettingMillis,
+      long sentAtNanos,
+      int hearings) {}
 
   enum Outcome {
     /** A node has refused it, or a proxy does not pass its path on. It is not sent again. */
     DONE,
-    /** The answer was a passing error. */
+    /** The answer may have been a passing error. */
     UNCLEAR,
     /** A node answered as if it had no {@code Holdfast-Key-Time}. */
     STRIPPED
@@ -45,11 +60,28 @@ final class Greetings {
     long setting = clock.settingMillis();
     return byNode.compute(
             node,
-            (unused, last) ->
-                last == null || isSpent(last, setting)
-                    ? new Greeting(send(node, headers, timeout), setting)
-                    : last)
+            (unused, last) -> {
+              if (last != null && !isSpent(last, setting)) {
+                return last;
+              }
+              int hearings = (last == null ? 0 : last.hearings) + (heard.remove(node) ? 1 : 0);
+              return new Greeting(
+                  send(node, headers, timeout).thenApply(it -> read(it, hearings)),
+                  setting,
+                  System.nanoTime(),
+                  hearings);
+            })
         .outcome;
+  }
+
+  void heardNodeAt(URI node) {
+    heard.add(node);
+  }
+
+  /** Whether the last greeting is so recent that none which no call waits for should follow. */
+  boolean rests(URI node) {
+    Greeting last = byNode.get(node);
+    return last != null && System.nanoTime() - last.sentAtNanos < REST.toNanos();
   }
 
   private static boolean isSpent(Greeting last, long clockSettingMillis) {
@@ -59,18 +91,19 @@ final class Greetings {
             || Math.abs(clockSettingMillis - last.clockSettingMillis) > CLOCK_STEP_MILLIS_MAX);
   }
 
-  private CompletableFuture<Outcome> send(URI node, Map<String, String> headers, Duration timeout) {
+  private CompletableFuture<HttpResponse<byte[]>> send(
+      URI node, Map<String, String> headers, Duration timeout) {
     var request = HttpRequest.newBuilder(Wire.uriAt(node, "/.holdfast/greeting"));
     headers.forEach(request::header);
-    return wire.send(request.header("Holdfast-Key-Time", "0").build(), timeout)
-        .thenApply(this::read);
+    return wire.send(request.header("Holdfast-Key-Time", "0").build(), timeout);
   }
 
-  private Outcome read(HttpResponse<?> response) {
+  private Outcome read(HttpResponse<?> response, int hearings) {
     learner.accept(response);
     int status = response.statusCode();
-    if (response.headers().firstValue("Holdfast-Time").isEmpty()) {
-      return status >= 500 || status == 429 ? Outcome.UNCLEAR : Outcome.DONE;
+    if (status != 412 && response.headers().firstValue("Holdfast-Time").isEmpty()) {
+      boolean isKeptBack = status < 500 && status != 429 && hearings >= HEARINGS_UNTIL_BELIEVED;
+      return isKeptBack ? Outcome.DONE : Outcome.UNCLEAR;
     }
     return switch (status) {
       case 412 -> Outcome.DONE;

@@ -149,7 +149,7 @@ public final class Watch implements AutoCloseable {
       if (!needsProof || socket.getSubprotocol().equals(Wire.PROTOCOL)) {
         // A handshake shows no headers, and the next connection must be to the same cluster.
         var unused = guide.greet(node, headers, HANDSHAKE);
-        read(socket, connection.events);
+        read(socket, connection.events, () -> guide.learnCluster(node, headers, HANDSHAKE));
       }
     } catch (ExecutionException failure) {
       if (failure.getCause() instanceof WebSocketHandshakeException refusal) {
@@ -170,7 +170,8 @@ public final class Watch implements AutoCloseable {
     }
   }
 
-  private void read(WebSocket socket, BlockingQueue<Event> events) throws InterruptedException {
+  private void read(WebSocket socket, BlockingQueue<Event> events, Runnable onHeard)
+      throws InterruptedException {
     for (boolean pinged = false; !ended.isDone() && !wire.isClosed(); ) {
       Event event = events.poll(SILENCE.toMillis(), TimeUnit.MILLISECONDS);
       if (event == null ? pinged : event.last) {
@@ -181,6 +182,7 @@ public final class Watch implements AutoCloseable {
         socket.sendPing(ByteBuffer.allocate(0));
       } else {
         failures = 0;
+        onHeard.run();
         event.message.ifPresent(listener);
         socket.request(1);
       }

@@ -19,11 +19,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client with no map, and a scripted node that checks clusters and times as a real one does. */
 class GreetingsTest {
@@ -38,6 +40,12 @@ class GreetingsTest {
   private volatile String cluster = "ours";
   private volatile Duration ahead = Duration.ZERO;
   private volatile boolean stripsKeyTime;
+
+  /** What a proxy answers to everything while it has no node, or 0. */
+  private volatile int proxysStatus;
+
+  private volatile boolean keepsGreetingsBack;
+  private final AtomicInteger greetings = new AtomicInteger();
   private volatile Success success = new Success(200, "7", Map.of());
 
   private record Success(int status, String body, Map<String, String> headers) {}
@@ -111,6 +119,33 @@ class GreetingsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {404, 401})
+  void norIfAProxyAnsweredTheFirstGreetingsItself(int status) {
+    proxysStatus = status;
+    for (int i = 0; i < 5; i++) {
+      assertThatThrownBy(() -> client.send(WRITE)).isInstanceOf(OutcomeUnknown.class);
+    }
+    proxysStatus = 0;
+    client.send(READ);
+    cluster = "theirs";
+
+    assertThatThrownBy(() -> client.send(WRITE)).isInstanceOf(OutcomeUnknown.class);
+    assertThat(keysThatRan).isEmpty();
+  }
+
+  @Test
+  void aProxyThatNeverPassesTheGreetingOnIsNotAskedForEver() {
+    keepsGreetingsBack = true;
+
+    for (int i = 0; i < 20; i++) {
+      client.send(WRITE);
+    }
+
+    assertThat(keysThatRan).hasSize(20);
+    assertThat(greetings).hasValue(4);
+  }
+
+  @ParameterizedTest
   @CsvSource({"200, Thank you, Content-Language, en", "303, '', Location, /b"})
   void aSuccessWithTextOrARedirectSettlesAChangeAtOnce(
       int status, String body, String header, String value) {
@@ -132,6 +167,14 @@ class GreetingsTest {
   }
 
   private void serve(HttpExchange exchange) throws IOException {
+    if (proxysStatus != 0) {
+      answer(exchange, proxysStatus, "No backend");
+      return;
+    } else if (keepsGreetingsBack && !exchange.getRequestURI().getPath().startsWith("/a/")) {
+      greetings.incrementAndGet();
+      answer(exchange, 404, "No such path");
+      return;
+    }
     long now = System.currentTimeMillis() + ahead.toMillis();
     String meant = exchange.getRequestHeaders().getFirst("Holdfast-Cluster");
     String keyTime = exchange.getRequestHeaders().getFirst("Holdfast-Key-Time");

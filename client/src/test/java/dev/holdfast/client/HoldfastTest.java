@@ -455,6 +455,36 @@ class HoldfastTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {504, 404})
+  @Timeout(60)
+  void aWatchWhoseGreetingAProxyAnsweredLearnsItsClusterBeforeItsNextConnection(int status)
+      throws Exception {
+    var wire = new Wire(HttpClient.newHttpClient(), Map::of);
+    try (var proxy = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      proxy.setSoTimeout(50_000);
+      var uri = URI.create("http://127.0.0.1:" + proxy.getLocalPort());
+      var guide = new Guide(wire, List.of(uri), false);
+      try (var _ = new Watch(wire, guide, "/things/a", _ -> {});
+          Socket watch = proxy.accept()) {
+        sendOneMessage(watch, (byte) 1);
+        answerGreeting(proxy.accept(), status + " No").close();
+        Thread.startVirtualThread(
+            new FutureTask<>(
+                () -> answerGreeting(proxy.accept(), "412 No\r\nHoldfast-Answered-By: ours")));
+
+        while (guide.headers(Map.of()).isEmpty()) {
+          send(watch, new byte[] {2});
+          Thread.sleep(20);
+        }
+
+        assertThat(guide.headers(Map.of())).containsEntry("Holdfast-Cluster", "ours");
+      }
+    } finally {
+      wire.close();
+    }
+  }
+
   @Test
   @Timeout(60)
   void aWatchLogsWhyANodeClosedIt() throws Exception {
@@ -837,10 +867,13 @@ class HoldfastTest {
   }
 
   private static Socket answerGreeting(Socket socket) throws IOException {
+    return answerGreeting(socket, "412 No");
+  }
+
+  private static Socket answerGreeting(Socket socket, String head) throws IOException {
     new Scanner(socket.getInputStream(), UTF_8).findWithinHorizon("\r\n\r", 0);
-    socket
-        .getOutputStream()
-        .write("HTTP/1.1 412 No\r\nConnection: close\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+    String answer = "HTTP/1.1 " + head + "\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+    socket.getOutputStream().write(answer.getBytes(UTF_8));
     return socket;
   }
 
