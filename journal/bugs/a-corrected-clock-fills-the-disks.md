@@ -23,4 +23,4 @@ Sweeping at once after each so many deliveries would need no look-up, but bounds
 
 **Cost.** One look-up of a row that is in memory, for each stored delivery. It was not timed.
 
-**Left.** A room that falls silent keeps its last few seconds of deliveries until the wrong time has come. A socket's close that is saved in the last milliseconds of a fast clock waits as long. That was only read.
+**Left.** A room that falls silent keeps its last few seconds of deliveries until the wrong time has come. A socket's close that is saved in the last milliseconds of a fast clock waits as long. Two cases of `SweepTest` are expected to fail.

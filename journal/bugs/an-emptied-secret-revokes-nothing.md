@@ -31,4 +31,4 @@ We first drew every term from 25 to 55 s, but a stall of five seconds would then
 
 **Cost.** An eighth more checks. A sound watch is closed if its check is 20 s late, where it took 60.
 
-**Test.** `ReauthenticationTest.noRevokedWatchOutlastsItsMinuteHoweverFarTheChecksFallBehind`.
+**Test.** `ReauthenticationTest.noRevokedWatchOutlastsItsMinuteHoweverFarTheChecksFallBehind`. `aSoundWatchOutlastsACheckThatIsLateOrARequestThatFoundNoRoom` is expected to fail.

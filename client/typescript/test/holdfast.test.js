@@ -699,6 +699,24 @@ test("a watch whose greeting failed learns its cluster before its next connectio
   assert.match(sockets[1].url, /holdfast-cluster=ours/);
 });
 
+test("a watch that no greeting has told its cluster stays with it all the same", { timeout: 30_000 }, async (t) => {
+  const sockets = [];
+  const openSocket = (url) => sockets[sockets.push({ url, close() {} }) - 1];
+  const fetch = () => Promise.reject(new TypeError("Only WebSockets get through."));
+  const pause = () => new Promise((resolve) => setTimeout(resolve, 20));
+  const versions = [];
+  t.after(new Holdfast({ nodes: ["http://node"], fetch, openSocket }).watchView("/w", (view) => view, (_, version) => versions.push(version)));
+
+  for (const [at, version] of [10, 1].entries()) {
+    while (!sockets[at]) await pause();
+    if (!sockets[at].url.includes("holdfast-cluster")) sockets[at].onmessage({ data: JSON.stringify({ version, view: {} }) });
+    sockets[at].onclose();
+  }
+
+  assert.deepEqual(versions, [10, 1], "the known bug is gone");
+  t.skip("known bug: journal/bugs/a-watch-that-missed-its-greeting-changes-clusters.md");
+});
+
 for (const status of [404, 401, 200]) {
   test(`a client learns its cluster though a proxy answered its first greetings itself, with ${status}`, async () => {
     const door = new Doorstep();

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 
 class ReauthenticationTest {
@@ -131,6 +132,20 @@ class ReauthenticationTest {
 
     assertThat(asked).containsExactly("b");
     assertThat(ended).containsExactly("c");
+  }
+
+  /** Expected to fail. */
+  @Test
+  void aSoundWatchOutlastsACheckThatIsLateOrARequestThatFoundNoRoom() {
+    watches = new Reauthentication(MINUTE, request("late").weightBytes());
+    watch("late");
+    watch("unkept");
+
+    checkAt(60);
+    assertThat(ended).as("the known bug is gone").containsExactly("unkept");
+    checkAt(60 + 40 + 21);
+    assertThat(ended).as("the known bug is gone").contains("late");
+    Assumptions.abort("known bug: journal/bugs/an-emptied-secret-revokes-nothing.md");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.holdfast.runtime.rig.Rig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,16 @@ class UnprovenAnswersTest {
 
     assertThat(handled).hasSize(1);
     assertThat(rig.parked()).isEmpty();
+  }
+
+  /** Expected to fail. One that was cut off brings the very same bytes. */
+  @Test
+  void aSoundAnswerThatHasNoLengthNeedsNoOperator() {
+    rig.turn("x", _ -> whole.start(CallRequest.post("/"), "it"));
+    rig.passMillis(LONG.toMillis());
+
+    assertThat(rig.parked()).as("the known bug is gone").hasSize(1);
+    Assumptions.abort("known bug: journal/bugs/http-caller-takes-a-cut-answer-as-whole.md");
   }
 
   @Test
