@@ -125,7 +125,7 @@ final class BackupSimulation {
     cluster.backUpTo(site);
     clocks = new Clocks(cluster);
     audit = new RestoreAudit(cluster, oracle, clocks);
-    dates = new DateAudit(cluster, oracle, clocks);
+    dates = new DateAudit(cluster, oracle, clocks, site::bucket);
     calendar = new Dice(~seed);
     plots = new Dice(Long.reverse(seed));
     lags = new LagAudit(cluster, clocks);

@@ -311,6 +311,69 @@ class BackupClockStoriesTest extends BackupStory {
     assertRestores(writeAndLook());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void datesOfThePlacesOutageAreNotTakenForThoseOfClocksThatThenFellBack(boolean isStillAway)
+      throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setAll(Trouble.AWAY);
+    scheduler.runFor(seconds(60));
+    Seen twice = writeAndLook();
+    scheduler.runFor(seconds(20));
+    setAll(isStillAway ? Trouble.AWAY : Trouble.NONE);
+    scheduler.runFor(seconds(5));
+    setClocks(3, -70_000);
+    scheduler.runFor(seconds(20));
+    setAll(Trouble.NONE);
+    write(seconds(1));
+    scheduler.runFor(seconds(90));
+    assertRefused(twice);
+
+    setClocks(3, 0);
+    scheduler.runFor(seconds(60));
+    assertRestores(twice);
+  }
+
+  @Test
+  void norAreTheyLostIfTheClocksLeap() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setAll(Trouble.AWAY);
+    scheduler.runFor(seconds(10));
+    Seen before = writeAndLook();
+    scheduler.runFor(seconds(30));
+    setClocks(3, DAY_MILLIS);
+    scheduler.runFor(seconds(25));
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(10));
+
+    assertRestores(before);
+  }
+
+  @Test
+  void aLeapIsRefutedByAnEraAfterTheNext() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, DAY_MILLIS);
+    restart(cluster.machines());
+    scheduler.runFor(seconds(40));
+    setClocks(3, DAY_MILLIS - 20_000);
+    scheduler.runFor(seconds(40));
+    setClocks(3, 0);
+    scheduler.runFor(seconds(40));
+
+    assertRestores(writeAndLook());
+  }
+
+  @Test
+  void newsThatWasHeldUpSetsNoClusterBack() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    cluster.machines().getLast().kill();
+    restartOneAndHoldUpItsNews(seconds(60));
+    cluster.machines().get(1).start();
+    scheduler.runFor(seconds(3));
+
+    assertRestores(writeAndLook());
+  }
+
   private void setClocks(int count, long errorMillis) {
     cluster.machines().subList(0, count).forEach(it -> clocks.set(it, errorMillis));
   }

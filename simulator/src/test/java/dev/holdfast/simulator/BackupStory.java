@@ -22,9 +22,11 @@ import dev.holdfast.simulator.mail.Mail;
 import dev.holdfast.simulator.users.Correspondents;
 import dev.holdfast.simulator.users.Internet;
 import dev.holdfast.simulator.world.Cluster;
+import dev.holdfast.simulator.world.FakeNetwork;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -80,6 +82,23 @@ abstract class BackupStory {
     scheduler.runFor(nanos);
     clients.leave();
     scheduler.runFor(millis(100));
+  }
+
+  /** The others die, and the first then gets what they had sent it long before. */
+  void restartOneAndHoldUpItsNews(long nanos) {
+    Machine first = cluster.machines().getFirst();
+    List<Machine> others = cluster.machines().subList(1, cluster.machines().size());
+    first.kill();
+    scheduler.runFor(seconds(2));
+    var held = new ArrayList<FakeNetwork.Frame>();
+    cluster.network().intercept(frame -> frame.to().equals(first.id()) && held.add(frame));
+    first.start();
+    scheduler.runFor(seconds(6));
+    others.stream().filter(Machine::isRunning).forEach(Machine::kill);
+    scheduler.runFor(nanos);
+    cluster.network().intercept(_ -> false);
+    held.forEach(cluster.network()::deliver);
+    scheduler.runFor(millis(300));
   }
 
   void setAll(Trouble trouble) {

@@ -248,6 +248,44 @@ class ReadBackStoriesTest extends BackupStory {
     assertHasAll();
   }
 
+  /** No change that a base lacks is older than the retention until the place has long been full. */
+  @Test
+  void andOnceItsFilesHaveAgedWithNoNewOnes() throws IOException {
+    start(Layout.ordinary(3), BackupSettings.keeping(80_000));
+    for (int i = 0; i < 14; i++) {
+      write(millis(200));
+      scheduler.runFor(seconds(5));
+    }
+    setAll(Trouble.FULL);
+    write(seconds(1));
+    scheduler.runFor(seconds(100));
+
+    assertHasAll();
+  }
+
+  @Test
+  void noLogIsWrittenBeforeTheFileThatNamesItsEnd() throws IOException {
+    start(Layout.ordinary(3), USUAL);
+    cluster.machines().forEach(Machine::kill);
+    site.bucket().files().clear();
+    setAll(Trouble.CHOOSY);
+    cluster.machines().forEach(Machine::start);
+    write(seconds(8));
+    assertThat(filesIn(LogName.FOLDER)).isEmpty();
+
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(8));
+    assertHasAll();
+  }
+
+  @Test
+  void newsThatWasHeldUpDoesNotLowerTheLag() {
+    start(Layout.ordinary(3), USUAL);
+    restartOneAndHoldUpItsNews(seconds(4));
+
+    assertThat(standings()).singleElement().matches(it -> it.lagMillis() >= 4_000);
+  }
+
   @Test
   @KnownBug("the-backup-waits-for-a-shut-shard")
   void theOtherShardsWritesCanBeRestoredWhileOneIsShut() throws IOException {

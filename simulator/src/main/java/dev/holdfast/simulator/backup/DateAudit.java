@@ -2,6 +2,8 @@ package dev.holdfast.simulator.backup;
 
 import static dev.holdfast.simulator.core.Promise.DATES_ARE_TRUE;
 
+import dev.holdfast.runtime.backup.file.Eras;
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.upload.Backlog;
 import dev.holdfast.simulator.check.Clocks;
@@ -10,10 +12,16 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.mail.Mail;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -30,6 +38,7 @@ public final class DateAudit {
   private final Cluster cluster;
   private final Oracle oracle;
   private final Clocks clocks;
+  private final Supplier<MemoryBucket> place;
 
   /** By true time: how many entries each shard had committed. */
   private final NavigableMap<Long, List<Integer>> committed = new TreeMap<>();
@@ -37,7 +46,15 @@ public final class DateAudit {
   /** By true time: the last letter that had been written. */
   private final NavigableMap<Long, Long> serials = new TreeMap<>();
 
-  public DateAudit(Cluster cluster, Oracle oracle, Clocks clocks) {
+  /**
+   * The true times at which no process was left running, and the newest file was dated days before.
+   */
+  private final NavigableSet<Long> stopsWhileBehind = new TreeSet<>();
+
+  private List<NodeProcess> running = List.of();
+
+  public DateAudit(Cluster cluster, Oracle oracle, Clocks clocks, Supplier<MemoryBucket> place) {
+    this.place = place;
     this.cluster = cluster;
     this.oracle = oracle;
     this.clocks = clocks;
@@ -45,6 +62,11 @@ public final class DateAudit {
 
   public void note(long lastSerial) {
     serials.put(cluster.wallMillis(), lastSerial);
+    List<NodeProcess> before = running;
+    running = cluster.nodes();
+    if (!before.isEmpty() && Collections.disjoint(before, running) && isBackupDaysBehind()) {
+      stopsWhileBehind.add(cluster.wallMillis());
+    }
     committed.put(
         cluster.wallMillis(),
         IntStream.range(0, cluster.layout().shards())
@@ -61,12 +83,12 @@ public final class DateAudit {
    * The moment that was given for a date has all that was committed by then, and no later letter.
    */
   public void check(long dateMillis, Restored restored) {
-    Map.Entry<Long, Long> later = serials.higherEntry(dateMillis + slackMillis(-1));
-    boolean wasLikeAnOutage = wasLikeAnOutage(restored);
+    Map.Entry<Long, Long> later =
+        serials.higherEntry(lastDueMillis(dateMillis, restored) + slackMillis(-1));
     for (Mail.Contents contents : RestoreAudit.mailboxesOf(restored).values()) {
       for (Mail.Letter letter : contents.sent()) {
         DATES_ARE_TRUE.check(
-            later == null || wasLikeAnOutage || letter.serial() <= later.getValue(),
+            later == null || letter.serial() <= later.getValue(),
             () -> letter + " was written after " + dateMillis);
       }
     }
@@ -96,16 +118,21 @@ public final class DateAudit {
   }
 
   /**
-   * Most clocks were days slow, and were put right with no node left running to see it. By those
-   * clocks the moment is right, and nothing tells this from an outage of as many days.
+   * Most clocks were days slow, and all nodes stopped before any had followed their correction. The
+   * date's moment is then the last before that stop, as after an outage of as many days.
    */
-  private boolean wasLikeAnOutage(Restored restored) {
-    long slow =
-        cluster.machines().stream()
-            .filter(it -> clocks.errorsOf(it).anyMatch(error -> error < -PLAUSIBLE_MILLIS_MAX))
-            .count();
-    return slow > cluster.machines().size() / 2
-        && restored.hasWritesDatedLongBefore(cluster.wallMillis());
+  private long lastDueMillis(long dateMillis, Restored restored) {
+    Long stop = stopsWhileBehind.ceiling(dateMillis);
+    return stop != null && restored.hasWritesDatedLongBefore(dateMillis) ? stop : dateMillis;
+  }
+
+  private boolean isBackupDaysBehind() {
+    return place.get().files().keySet().stream()
+        .flatMap(name -> LogName.parse(name).stream())
+        .map(LogName::millis)
+        .max(Comparator.naturalOrder())
+        .filter(it -> Eras.dateOf(it) < cluster.wallMillis() - PLAUSIBLE_MILLIS_MAX)
+        .isPresent();
   }
 
   private LongStream plausibleErrorsOf(Machine machine) {

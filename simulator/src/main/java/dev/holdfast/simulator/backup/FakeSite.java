@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.Peer;
 import dev.holdfast.replication.cluster.ReplicaId;
 import dev.holdfast.runtime.backup.file.Bucket;
 import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.Site;
 import dev.holdfast.runtime.backup.upload.TimeNote;
@@ -48,6 +49,8 @@ public final class FakeSite implements Cluster.Backups {
     ELSEWHERE,
     /** The mount is missing, and the bare folder has what a false start left there. */
     STALE,
+    /** Just the puts of one file fail, the one that is made next after the marker. */
+    CHOOSY,
     /** It takes no file until some have been removed. */
     FULL
   }
@@ -131,9 +134,8 @@ public final class FakeSite implements Cluster.Backups {
 
     @Override
     public void put(String name, byte[] bytes) throws IOException {
-      if (troubleOf(node) == Trouble.FULL) {
-        throw new IOException("no space left");
-      } else if (troubleOf(node) == Trouble.FLAKY && dice.chance(0.3)) {
+      requireRoomFor(name);
+      if (troubleOf(node) == Trouble.FLAKY && dice.chance(0.3)) {
         scheduler.after(dice.scaled(1, Time.seconds(3)), () -> bucket.put(name, bytes));
         throw new IOException("no answer");
       }
@@ -142,6 +144,7 @@ public final class FakeSite implements Cluster.Backups {
 
     @Override
     public void putIfAbsent(String name, byte[] bytes) throws IOException {
+      requireRoomFor(name);
       reached().putIfAbsent(name, bytes);
     }
 
@@ -181,6 +184,13 @@ public final class FakeSite implements Cluster.Backups {
     @Override
     public boolean isAnotherInUse() {
       return troubleOf(node) == Trouble.STALE;
+    }
+
+    private void requireRoomFor(String name) throws IOException {
+      if (troubleOf(node) == Trouble.FULL
+          || (troubleOf(node) == Trouble.CHOOSY && name.equals(Reached.NAME))) {
+        throw new IOException("no space left");
+      }
     }
 
     private MemoryBucket reached() throws IOException {

@@ -26,12 +26,26 @@ public record LogName(String run, long millis, long number, boolean isRoll) {
   /** A run that can upload at all writes a roll at least so often. */
   public static final long ROLL_MILLIS_MAX = 3_600_000;
 
+  private static final String WITNESS = ".w";
+
   /** A folder holds about a quarter of an hour's files. */
   private static final long FOLDER_MILLIS = 1_000_000;
 
   private static final long MILLIS_MAX = 999_999_999 * FOLDER_MILLIS;
   private static final Pattern FORM =
       Pattern.compile(FOLDER + "/([^/]+)/(\\d{9})/(\\d{6})-(\\d{12})(-roll)?");
+
+  /**
+   * Returns the folder in which a run says what times it saw pass while it could vouch for none.
+   */
+  public static String witnessOf(String run) {
+    return run.replaceFirst("\\" + CONFIRMED + "-\\p{XDigit}+$", WITNESS + "$0");
+  }
+
+  /** Returns whether a folder is {@linkplain #witnessOf such a one}. */
+  public static boolean isWitness(String run) {
+    return run.matches(".*\\" + WITNESS + "\\" + CONFIRMED + "-\\p{XDigit}+");
+  }
 
   /** Lists a run's files from one moment through another. */
   public static List<LogName> list(Bucket bucket, String run, long fromMillis, long throughMillis)

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the moment that a date stands for. Wrong clocks may have left a date out, or shown it
@@ -72,13 +73,14 @@ public final class Calendar {
       boolean isLast = i == starts.size() - 1;
       boolean isUndone = !isNextUndone && i > 0 && !isLast && isSetBack(i) != isSetBack(i + 1);
       long millis = inEraOf(starts.get(i), dateMillis);
-      long laterDate = isLast ? nowMillis : Eras.dateOf(starts.get(i + 1));
+      List<Long> laterDates =
+          Stream.concat(starts.stream().skip(i + 1L).map(Eras::dateOf), Stream.of(nowMillis))
+              .toList();
       isUnfollowed |= i > 0 && !isUndone && isShortlyBefore(millis, starts.get(i));
       // A shard may be older than the first file.
-      isSkipped |=
-          i == 0 && millis < starts.get(i) && isLeaptOver(millis, inEraOf(millis, laterDate));
+      isSkipped |= i == 0 && millis < starts.get(i) && isLeaptOver(millis, laterDates);
       if (millis >= starts.get(i) && (starts.size() == 1 || reaches(millis))) {
-        if (isLeaptOver(millis, inEraOf(millis, laterDate))) {
+        if (isLeaptOver(millis, laterDates)) {
           isSkipped = true;
         } else if (mayBeLeaptOver(millis)) {
           throw refusal(dateMillis, "may have been", List.of(millis));
@@ -151,12 +153,15 @@ public final class Calendar {
   /** Nodes that are cut off from each other may change eras at different times. */
   private boolean isSplit(long millis) throws IOException {
     long eraBegins = inEraOf(millis, 0);
-    for (String run : runs) {
+    for (String run : runs.stream().filter(it -> !LogName.isWitness(it)).toList()) {
       long began = timeFrom(run, 0);
       long entered = entryOf(run, eraBegins).map(LogName::millis).orElse(NEVER);
       boolean hasLeft = entryOf(run, eraBegins + Eras.MILLIS).isPresent();
       if ((began < eraBegins && entered != NEVER && entered > millis)
-          || (began <= millis && hasLeft && !reaches(run, millis))) {
+          || (began <= millis
+              && hasLeft
+              && !reaches(run, millis)
+              && !reaches(LogName.witnessOf(run), millis))) {
         return true;
       }
     }
@@ -185,12 +190,16 @@ public final class Calendar {
   /**
    * A stretch with no files is an outage, unless the clocks have since shown a date before its end.
    */
-  private boolean isLeaptOver(long millis, long laterMillis) throws IOException {
+  private boolean isLeaptOver(long millis, List<Long> laterDates) throws IOException {
     Optional<LogName> next = fileAfterSilence(millis);
-    return next.isPresent()
-        && next.get().millis() - laterMillis > STEP_MILLIS
-        && (laterMillis >= millis || next.equals(fileFrom(laterMillis)))
-        && !isWitnessed(millis);
+    for (int i = 0; next.isPresent() && i < laterDates.size(); i++) {
+      long laterMillis = inEraOf(millis, laterDates.get(i));
+      if (next.get().millis() - laterMillis > STEP_MILLIS
+          && (laterMillis >= millis || next.equals(fileFrom(laterMillis)))) {
+        return !isWitnessed(millis);
+      }
+    }
+    return false;
   }
 
   /** In an old format, such a stretch may be a leap though nothing refutes it. */

@@ -71,13 +71,20 @@ final class BackupWatch {
     momentSeenNanos = startedNanos;
   }
 
-  /** The backup's time may stand still, or begin an era, so the node's own counts too. */
+  /**
+   * The backup's time may stand still, or begin an era, so the node's own counts too. News cannot
+   * have been held up for longer than the node has run.
+   */
   long lagMillis() {
     long seenMillis = TimeUnit.NANOSECONDS.toMillis(clock.nanos() - momentSeenNanos);
     long nowMillis = logClock.now();
+    long delayMillis =
+        Math.min(
+            logClock.possibleDelayMillis(),
+            TimeUnit.NANOSECONDS.toMillis(clock.nanos() - startedNanos));
     return verdict.backup() == 0 || Eras.of(nowMillis) != Eras.of(verdict.momentMillis())
         ? seenMillis
-        : Math.max(seenMillis, nowMillis - verdict.momentMillis());
+        : Math.max(seenMillis, nowMillis + delayMillis - verdict.momentMillis());
   }
 
   Verdict verdict() {
@@ -252,6 +259,7 @@ final class BackupWatch {
   private void onFinding(Marker backup, ReadBack.Finding found, boolean isRecount) {
     // A node may have begun an era, and lost its disk before any other had noted that.
     logClock.hear(found.newestFileMillis());
+    pruner.onNewestFile(found.newestFileMillis(), clock.nanos());
     long moment = found.momentMillis();
     if (moment == ShardChain.NONE) {
       // A shard that has long had no owner is in no recent file, and its moment has not changed.
@@ -260,7 +268,7 @@ final class BackupWatch {
     }
     hear(new Verdict(backup.id(), Math.max(verdict.millis() + 1, logClock.now()), moment));
     if (isRecount && pruner.isDue(clock.nanos())) {
-      pruner.prune(backup, found.momentMillis(), logClock.now(), clock.nanos());
+      pruner.prune(backup, found.momentMillis(), clock.nanos());
     }
     onFound.accept(
         wordWith(found.holes(), found.unrolled().stream().map(LogName::toString).toList()));

@@ -35,6 +35,10 @@ final class ClockReadings {
     peers.values().removeIf(it -> nowNanos - it.nanos > nanos);
   }
 
+  long peersHeardSince(long nanos) {
+    return peers.values().stream().filter(it -> it.nanos - nanos >= 0).count();
+  }
+
   Set<NodeId> peers() {
     return peers.keySet();
   }

@@ -24,6 +24,7 @@ final class FileSeries {
   private final Marker backup;
   private final String run;
   private final Site site;
+  private final Witness witness;
   private final List<Integer> released = new ArrayList<>();
   private @Nullable LogName last;
   private @Nullable LogName lastRoll;
@@ -47,6 +48,11 @@ final class FileSeries {
             + (earlier == 0 ? "" : "." + earlier)
             + LogName.CONFIRMED
             + backup.suffix();
+    witness = new Witness(run, site.settings());
+  }
+
+  Witness witness() {
+    return witness;
   }
 
   Marker backup() {

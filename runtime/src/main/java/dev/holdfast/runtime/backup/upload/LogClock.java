@@ -39,6 +39,11 @@ final class LogClock {
   private boolean isSettled;
 
   private long settlements;
+  private long beganNanos;
+  private boolean hearsMajority;
+
+  /** Until then, its course may rest on a burst of frames that had been held up. */
+  private boolean isFresh;
 
   private @Nullable Step doubted;
 
@@ -76,12 +81,22 @@ final class LogClock {
     return Eras.timeOf(era, readings.steadyMillis() + leadMillis);
   }
 
+  /** Returns how far the node's own clock is ahead, while stale news may be the reason. */
+  long possibleDelayMillis() {
+    return isFresh || !isRunning ? 0 : Math.max(0, readings.ownLead() - leadMillis);
+  }
+
   long floorMillis() {
     return floorMillis;
   }
 
   boolean isSettled() {
     return isSettled;
+  }
+
+  /** Whether it is settled, and would have heard if a majority had gone on in another era. */
+  boolean isShared() {
+    return isSettled && hearsMajority;
   }
 
   /** Counts how often it has become settled. */
@@ -124,7 +139,9 @@ final class LogClock {
     if (isRunning && !isSettled) {
       if (isTheirsSettled && Eras.of(theirs) == era) {
         setCourse(Math.max(theirs, courseMillis()));
-        settle();
+        if (!mayBeStale(wallMillis)) {
+          settle();
+        }
       }
       review(false);
     }
@@ -164,7 +181,8 @@ final class LogClock {
     long strangers = readings.peers().stream().filter(it -> !nodes.contains(it)).count();
     int all = (int) Math.max(leads.length, nodes.size() + strangers);
     int majority = all / 2 + 1;
-    if (leads.length < majority || nodes.isEmpty()) {
+    hearsMajority = leads.length >= majority && !nodes.isEmpty();
+    if (!hearsMajority) {
       doubted = null;
       // A shard may be served while so few are heard.
       if (!isSettled && leads.length > 1) {
@@ -177,6 +195,7 @@ final class LogClock {
     long wanted = demandOf(own, least, most);
     if (Math.abs(wanted - leadMillis) <= STEP_MILLIS || (!isSettled && wanted > leadMillis)) {
       leadMillis = wanted;
+      isFresh |= readings.peersHeardSince(beganNanos + settings.periodNanos()) + 1 >= majority;
       doubted = null;
     } else if (Math.abs(wanted - own) > STEP_MILLIS) {
       doubted = null; // The readings may be stale. If not, their own nodes will take the step.
@@ -192,6 +211,14 @@ final class LogClock {
         && (most - leadMillis <= FRESHER_MILLIS_MAX || leads.length == all)) {
       settle();
     }
+  }
+
+  /** A node's first news may have been held up for long, if its own clock says so. */
+  private boolean mayBeStale(long theirWallMillis) {
+    return settings != null
+        && clock.nanos() - beganNanos < settings.periodNanos()
+        && possibleDelayMillis() > FRESHER_MILLIS_MAX
+        && clock.wallMillis() - theirWallMillis > FRESHER_MILLIS_MAX;
   }
 
   private boolean isNear(long lead) {
@@ -217,6 +244,7 @@ final class LogClock {
   private void setCourse(long nowMillis) {
     era = Eras.of(nowMillis);
     leadMillis = Eras.dateOf(nowMillis) - readings.steadyMillis();
+    beganNanos = isRunning ? beganNanos : clock.nanos();
     isRunning = true;
     doubted = null;
   }

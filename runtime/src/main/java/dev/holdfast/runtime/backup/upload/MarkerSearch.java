@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.backup.upload;
 
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Reached;
 import java.io.IOException;
@@ -45,7 +46,7 @@ record MarkerSearch(
                   ? "the place has become another folder, with a backup that no node is writing. Mount the right one, or move %s away and make it again to begin a new one"
                       .formatted(site.cluster())
                   : "")
-          : new Found(proposed.settleIn(site.bucket()));
+          : settle();
     } else if (!peersBackups.isEmpty()) {
       return new Absent(
           "the place has no backup, though other nodes reach one. They must all see the same");
@@ -58,8 +59,17 @@ record MarkerSearch(
                   .formatted(site.cluster())
               : "");
     }
-    Marker begun = proposed.settleIn(site.bucket());
-    Reached.begin(site.bucket(), site.compression());
-    return new Found(begun);
+    return settle();
+  }
+
+  /** No log is written before {@link Reached}, though whoever made the marker got no further. */
+  private Found settle() throws IOException {
+    Marker marker = proposed.settleIn(site.bucket());
+    if (!ownBackups.contains(marker.id())
+        && site.bucket().folders(LogName.FOLDER).stream()
+            .noneMatch(run -> run.endsWith(marker.suffix()))) {
+      Reached.begin(site.bucket(), site.compression());
+    }
+    return new Found(marker);
   }
 }

@@ -30,6 +30,8 @@ final class Pruner {
   private final Errands errands;
   private boolean isWorking;
   private @Nullable Long lastNanos;
+  private long newestFileMillis;
+  private long newestSeenNanos;
   private String failure = "";
 
   private record Rolled(Claim claim, long rollMillis) {
@@ -53,14 +55,24 @@ final class Pruner {
     return !isWorking && (lastNanos == null || nowNanos - lastNanos >= periodNanos);
   }
 
+  void onNewestFile(long millis, long nowNanos) {
+    if (millis != newestFileMillis) {
+      newestFileMillis = millis;
+      newestSeenNanos = nowNanos;
+    }
+  }
+
   /** For the loop. It must just have been seen that {@code wholeMillis} can be restored. */
-  void prune(Marker backup, long wholeMillis, long nowMillis, long nowNanos) {
+  void prune(Marker backup, long wholeMillis, long nowNanos) {
     lastNanos = nowNanos;
     if (wholeMillis > 0) {
       isWorking = true;
+      long fileMillis = newestFileMillis;
+      long sinceMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - newestSeenNanos);
       errands.run(
           () -> {
-            long retainedMillis = Retention.beginningAt(nowMillis, bucket, site.settings());
+            long retainedMillis =
+                Retention.beginningAt(fileMillis, sinceMillis, bucket, site.settings());
             if (retainedMillis > 0) {
               pruneUpTo(backup, Math.min(wholeMillis, retainedMillis));
             }

@@ -11,8 +11,9 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds where the retention begins. Only time in which files were written counts: an outage cannot
- * be told from clocks that leapt, and those must not age the past. It blocks.
+ * Finds where the retention begins. Only time that a node has seen pass counts: that in which files
+ * were written, and that for which it has waited for the next, as at a place that is full. An
+ * outage cannot be told from clocks that leapt, and those must not age the past. It blocks.
  */
 final class Retention {
   private static final long NEVER = Long.MAX_VALUE;
@@ -32,12 +33,17 @@ final class Retention {
         settings.rollMillis() + TimeUnit.NANOSECONDS.toMillis(settings.silenceNanos());
   }
 
-  /** Returns 0 while the backup is younger than that. */
-  static long beginningAt(long nowMillis, Bucket bucket, BackupSettings settings)
+  /**
+   * Returns 0 while the backup is younger than that. Its newest file came {@code sinceMillis} ago.
+   */
+  static long beginningAt(long fileMillis, long sinceMillis, Bucket bucket, BackupSettings settings)
       throws IOException {
+    long leftMillis = settings.retentionMillis() - sinceMillis;
+    if (leftMillis <= 0) {
+      return fileMillis;
+    }
     var retention = new Retention(bucket, settings);
-    List<Long> times = retention.sampleUpTo(nowMillis);
-    long leftMillis = settings.retentionMillis();
+    List<Long> times = retention.sampleUpTo(fileMillis);
     for (int i = times.size() - 1; i > 0; i--) {
       long spanMillis = times.get(i) - times.get(i - 1);
       if (spanMillis <= retention.strideMillis + retention.silenceMillisMax) {
@@ -50,12 +56,12 @@ final class Retention {
     return 0;
   }
 
-  private List<Long> sampleUpTo(long nowMillis) throws IOException {
+  private List<Long> sampleUpTo(long lastMillis) throws IOException {
     var times = new ArrayList<Long>();
-    for (long next = fileFrom(0); next < nowMillis; next = fileFrom(next + strideMillis)) {
+    for (long next = fileFrom(0); next < lastMillis; next = fileFrom(next + strideMillis)) {
       times.add(next);
     }
-    times.add(nowMillis);
+    times.add(lastMillis);
     return times;
   }
 

@@ -12,6 +12,7 @@ import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.upload.ShardUpload.Portion;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimePorts;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -199,6 +200,9 @@ final class Uploader {
     if (nowNanos >= choresNanos) {
       choresNanos = nowNanos + settings.periodNanos() / 2;
       doChores(nowNanos, shortOfDisk);
+      if (series != null && !isCutOff && node.clock.isShared()) {
+        series.witness().see(node.clock.now(), nowNanos, node.format());
+      }
     }
     if (series != null && failure.isEmpty()) {
       bases.tick(series.backup(), nowNanos);
@@ -413,15 +417,27 @@ final class Uploader {
   private void send(Upload next) {
     upload = next;
     FileSeries.Draft file = next.file;
+    Witness witness = Objects.requireNonNull(series).witness();
+    List<FileSeries.Draft> witnessed = witness.aheadOf(file);
     work(
         () -> {
-          byte[] bytes =
-              LogFile.encode(file.name(), file.header(), file.spans(), site.compression());
-          site.note().save(file.header().frontierMillis() + 1);
-          site.bucket().put(file.name().toString(), bytes);
-          return bytes.length;
+          for (FileSeries.Draft earlier : witnessed) {
+            var _ = put(earlier);
+          }
+          return put(file);
         },
-        bytes -> onUploaded(next, bytes));
+        bytes -> {
+          witness.onUploaded(witnessed, file.header().frontierMillis());
+          onUploaded(next, bytes);
+        });
+  }
+
+  /** It blocks, and returns the file's size. */
+  private int put(FileSeries.Draft file) throws IOException {
+    byte[] bytes = LogFile.encode(file.name(), file.header(), file.spans(), site.compression());
+    site.note().save(file.header().frontierMillis() + 1);
+    site.bucket().put(file.name().toString(), bytes);
+    return bytes.length;
   }
 
   private void onUploaded(Upload done, int bytes) {
