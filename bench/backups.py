@@ -7,7 +7,8 @@
 
 `site` kills every node mid-sale, deletes the disks, restores the backup, and says how old the oldest missing hold is.
 `outage` kills every node a third of the way in, and restarts them. The sale must pass its audit, the backup must end up
-with just the cluster's rows, the moment of the kill must have the holds seen before it, and a stream must meet no gap.
+with just the cluster's rows, and a stream must meet no gap. Moments around the kill must have a beginning of each show's
+audited holds, with all that had been seen by then. The moment of the kill is also restored into a new cluster.
 `stream` keeps PostgreSQL's tables current, and times holds to their rows. Unless it is --calm, it then kills the show's
 owner, the readers and the database. It compares the tables with `export`, and prints its figures and its verdict last.
 All exit with 1 if what they find is wrong.
@@ -25,11 +26,14 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections import deque
+import zlib
+from collections import defaultdict, deque
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import partial
+from http.client import HTTPException
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -118,7 +122,7 @@ class Sale:
         newest: dict[str, int] = {}
         while self.is_witnessed:
             for show in WITNESSED:
-                with suppress(OSError):
+                with suppress(OSError, HTTPException):
                     held_at = max(cluster.newest_holds(show, 30), default=0)
                     if held_at > newest.get(show, 0):
                         newest[show] = held_at
@@ -199,7 +203,7 @@ def digest_of(kind: str, *source: Any) -> tuple[int, int]:
 
 
 class Outage(NamedTuple):
-    killed_at: str
+    moments: dict[str, float]
     sightings: list[Sighting]
     digests: dict[str, tuple[int, int]]
     sale_status: int
@@ -212,32 +216,74 @@ def sell_through_an_outage(folder: Path, given: argparse.Namespace) -> Outage:
     kill(reader)
     sale = Sale(folder, cluster, given.seconds, ["--patience", "120s", *given.flags])
     time.sleep(given.seconds / 3)
-    sale.is_witnessed = False
-    sightings, killed_at = list(sale.sightings), datetime.fromtimestamp(time.time() + 0.001, UTC).isoformat()
     for node in cluster.nodes:
         os.kill(node["pid"], signal.SIGKILL)
+    killed_at = time.monotonic()
     time.sleep(1)
-    for node in cluster.nodes:
-        start(folder / f"{node['name']}.log", *node["command"])
+    nodes = [start(folder / f"{node['name']}.log", *node["command"]) for node in cluster.nodes]
     status = sale.process.wait()
+    sale.is_witnessed = False
     print(*sale.log.read_text().splitlines()[-40:], sep="\n", flush=True)
     admin = cluster.nodes[0]["admin"].partition("//")[2]
-    return Outage(killed_at, sightings, {kind: digest_of(kind, "--rate", "100", "--admin", admin) for kind in TYPES}, status)
+    with ThreadPoolExecutor() as pool:
+        digests = dict(zip(TYPES, pool.map(lambda kind: digest_of(kind, "--rate", "100", "--admin", admin), TYPES)))
+    for process in *nodes, cluster.process:
+        kill(process)
+    sightings = list(sale.sightings)
+    later = [it.time for it in sightings if it.time > killed_at + 1] or sys.exit("WRONG: no hold was seen after the kill.")
+    moments = {"before the kill": killed_at - 1, "of the kill": killed_at, "in the outage": (killed_at + later[0]) / 2,
+               "of the first hold after it": later[0], "of the middle hold after it": later[len(later) // 2], "of the last hold": later[-1]}
+    return Outage(moments, sightings, digests, status)
+
+
+def date_of(moment: float) -> str:
+    return datetime.fromtimestamp(moment + time.time() - time.monotonic() + 0.001, UTC).isoformat()
+
+
+def holds_of(*source: str) -> dict[str, list[tuple[int, int]]]:
+    """Returns each show's holds in their order, each with a sum of what never changes in it."""
+    shows = defaultdict(list)
+    with subprocess.Popen([HOLDFAST, "export", "show", *source], stdout=subprocess.PIPE) as export:
+        for row in (json.loads(line) for line in export.stdout or () if b'"holds"' in line):
+            if row.get("map") == "holds":
+                shows[row["id"]].append((row["key"], zlib.crc32(repr((row["value"]["buyer"], row["value"]["seats"])).encode())))
+    if export.returncode:
+        sys.exit(f"WRONG: {source} cannot be exported.")
+    return {show: sorted(holds) for show, holds in shows.items()}
+
+
+def has_right_moments(source: list[str], run: Outage) -> bool:
+    """The sale's audit has compared the last holds with what buyers were told."""
+    is_right = True
+    with ProcessPoolExecutor(max(2, len(os.sched_getaffinity(0)) // 4)) as pool:
+        newest = pool.submit(holds_of, *source)
+        for name, job in {name: pool.submit(holds_of, *source, "--at", date_of(it)) for name, it in run.moments.items()}.items():
+            shows, last = job.result(), newest.result()
+            differing = sum(holds != last.get(show, [])[:len(holds)] for show, holds in shows.items())
+            seen = [it for it in run.sightings if it.time <= run.moments[name]]
+            missing = sum(it.held_at > shows.get(it.show, [(0, 0)])[-1][0] for it in seen)
+            print(f"The moment {name} has {sum(map(len, shows.values()))} holds. It lacks {missing} of the {len(seen)} that were seen before it,"
+                  f" and differs from the end in {differing} shows.", flush=True)
+            is_right &= bool(seen) and not (differing or missing)
+    return is_right
 
 
 def is_restorable(folder: Path, run: Outage) -> bool:
     source = ["--backup", str(folder / "backup")]
-    differing = [kind for kind in TYPES if digest_of(kind, *source) != run.digests[kind]]
+    with ThreadPoolExecutor() as pool:
+        command: list[Any] = [HOLDFAST, "changes", "show", *source, "--cursor", folder / "cursor"]
+        following = pool.submit(subprocess.run, command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        differing = [kind for kind, digest in zip(TYPES, pool.map(lambda kind: digest_of(kind, *source), TYPES)) if digest != run.digests[kind]]
+    stream = following.result()
     print(f"The cluster had {sum(rows for rows, _ in run.digests.values())} rows. The backup differs in these types: {differing}.")
-    missing = {(it.show, it.held_at) for it in run.sightings}
-    with subprocess.Popen([HOLDFAST, "export", "show", *source, "--at", run.killed_at], stdout=subprocess.PIPE) as export:
-        for row in map(json.loads, export.stdout or ()):
-            if row.get("map") == "holds":
-                missing.discard((row["id"], row["key"]))
-    print(f"The moment of the kill lacks {len(missing)} of the {len(run.sightings)} holds that were seen before it.")
-    stream = subprocess.run([HOLDFAST, "changes", "show", *source, "--cursor", folder / "cursor"], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-    print(f"A stream from before the sale exits with {stream.returncode}, and says: {stream.stderr}")
-    return bool(run.sightings) and not (run.sale_status or differing or missing or stream.returncode or "Beginning again" in stream.stderr)
+    print(f"A stream from before the sale exits with {stream.returncode}, and says: {stream.stderr}", flush=True)
+    are_right = has_right_moments(source, run)
+    killed_at = run.moments["of the kill"]
+    restored = Cluster(folder / "restored", "--restore", folder / "backup", "--at", date_of(killed_at), "--node-option=--rehearsal=0s")
+    seen = [it for it in run.sightings if it.time <= killed_at][-500:]
+    missing = sum(not restored.has(it) for it in seen)
+    print(f"A cluster that was restored to the kill lacks {missing} of the last {len(seen)} holds that were seen before it.")
+    return are_right and not (run.sale_status or differing or missing or stream.returncode or "Beginning again" in stream.stderr)
 
 
 def outage(folder: Path, given: argparse.Namespace) -> bool:

@@ -8,6 +8,7 @@ import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +34,29 @@ class StreamStoriesTest extends BackupStory {
     } while (tail.hasMore());
 
     assertThat(tail.cursor()).isEqualTo(newest().tail().cursor());
+  }
+
+  @Test
+  void aNodeThatWroteNoFileWhileAnEraBeganIsNotTakenForLost() throws IOException {
+    start(Layout.ordinary(1), BackupSettings.keeping(DAY_MILLIS));
+    Tail tail = newest().tail();
+    Machine owner = ownerOf("m0");
+    setAll(Trouble.AWAY);
+    site.set(owner.id(), Trouble.NONE);
+    cluster.machines().forEach(it -> clocks.set(it, 60_000));
+    scheduler.runFor(seconds(30));
+    for (int i = 0; i < 5; i++) {
+      tail.advance((_, _, _) -> {});
+    }
+    setAll(Trouble.NONE);
+    owner.kill();
+    write(seconds(3));
+    scheduler.runFor(seconds(15));
+
+    long dueMillis = tail.dueMillis();
+    do {
+      tail.advance((_, _, _) -> {});
+    } while (tail.hasMore());
+    assertThat(tail.lossBefore(dueMillis)).isEmpty();
   }
 }

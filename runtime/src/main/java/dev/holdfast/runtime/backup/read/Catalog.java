@@ -50,6 +50,7 @@ public final class Catalog {
   private long unreadMillis;
   private int runsInUse;
   private boolean isFollowing;
+  private boolean hasSkippedRuns;
 
   /**
    * A file that is missing or damaged.
@@ -122,6 +123,7 @@ public final class Catalog {
     }
     var names = new ArrayList<LogName>();
     var later = new ArrayList<LogName>();
+    hasSkippedRuns = !ended.isEmpty();
     List<String> runs = archive.runs().stream().filter(run -> !ended.contains(run)).toList();
     runsInUse = runs.size();
     isFollowing = true;
@@ -164,6 +166,12 @@ public final class Catalog {
     flaws.clear();
     unreadMillis = later.stream().mapToLong(LogName::millis).min().orElse(0);
     return !later.isEmpty();
+  }
+
+  /** Has the next {@link #extend} look at every run, and returns whether the last did not. */
+  boolean recallSkippedRuns() {
+    ended.clear();
+    return hasSkippedRuns;
   }
 
   /** Returns the time of the first file that the last {@link #extend} has left, or 0. */

@@ -32,6 +32,7 @@ public final class Tail {
   private final Catalog catalog;
   private Cursor cursor;
   private long stepMillis = STEP_MILLIS;
+  private long dueMillis;
   private boolean hasMore;
   private int gapLooks;
   private int stillLooks;
@@ -56,12 +57,13 @@ public final class Tail {
    * Returns the moment that the nodes have found whole. Ask before the steps that should reach it.
    */
   public long dueMillis() throws IOException {
-    return Reached.of(archive.bucket(), archive.compression());
+    dueMillis = Reached.of(archive.bucket(), archive.compression());
+    return dueMillis;
   }
 
   /** Once it has no more, says why that may not be the backup's true end. */
-  public Optional<String> lossBefore(long dueMillis) {
-    return catalog.lossAfter(cursor.millis(), dueMillis).map(Catalog.Flaw::text);
+  public Optional<String> lossBefore(long reachedMillis) {
+    return catalog.lossAfter(cursor.millis(), reachedMillis).map(Catalog.Flaw::text);
   }
 
   /**
@@ -85,6 +87,8 @@ public final class Tail {
             : Math.max(
                 Math.min(2 * stepMillis, LogName.ROLL_MILLIS_MAX),
                 catalog.unreadMillis() - cursor.millis() + STEP_MILLIS);
+    // A run that seemed to have ended may have gone on, so nothing is missing until all are listed.
+    hasMore = hasMore || (cursor.millis() < dueMillis && catalog.recallSkippedRuns());
     stillLooks = claimed > before ? 0 : stillLooks + 1;
     if (stillLooks % STILL_LOOKS_MAX == STILL_LOOKS_MAX - 1) {
       requireSameBackup();
@@ -133,7 +137,8 @@ public final class Tail {
 
   private boolean awaitGap(int shard, long millis) throws IOException {
     hasMore = true;
-    if (++gapLooks >= GAP_LOOKS_MAX || millis - cursor.millis() > GAP_MILLIS_MAX) {
+    if (!catalog.recallSkippedRuns()
+        && (++gapLooks >= GAP_LOOKS_MAX || millis - cursor.millis() > GAP_MILLIS_MAX)) {
       requireSameBackup();
       throw new BrokenTailException(
           "the backup lacks changes of shard %d after %s"
