@@ -38,7 +38,7 @@ A promise is *restored* if its bug is fixed. It is a *bug* if it is not, and the
 | 27 | P22 | The outside judge excuses a stall that only the owner's log shows. | **Kept.** The contract has that cause, and [probes cannot see it](three-old-reports-settled.md#the-judges-blind-spot). Such holds are counted apart. |
 | 28 | P197 | The outside judge excused gaps around a kill of all nodes. | **Restored.** It now reads moments from just there. |
 | 29 | P194 to P202 | `--backup` could not run with wrong clocks or a rebuild. | **Restored.** [Its excuses](../faults/outside/README.md#what-the-judges-excuse) are the manual's second, and the gap between two backups. |
-| 30 | P221, P194 | The simulator let a moment be withdrawn, and lack an entry of a later epoch. | **Restored in part.** [The first excuse is gone](stricter-judges-of-the-backup.md). `RestoreAudit` keeps the second, if that owner began after the moment by some clock. **Weaker since:** `DateAudit` [excuses more than an outage](trying-the-guards-and-the-changed-judges.md#the-judges). |
+| 30 | P221, P194 | The simulator let a moment be withdrawn, and lack an entry of a later epoch. | **Restored in part.** [The first excuse is gone](stricter-judges-of-the-backup.md). `RestoreAudit` keeps the second, if that owner began after the moment by some clock. |
 | 31 | P192 | The benchmark dates a charge by the provider's kernel. | **Kept,** in bench/README.md. [The old judge timed its own delay](bugs/a-cold-sale-charged-too-late.md). |
 | 32 | P177 | `BacklogStoriesTest` no longer demands 15,000 refusals, and two tests went with their code. | **Kept.** They tested the design of row 8. `CreditsTest` and `LinesTest` test today's. |
 | 33 | P208, P93 | A case left `StableOrderTest`. | **Kept,** in the changelog. Jackson 3.1 cannot write that type, and Spring Boot 3.5 needs that version. |

@@ -34,14 +34,14 @@ A cluster whose clocks were *always* ahead, and are then put right, keeps its ea
 
 ## The retention
 
-`Retention` adds up only time in which files were written. That needs no state and no clock, and treats a leap, an era and an outage alike.
+`Retention` adds up only time in which files were written, and [that since the last](bugs/a-full-place-was-never-pruned.md). That needs no wall clock, and treats a leap, an era and an outage alike.
 It probes twice for each roll, and does not list a week of files.
 
 ## What is left
 
 - After an outage it starts from [the time on the disks](bugs/slow-clocks-after-an-outage-changed-old-moments.md). If the clocks then disagree, it runs on from there, and [those dates are refused](bugs/disagreeing-clocks-dated-writes-early.md). The stream still prints them.
 - [Clocks that are set forward in an outage](bugs/clocks-set-forward-in-an-outage.md) look like a longer one.
-- A node that opens a shard and has heard no other clock goes by its own. With few heard, it goes by the slowest. So two wrong clocks that start apart from all others act like a majority.
+- A node that opens a shard and has heard no other clock goes by its own. With few heard, it goes by the slowest. So [two wrong clocks that start apart](bugs/two-slow-clocks-that-start-apart.md) from all others act like a majority.
 - While most clocks are wrong by less than the time for which they have been, and until they are put right, a date gives the moment that they showed it. Nothing could know better.
 
 ## What the audit allows
@@ -49,6 +49,7 @@ It probes twice for each roll, and does not list a week of files.
 `RestoreAudit` lets a moment have writes from up to a second after its date. That cannot go. A node whose clock is wrong knows the time only from its peers' readings, and cannot know how late they come. It could refuse all its dates, but the manual promises them, to within that second.
 
 Seeds showed that the audit was wrong both ways. It allowed the slowest clock's whole error, where the manual allows one wrong clock a second. And it allowed no delay on top of an error that most clocks shared, so it failed moments for 16 ms.
-It now allows the second slowest clock's error, and a second more, or the worst error if that is less. It judges no moment that is in doubt, since `DateAudit` checks that no date gives one.
+It now allows the second slowest clock's error, and a second more, or less if no clock was that wrong, or no two readings differed by that much.
+We tried to allow that second only while clocks disagree with each other. Seed 100246 refuted it: a node that starts while *all* clocks are briefly wrong also has only its peers' late word. It judges no moment that is in doubt, since `DateAudit` checks that no date gives one.
 
 `awaitTrueDates` waited for longer than some seeds' retention, and so asked for dates that had rightly been removed. It now asks a copy of the place from which nothing has been.

@@ -1,15 +1,17 @@
 # A full place was never pruned
 
-**Open.** The change below mends the story, but the script still fails on real processes, and we have not traced why. `status` shows that the uploads fail.
+**Fixed.**
 
 **Found by** an independent test of the backup, on real processes.
 
 **How it showed.** The place was full, and the nodes were restarted with a shorter retention. No file was removed.
 
-**Cause.** Only a node that could upload took over the reading, and the pruner had to write `horizon` before it removed anything.
+**Causes.** Only a node that could upload took over the reading, and the pruner had to write `horizon` before it removed anything.
+A first fix mended just those, and the script still failed. Only time in which files were written counted towards the retention, so a full place never aged. Its oldest retained moment went on needing the first base, and every file since.
 
-**What was tried.** If no node can upload, the first by name reads all the same. If `horizon` does not fit, it is written after the removal.
+**Fix.** If no node can upload, the first by name reads all the same. If `horizon` does not fit, it is written after the removal. The time for which that node has waited for the next file counts too, by its monotonic clock.
+So a full place loses its old files at the usual pace, with or without a shorter retention. The last moment stays.
 
 **Cost.** In between, a removed moment is refused as lost, and not as too old. While the place is away, one node tries to read it each second.
 
-**Tests.** `ReadBackStoriesTest.aFullPlaceIsPruned…`, and [the script](../../faults/outside/open/slow/a-full-place-is-never-pruned.py).
+**Tests.** `ReadBackStoriesTest.aFullPlaceIsPruned…` and `andOnceItsFilesHaveAged…`, and [the script](../../faults/outside/mended/a-full-place-is-never-pruned.py).

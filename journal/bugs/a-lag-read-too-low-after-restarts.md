@@ -1,7 +1,16 @@
-# The backup's lag read too low after restarts
+# News that had been held up set a node's time back
 
-**Open.** It is not traced, no fix was tried, and it has no test but its seed.
+**Fixed.**
 
-**Found by** seed 731509067 of `simulate --backups`, one of 10,000 at c623e1b5. It still failed at 340ae0d0.
+**Found by** seeds 731509067 and 5075 of `simulate --backups`.
 
-**How it showed.** At 7.7 s, just after restarts, a node said that the backup was 411 ms behind. A restore would have lost 2,665 ms.
+**How it showed.** Just after restarts, a node said that the backup was 411 ms behind, when a restore would have lost 2,665 ms. In the other seed a whole cluster dated its writes five seconds early.
+
+**Cause.** The first frames that a node got had been held up, and their senders had died. It took their time for the present, and for settled. It then passed that on to each node that started.
+
+**Fix.** A node whose own clock is over a second ahead of its first news doubts that news. It settles on one peer's word only if it hears that again a period later.
+Until a majority has been heard again, its lag goes by its own clock, up to the time for which it has run.
+
+**Cost.** A node that starts with a fast clock shows its uptime as the lag until it hears a majority twice, which takes five seconds at most. Beside a single peer, the dates of its first writes are refused.
+
+**Tests.** `ReadBackStoriesTest.newsThatWasHeldUp…` and `BackupClockStoriesTest.newsThatWasHeldUp…`.

@@ -191,6 +191,9 @@ final class BackupSimulation {
     if (hardship == Hardship.NONE && settings.backlogBytes() == NO_BOUND) {
       requireNoGap();
     }
+    if (harmedAt < 0) {
+      dates.onCalm();
+    }
     for (int i = 0; i < 10; i++) {
       askForADate();
     }

@@ -285,6 +285,84 @@ class BackupClockStoriesTest extends BackupStory {
     assertRefused(new Seen(leftOut.dateMillis - DAY_MILLIS / 2, leftOut.mailboxes));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void soAreThoseThatTheyLeftOutShortlyBeforeNodesRestarted(int count) throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, -DAY_MILLIS);
+    scheduler.runFor(seconds(40));
+    Seen leftOut = writeAndLook();
+    setClocks(3, 0);
+    write(seconds(2));
+    List<Machine> others = cluster.machines().subList(0, count);
+    others.forEach(
+        it -> cluster.network().cut(cluster.machines().getLast().id(), it.id(), Cut.HOLDS));
+    others.forEach(Machine::kill);
+    others.forEach(Machine::start);
+    scheduler.runFor(seconds(2));
+    cluster.network().healAll();
+    scheduler.runFor(seconds(6));
+
+    assertRefused(new Seen(leftOut.dateMillis - DAY_MILLIS / 2, leftOut.mailboxes));
+    assertRestores(writeAndLook());
+  }
+
+  @Test
+  void andThoseThatOnlyOneNodeLivedThrough() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, -DAY_MILLIS);
+    scheduler.runFor(seconds(40));
+    Seen leftOut = writeAndLook();
+    List<Machine> others = cluster.machines().subList(0, 2);
+    others.forEach(Machine::kill);
+    setClocks(3, 0);
+    others.forEach(
+        it -> cluster.network().cut(cluster.machines().getLast().id(), it.id(), Cut.HOLDS));
+    others.forEach(Machine::start);
+    scheduler.runFor(seconds(8));
+    cluster.network().healAll();
+    scheduler.runFor(seconds(8));
+
+    assertRefused(new Seen(leftOut.dateMillis - DAY_MILLIS / 2, leftOut.mailboxes));
+    assertRestores(writeAndLook());
+  }
+
+  @Test
+  void aStepThatWasNeverFollowedIsForgottenByTheNextStart() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, DAY_MILLIS);
+    write(seconds(5));
+    setClocks(3, 0);
+    write(seconds(2));
+    restart(cluster.machines());
+
+    assertRestores(writeAndLook());
+    assertThat(Eras.of(newest().millis())).isZero();
+  }
+
+  @Test
+  @KnownBug("two-slow-clocks-that-start-apart")
+  void twoSlowClocksOfFiveThatStartApartGiveNoDateALaterWrite() throws IOException {
+    start(Layout.ordinary(1).withShape(5, 3, 1), SETTINGS);
+    write(seconds(1));
+    var before = new Seen(cluster.wallMillis() + 61_000, live());
+    cluster.machines().forEach(Machine::kill);
+    scheduler.runFor(seconds(60));
+    for (var voter : cluster.coordinator().record(0).electors().stream().limit(2).toList()) {
+      clocks.set(cluster.machine(voter), -4_000);
+      cluster.machine(voter).start();
+    }
+    scheduler.runFor(seconds(3));
+    write(seconds(1));
+    cluster.machines().stream().filter(it -> !it.isRunning()).forEach(Machine::start);
+    scheduler.runFor(seconds(90));
+
+    assertThat(catchThrowable(() -> assertRestores(before)))
+        .satisfiesAnyOf(
+            it -> assertThat(it).isNull(),
+            it -> assertThat(it).isInstanceOf(NoSuchMomentException.class));
+  }
+
   /** Its node lost its disk before any other had noted the era. */
   @Test
   void anEraThatOnlyThePlaceKnowsOfIsTakenUp() throws IOException {

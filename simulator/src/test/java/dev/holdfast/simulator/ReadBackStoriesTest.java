@@ -97,6 +97,22 @@ class ReadBackStoriesTest extends BackupStory {
     assertThat(standings()).allMatch(it -> it.lagMillis() >= 49_000 && it.lagMillis() < 52_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAPowerCutAfterWhichNoShardOpens(boolean isPlaceBack) {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(2));
+    setAll(Trouble.AWAY);
+    write(seconds(8));
+    cluster.machines().forEach(Machine::cutPower);
+    scheduler.runFor(seconds(20));
+    setAll(isPlaceBack ? Trouble.NONE : Trouble.AWAY);
+    cluster.machines().getFirst().start();
+    scheduler.runFor(seconds(5));
+
+    assertThat(worstLagMillis()).isBetween(32_000L, 36_000L);
+  }
+
   @Test
   void anotherNodeReadsOnWhenTheOneThatDidHasDied() {
     start(Layout.ordinary(4).withShape(5, 3, 4), USUAL);

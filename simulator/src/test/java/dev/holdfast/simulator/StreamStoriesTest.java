@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.backup.read.Tail;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
+import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import dev.holdfast.simulator.world.Layout;
 import dev.holdfast.simulator.world.Machine;
-import dev.holdfast.simulator.backup.FakeSite.Trouble;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

@@ -24,11 +24,14 @@ final class TimeFile implements TimeNote {
   private final Path file;
   private final long found;
   private long saved;
+  private long forNow;
+  private long written;
 
   TimeFile(Path folder) {
     file = folder.resolve("backup-time");
     found = read(file);
     saved = found;
+    written = found;
   }
 
   @Override
@@ -38,11 +41,22 @@ final class TimeFile implements TimeNote {
 
   @Override
   public synchronized void save(long millis) {
-    if (millis > saved) {
+    saved = Math.max(saved, millis);
+    write(Math.max(saved, forNow));
+  }
+
+  @Override
+  public synchronized void saveForNow(long millis) {
+    forNow = millis;
+    write(Math.max(saved, forNow));
+  }
+
+  private void write(long millis) {
+    if (millis != written) {
       try (var channel = FileChannel.open(file, CREATE, WRITE)) {
         channel.write(ByteBuffer.allocate(BYTES).putLong(millis).putLong(~millis).flip(), 0);
         channel.force(false);
-        saved = millis;
+        written = millis;
       } catch (IOException failure) {
         log.debug("Cannot write {}", file, failure);
       }

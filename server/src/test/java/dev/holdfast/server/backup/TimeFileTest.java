@@ -22,4 +22,15 @@ class TimeFileTest {
     Files.write(folder.resolve("backup-time"), bytes);
     assertThat(new TimeFile(folder).found()).isZero();
   }
+
+  @Test
+  void aTimeThatIsSavedForNowCanBeTakenBack() {
+    var note = new TimeFile(folder);
+    note.saveForNow(9);
+    note.save(5);
+    assertThat(new TimeFile(folder).found()).isEqualTo(9);
+
+    note.saveForNow(0);
+    assertThat(new TimeFile(folder).found()).isEqualTo(5);
+  }
 }

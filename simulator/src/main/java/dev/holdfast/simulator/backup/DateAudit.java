@@ -18,9 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -47,10 +45,14 @@ public final class DateAudit {
   private final NavigableMap<Long, Long> serials = new TreeMap<>();
 
   /**
-   * The true times at which no process was left running, and the newest file was dated days before.
+   * The last true time at which no process was left running, and the newest file was dated days
+   * before.
    */
-  private final NavigableSet<Long> stopsWhileBehind = new TreeSet<>();
+  private long stoppedBehindMillis;
 
+  private long startsWhileBehind;
+  private boolean isCalm;
+  private List<NodeProcess> firstProcesses = List.of();
   private List<NodeProcess> running = List.of();
 
   public DateAudit(Cluster cluster, Oracle oracle, Clocks clocks, Supplier<MemoryBucket> place) {
@@ -64,14 +66,24 @@ public final class DateAudit {
     serials.put(cluster.wallMillis(), lastSerial);
     List<NodeProcess> before = running;
     running = cluster.nodes();
-    if (!before.isEmpty() && Collections.disjoint(before, running) && isBackupDaysBehind()) {
-      stopsWhileBehind.add(cluster.wallMillis());
+    if (firstProcesses.isEmpty()) {
+      firstProcesses = running;
+    } else if (!before.equals(running) && isBackupDaysBehind()) {
+      if (Collections.disjoint(before, running)) {
+        stoppedBehindMillis = cluster.wallMillis();
+      }
+      startsWhileBehind += running.stream().filter(it -> !before.contains(it)).count();
     }
     committed.put(
         cluster.wallMillis(),
         IntStream.range(0, cluster.layout().shards())
             .mapToObj(shard -> oracle.committedLog(shard).size())
             .toList());
+  }
+
+  /** Every node has since had the time to upload all that it knows, and none of that was lost. */
+  public void onCalm() {
+    isCalm = true;
   }
 
   /** Returns a true time since the first note. */
@@ -83,12 +95,12 @@ public final class DateAudit {
    * The moment that was given for a date has all that was committed by then, and no later letter.
    */
   public void check(long dateMillis, Restored restored) {
-    Map.Entry<Long, Long> later =
-        serials.higherEntry(lastDueMillis(dateMillis, restored) + slackMillis(-1));
+    Map.Entry<Long, Long> later = serials.higherEntry(dateMillis + slackMillis(-1));
+    boolean wasLikeAnOutage = wasLikeAnOutage(dateMillis, restored);
     for (Mail.Contents contents : RestoreAudit.mailboxesOf(restored).values()) {
       for (Mail.Letter letter : contents.sent()) {
         DATES_ARE_TRUE.check(
-            later == null || letter.serial() <= later.getValue(),
+            later == null || wasLikeAnOutage || letter.serial() <= later.getValue(),
             () -> letter + " was written after " + dateMillis);
       }
     }
@@ -118,12 +130,14 @@ public final class DateAudit {
   }
 
   /**
-   * Most clocks were days slow, and all nodes stopped before any had followed their correction. The
-   * date's moment is then the last before that stop, as after an outage of as many days.
+   * Most clocks were days slow, and left this date out. Nodes that then start, and hear of no step,
+   * see just what they would after an outage of as many days. So all must have been down, or else
+   * two must have started while those that ran on have not been able to tell of the leap.
    */
-  private long lastDueMillis(long dateMillis, Restored restored) {
-    Long stop = stopsWhileBehind.ceiling(dateMillis);
-    return stop != null && restored.hasWritesDatedLongBefore(dateMillis) ? stop : dateMillis;
+  private boolean wasLikeAnOutage(long dateMillis, Restored restored) {
+    boolean hasWitness = isCalm && !Collections.disjoint(firstProcesses, cluster.nodes());
+    return restored.hasWritesDatedLongBefore(dateMillis)
+        && (dateMillis <= stoppedBehindMillis || (startsWhileBehind >= 2 && !hasWitness));
   }
 
   private boolean isBackupDaysBehind() {

@@ -105,9 +105,12 @@ public final class FakeSite implements Cluster.Backups {
 
   private final class Note implements TimeNote {
     private final NodeId node;
+    private long saved;
+    private long forNow;
 
     Note(NodeId node) {
       this.node = node;
+      saved = found();
     }
 
     @Override
@@ -117,7 +120,14 @@ public final class FakeSite implements Cluster.Backups {
 
     @Override
     public void save(long millis) {
-      notes.merge(diskOf.apply(node), millis, Math::max);
+      saved = Math.max(saved, millis);
+      saveForNow(forNow);
+    }
+
+    @Override
+    public void saveForNow(long millis) {
+      forNow = millis;
+      notes.put(diskOf.apply(node), Math.max(saved, forNow));
     }
   }
 

@@ -168,6 +168,8 @@ public final class RestoreAudit {
   private long earlinessMillis(Restored restored) {
     long worstMillis =
         cluster.machines().stream().flatMapToLong(clocks::errorsOf).map(Math::abs).max().orElse(0);
+    long wrongMillis =
+        Math.min(Math.min(worstMillis, clocks.spreadMillisSince(0)), DateAudit.SLACK_MILLIS);
     long secondSlowestMillis =
         errorsByMachine(restored)
             .mapToLong(LongSummaryStatistics::getMin)
@@ -175,7 +177,7 @@ public final class RestoreAudit {
             .skip(1)
             .findFirst()
             .orElseThrow();
-    return Math.min(worstMillis, DateAudit.SLACK_MILLIS) - Math.min(0, secondSlowestMillis);
+    return wrongMillis - Math.min(0, secondSlowestMillis);
   }
 
   /**

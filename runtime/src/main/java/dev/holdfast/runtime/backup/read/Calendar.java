@@ -188,7 +188,8 @@ public final class Calendar {
   }
 
   /**
-   * A stretch with no files is an outage, unless the clocks have since shown a date before its end.
+   * A stretch with no files is an outage, unless the clocks have since shown a date before its end,
+   * or a node saw the time leap.
    */
   private boolean isLeaptOver(long millis, List<Long> laterDates) throws IOException {
     Optional<LogName> next = fileAfterSilence(millis);
@@ -197,6 +198,17 @@ public final class Calendar {
       if (next.get().millis() - laterMillis > STEP_MILLIS
           && (laterMillis >= millis || next.equals(fileFrom(laterMillis)))) {
         return !isWitnessed(millis);
+      }
+    }
+    return next.isPresent() && wasSeenToLeap(millis) && !isWitnessed(millis);
+  }
+
+  private boolean wasSeenToLeap(long millis) throws IOException {
+    for (String run : runs.stream().filter(LogName::isWitness).toList()) {
+      List<LogName> leap =
+          LogName.first(archive.bucket(), run, millis).filter(it -> !it.isRoll()).stream().toList();
+      if (!leap.isEmpty() && lastFrontierOf(leap) < millis) {
+        return true;
       }
     }
     return false;

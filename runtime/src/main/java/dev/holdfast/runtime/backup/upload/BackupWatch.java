@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.read.Archive;
 import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.read.ShardChain;
@@ -78,10 +79,18 @@ final class BackupWatch {
   long lagMillis() {
     long seenMillis = TimeUnit.NANOSECONDS.toMillis(clock.nanos() - momentSeenNanos);
     long nowMillis = logClock.now();
+    long upNanos = clock.nanos() - startedNanos;
+    if (nowMillis == 0) {
+      // No shard has opened since an outage. No moment is later than what the nodes' disks say.
+      long knownMillis =
+          verdict.backup() != 0
+              ? verdict.momentMillis()
+              : upNanos > 4 * settings.periodNanos() ? logClock.floorMillis() : 0;
+      return Math.max(
+          seenMillis, knownMillis > 1 ? clock.wallMillis() - Eras.dateOf(knownMillis) : 0);
+    }
     long delayMillis =
-        Math.min(
-            logClock.possibleDelayMillis(),
-            TimeUnit.NANOSECONDS.toMillis(clock.nanos() - startedNanos));
+        Math.min(logClock.possibleDelayMillis(), TimeUnit.NANOSECONDS.toMillis(upNanos));
     return verdict.backup() == 0 || Eras.of(nowMillis) != Eras.of(verdict.momentMillis())
         ? seenMillis
         : Math.max(seenMillis, nowMillis + delayMillis - verdict.momentMillis());
@@ -113,6 +122,13 @@ final class BackupWatch {
         momentSeenNanos = clock.nanos();
       }
       verdict = other;
+    }
+  }
+
+  /** Nobody reads the place back until a shard has opened. Any verdict overrules this. */
+  void hearOfReached(Marker backup, long reachedMillis) {
+    if (reachedMillis > Reached.NOTHING_YET) {
+      hear(new Verdict(backup.id(), 1, reachedMillis));
     }
   }
 

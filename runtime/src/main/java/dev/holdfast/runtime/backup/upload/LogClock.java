@@ -47,7 +47,7 @@ final class LogClock {
 
   private @Nullable Step doubted;
 
-  private record Step(long leadMillis, long sinceNanos) {}
+  private record Step(long leadMillis, long sinceNanos, long millis) {}
 
   LogClock(Clock clock) {
     this.clock = clock;
@@ -97,6 +97,14 @@ final class LogClock {
   /** Whether it is settled, and would have heard if a majority had gone on in another era. */
   boolean isShared() {
     return isSettled && hearsMajority;
+  }
+
+  /**
+   * Returns the time of a step forward that it has seen and not yet followed, or 0. A restart would
+   * take that for an outage.
+   */
+  long unfollowedMillis() {
+    return doubted != null && doubted.leadMillis > leadMillis ? doubted.millis : 0;
   }
 
   /** Counts how often it has become settled. */
@@ -200,9 +208,9 @@ final class LogClock {
     } else if (Math.abs(wanted - own) > STEP_MILLIS) {
       doubted = null; // The readings may be stale. If not, their own nodes will take the step.
     } else if (doubted == null || Math.abs(wanted - doubted.leadMillis) > STEP_MILLIS) {
-      doubted = new Step(wanted, clock.nanos());
+      doubted = new Step(wanted, clock.nanos(), nextEraAt(wanted));
     } else if (mayStep && clock.nanos() - doubted.sinceNanos > settings.doubtNanos()) {
-      setCourse(Eras.timeOf(Math.min(era + 1, Eras.LAST), readings.steadyMillis() + wanted));
+      setCourse(nextEraAt(wanted));
     }
     // Clocks that are seconds apart are borne with only if no other can come to decide.
     if (!isSettled
@@ -219,6 +227,10 @@ final class LogClock {
         && clock.nanos() - beganNanos < settings.periodNanos()
         && possibleDelayMillis() > FRESHER_MILLIS_MAX
         && clock.wallMillis() - theirWallMillis > FRESHER_MILLIS_MAX;
+  }
+
+  private long nextEraAt(long lead) {
+    return Eras.timeOf(Math.min(era + 1, Eras.LAST), readings.steadyMillis() + lead);
   }
 
   private boolean isNear(long lead) {

@@ -13,6 +13,7 @@ import java.util.Set;
  *
  * @param hasHeardPeers whether it has had the time to learn what they reach
  * @param hasShards without one, it cannot know whether the cluster has had a backup
+ * @param needsMoment whether nobody has told it how far the backup reaches
  * @param ownBackups the ids of those that the node or its shards have had
  * @param peersBackups the ids of those that peers reach
  */
@@ -21,12 +22,14 @@ record MarkerSearch(
     Marker proposed,
     boolean hasHeardPeers,
     boolean hasShards,
+    boolean needsMoment,
     Set<Long> ownBackups,
     Set<Long> peersBackups) {
 
   sealed interface Outcome {}
 
-  record Found(Marker marker) implements Outcome {}
+  /** {@code reachedMillis} is what {@link Reached} names, or 0 if that was not asked for. */
+  record Found(Marker marker, long reachedMillis) implements Outcome {}
 
   /** {@code why} is for an operator, and empty if the node only needs to know more. */
   record Absent(String why) implements Outcome {}
@@ -70,6 +73,6 @@ record MarkerSearch(
             .noneMatch(run -> run.endsWith(marker.suffix()))) {
       Reached.begin(site.bucket(), site.compression());
     }
-    return new Found(marker);
+    return new Found(marker, needsMoment ? Reached.of(site.bucket(), site.compression()) : 0);
   }
 }

@@ -10,4 +10,7 @@ public interface TimeNote {
 
   /** It blocks. A disk that fails must not keep a file from the backup, so that is not reported. */
   void save(long millis);
+
+  /** Has the next run find at least this time, until another call replaces it. It blocks. */
+  void saveForNow(long millis);
 }

@@ -63,6 +63,8 @@ final class Uploader {
   private boolean hasBacklog;
   private boolean isMarkerInDoubt = true;
   private boolean isMarkerAbsent;
+  private boolean isNoting;
+  private long notedStepMillis;
   private long toldBackup;
   private long eraBeganMillis;
   private long notedSettlements;
@@ -231,6 +233,7 @@ final class Uploader {
 
   private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
     node.clock.review(node.format() >= Eras.FIRST_FORMAT);
+    noteStep(node.format() >= Eras.FIRST_FORMAT ? node.clock.unfollowedMillis() : 0);
     boolean isNewEra = Eras.of(node.clock.now()) != Eras.of(eraBeganMillis);
     if (isNewEra || node.clock.settlements() != notedSettlements) {
       eraBeganMillis = isNewEra ? node.clock.last() : eraBeganMillis;
@@ -253,6 +256,23 @@ final class Uploader {
       if (isFailingFor(settings.awayNanos())) {
         shards.giveUpUseless();
       }
+    }
+  }
+
+  /** One that has been followed stays noted, since no file may say so yet. */
+  private void noteStep(long millis) {
+    if (!isNoting
+        && millis != notedStepMillis
+        && (millis > 0 || node.clock.last() < notedStepMillis)) {
+      isNoting = true;
+      notedStepMillis = millis;
+      errands.run(
+          () -> {
+            site.note().saveForNow(millis);
+            return millis;
+          },
+          _ -> isNoting = false,
+          _ -> isNoting = false);
     }
   }
 
@@ -306,13 +326,17 @@ final class Uploader {
             proposals.get(),
             !isNew(nowNanos) || watch.peersHeard() >= node.peerCount(),
             !shards.all().isEmpty(),
+            watch.verdict().backup() == 0,
             ownBackups(),
             watch.reachedByPeers());
     work(
         search::run,
         found -> {
           switch (found) {
-            case MarkerSearch.Found(Marker marker) -> onMarker(marker);
+            case MarkerSearch.Found(Marker marker, long reachedMillis) -> {
+              onMarker(marker);
+              watch.hearOfReached(marker, reachedMillis);
+            }
             case MarkerSearch.Absent(String why) -> onNoMarker(why);
           }
         });

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Notes the times that a node has seen pass while its frontier stood still, as when the place was
  * away. Readers could not otherwise tell them from dates that the clocks left out. Its files are
- * those of a run that has no shards. For the loop only.
+ * those of a run that has no shards. One that is no roll says that the time leapt from its frontier
+ * to its name, since nodes that started took a step of the clocks for an outage. For the loop only.
  */
 final class Witness {
   /** Enough for three weeks. */
@@ -36,13 +37,14 @@ final class Witness {
   /** Takes the present time, whenever the node knows it to be the cluster's. */
   void see(long millis, long nanos, int nowFormat) {
     long passedMillis = TimeUnit.NANOSECONDS.toMillis(nanos - throughNanos);
-    boolean goesOn =
-        throughMillis > 0
-            && passedMillis <= Eras.STEP_MILLIS
-            && millis - throughMillis - passedMillis <= Eras.STEP_MILLIS;
+    boolean hasLeapt = millis - throughMillis - passedMillis > Eras.STEP_MILLIS;
+    boolean goesOn = throughMillis > 0 && passedMillis <= Eras.STEP_MILLIS && !hasLeapt;
     if (!goesOn || millis - fromMillis > LogName.ROLL_MILLIS_MAX) {
       close();
       fromMillis = goesOn ? fromMillis : millis;
+    }
+    if (throughMillis > 0 && hasLeapt && Eras.of(millis) == Eras.of(throughMillis)) {
+      add(millis, false);
     }
     throughMillis = millis;
     throughNanos = nanos;
@@ -66,15 +68,20 @@ final class Witness {
 
   /** The second file keeps the first for as long as any of its time is retained. */
   private void close() {
-    if (throughMillis - fromMillis > usualMillis && unsent.size() < FILES_MAX) {
+    if (throughMillis - fromMillis > usualMillis) {
+      add(fromMillis, true);
+      add(throughMillis, true);
+      fromMillis = throughMillis;
+    }
+  }
+
+  private void add(long millis, boolean isRoll) {
+    if (unsent.size() < FILES_MAX) {
       var header =
           new LogFile.Header(
               throughMillis, format, new byte[0], NEVER, List.of(), List.of(), List.of());
-      for (long millis : List.of(fromMillis, throughMillis)) {
-        unsent.add(
-            new FileSeries.Draft(new LogName(run, millis, files++, true), header, List.of()));
-      }
-      fromMillis = throughMillis;
+      unsent.add(
+          new FileSeries.Draft(new LogName(run, millis, files++, isRoll), header, List.of()));
     }
   }
 }
