@@ -14,7 +14,7 @@ A cluster whose time is already ahead begins a new era once it has been upgraded
 **Old backups.** A reader knew such a leap by its own clock, by a later era, or by three files that showed the time standing still. If the wrong time had come before the upgrade, it could have none of these.
 So in a format before 13 it now refuses every date in over five seconds without files, and gives the name by which to take that moment. A true outage of that time costs a second command.
 
-**What is left.** While the fast clock ran, before it was put right, its files bore dates that came true later. Those few dates still give the earlier state, and nothing in the files shows it.
+**What is left.** While the fast clock ran, before it was put right, its files bore dates that came true later. Those few dates still give the earlier state, and nothing in the files shows it. `FlawedBackupsTest` expects that case to fail.
 
 **Cost.** Format 13, and a listing or two for each run of a node when a command looks for a date.
 

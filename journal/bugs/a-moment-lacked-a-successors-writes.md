@@ -15,7 +15,7 @@
 
 - A reader of those looks as far ahead as it takes to meet the next owner, where it used to stop after ten minutes. If a gap hides the next entry, it refuses the claim's last ten seconds and any pause before them (`OldClaims`). Runs whose frontiers are confirmed say so in their names.
 
-**What is left.** In a backup of format 11, a successor that never uploaded, and had no heir that did, has left no trace. The last moment is then whole, but older than its date.
+**What is left.** In a backup of format 11, a successor that never uploaded, and had no heir that did, has left no trace. The last moment is then whole, but older than its date. `FlawedBackupsTest` expects that case to fail.
 
 **Tests.** `BackupBacklogStoriesTest.anOwnerThatWasPaused…`, with the plant `unconfirmed-frontier`, and `FlawedBackupsTest`. `RestoreAudit` used to excuse every write of an owner that the backup did not know. Even so, 400 random seeds did not find this bug: their clients always gave a deposed owner an entry that it could not commit, which held its frontier back. Now most seeds pause an idle owner while the others cannot reach the place (`Ambushes`), and read each shard by itself.
 

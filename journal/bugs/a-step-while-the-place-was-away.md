@@ -16,4 +16,4 @@
 
 **Limit.** The note is in memory. If all nodes restart while the place is away, the time before that is [like an outage](clocks-set-forward-in-an-outage.md) of the nodes. Clocks that then fall back into it give its dates their own moments, until they are put right.
 
-**Tests.** `BackupClockStoriesTest.datesOfThePlacesOutage…` and `norAreTheyLostIfTheClocksLeap`.
+**Tests.** `BackupClockStoriesTest.datesOfThePlacesOutage…` and `norAreTheyLostIfTheClocksLeap`. `norIfEveryNodeHasRestartedMeanwhile` is expected to fail. [The script](../../faults/outside/mended/a-step-while-the-place-is-away-gives-a-later-moment.py) passes on real nodes.

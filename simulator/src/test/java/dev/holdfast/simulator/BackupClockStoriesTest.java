@@ -413,6 +413,24 @@ class BackupClockStoriesTest extends BackupStory {
   }
 
   @Test
+  @KnownBug("a-step-while-the-place-was-away")
+  void norIfEveryNodeHasRestartedMeanwhile() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setAll(Trouble.AWAY);
+    scheduler.runFor(seconds(60));
+    Seen twice = writeAndLook();
+    scheduler.runFor(seconds(20));
+    restart(cluster.machines());
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(5));
+    setClocks(3, -80_000);
+    write(seconds(1));
+    scheduler.runFor(seconds(110));
+
+    assertRefused(twice);
+  }
+
+  @Test
   void norAreTheyLostIfTheClocksLeap() throws IOException {
     start(Layout.ordinary(3), SETTINGS);
     setAll(Trouble.AWAY);

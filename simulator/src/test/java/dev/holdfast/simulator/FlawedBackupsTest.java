@@ -177,6 +177,28 @@ class FlawedBackupsTest {
     assertThat(holes).contains(new ReadBack.Hole(0, lost.millis()));
   }
 
+  /** Its successor wrote 2 at 3,000. */
+  @Test
+  @KnownBug("a-moment-lacked-a-successors-writes")
+  void aDeposedOwnersClaimIsRefusedThoughNoSuccessorEverUploaded() throws IOException {
+    upload("a", 0, 5_000, List.of(), claim(1, 2), span(0, 2, write(1_500, 1)));
+
+    assertThatThrownBy(() -> valueAt(4_000)).isInstanceOf(NoSuchMomentException.class);
+  }
+
+  /** The write of 2 was made at 2,500, and the time then stood still until 100,000 had come. */
+  @Test
+  @KnownBug("a-fast-clock-at-a-start-dated-the-backup-late")
+  void soIsADateThatAFastClockShowedBeforeItCameTrue() throws IOException {
+    upload("a", 0, 90_000, List.of(), claim(1, 2), span(0, 2, write(90_000, 1)));
+    upload("a", 1, 94_000, List.of(), claim(1, 2));
+    upload("a", 2, 100_000, List.of(), claim(1, 3), span(2, 3, write(100_000, 2)));
+    Moments moments = Moments.of(bucket.open().orElseThrow());
+
+    assertThatThrownBy(() -> moments.dated(93_000, 200_000))
+        .isInstanceOf(NoSuchMomentException.class);
+  }
+
   private byte[] valueAt(long millis) throws IOException {
     Moments moments = Moments.of(bucket.open().orElseThrow());
     return Restored.despiteDamage(moments, moments.at(millis)).stateOf(0).get(ROW);

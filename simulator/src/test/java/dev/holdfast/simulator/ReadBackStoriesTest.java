@@ -9,6 +9,7 @@ import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.BackupStanding;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
@@ -313,6 +314,20 @@ class ReadBackStoriesTest extends BackupStory {
     scheduler.runFor(seconds(20));
 
     assertThat(newest().millis()).isGreaterThan(cluster.wallMillis() - 10_000);
+  }
+
+  @Test
+  @KnownBug("a-new-reader-reads-an-hour-of-headers")
+  void aNodeThatTakesTheReadingOverReadsNoMoreThanEachRunsLastTwoRolls() throws IOException {
+    start(Layout.ordinary(1), new BackupSettings(DAY_MILLIS, millis(30), 1 << 20, 1 << 30, 60_000));
+    write(seconds(45));
+    long before = site.bucket().reads();
+    var reader = new ReadBack(site.bucket().open().orElseThrow(), 1_000);
+    while (reader.look(cluster.wallMillis(), false).isEmpty()) {
+      assertThat(site.bucket().reads() - before).isLessThan(3 * 600);
+    }
+
+    assertThat(site.bucket().reads() - before).isLessThan(3 * 600);
   }
 
   private long worstLagMillis() {

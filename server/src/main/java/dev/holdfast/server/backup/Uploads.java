@@ -1,6 +1,7 @@
 package dev.holdfast.server.backup;
 
 import dev.holdfast.host.thread.Precedence;
+import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.BackupStanding;
 import dev.holdfast.runtime.backup.upload.Site;
@@ -29,6 +30,9 @@ public final class Uploads implements AutoCloseable {
   private static final Duration LOOK = Duration.ofSeconds(1);
   private static final int END_SECONDS_MAX = 3;
 
+  /** By then a node has heard how far the backup reaches, or goes by its note itself. */
+  private static final Duration NEW = Duration.ofSeconds(4);
+
   /** One each for the log, the bases, reading back, and the removal of old files. */
   private static final int THREADS = 4;
 
@@ -39,6 +43,8 @@ public final class Uploads implements AutoCloseable {
   private final Loop loop;
   private final Node node;
   private final OpenBucket bucket;
+  private final long notedMillis;
+  private final long startedNanos = System.nanoTime();
   private final ExecutorService threads = Executors.newFixedThreadPool(THREADS, Uploads::thread);
   private final ThreadPoolExecutor readers =
       new ThreadPoolExecutor(
@@ -63,11 +69,13 @@ public final class Uploads implements AutoCloseable {
     location = target.location().resolve(cluster);
     bucket = target.location().open(cluster);
     bucket.rememberIn(data);
+    var note = new TimeFile(data);
+    notedMillis = note.found();
     var site =
         new Site(
             cluster,
             bucket,
-            new TimeFile(data),
+            note,
             new Zstandard(),
             threads,
             readers,
@@ -136,7 +144,14 @@ public final class Uploads implements AutoCloseable {
   /** It goes on growing while the loop, or the whole process, stands still. */
   private double lagSeconds() {
     long overdueNanos = Math.max(0, System.nanoTime() - lookedNanos - LOOK.toNanos());
-    return standing.lagMillis() / 1e3 + overdueNanos / 1e9;
+    BackupStanding last = standing;
+    boolean knowsOnlyItsNote =
+        last.backup() == 0 && notedMillis > 1 && System.nanoTime() - startedNanos < NEW.toNanos();
+    long lagMillis =
+        knowsOnlyItsNote
+            ? Math.max(last.lagMillis(), System.currentTimeMillis() - Eras.dateOf(notedMillis))
+            : last.lagMillis();
+    return lagMillis / 1e3 + overdueNanos / 1e9;
   }
 
   private static Thread thread(Runnable work) {

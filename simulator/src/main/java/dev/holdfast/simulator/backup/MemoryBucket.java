@@ -33,6 +33,7 @@ public final class MemoryBucket implements Bucket {
   private final NavigableMap<String, byte[]> files = new TreeMap<>();
   private final NavigableMap<String, byte[]> deleted = new TreeMap<>();
   private long writes;
+  private long reads;
 
   public NavigableMap<String, byte[]> files() {
     return files;
@@ -40,6 +41,10 @@ public final class MemoryBucket implements Bucket {
 
   public long writes() {
     return writes;
+  }
+
+  public long reads() {
+    return reads;
   }
 
   /** Returns a copy as it would be if the nodes had never removed anything. */
@@ -75,6 +80,7 @@ public final class MemoryBucket implements Bucket {
 
   @Override
   public byte @Nullable [] get(String name, long offset, int length) {
+    reads++;
     byte[] file = files.get(name);
     return file == null
         ? null
