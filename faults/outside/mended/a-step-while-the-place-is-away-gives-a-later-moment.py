@@ -15,7 +15,7 @@ from staging.lib import scratch
 from staging.rig import Rig, staged, verdict
 from staging.tills import counts_at, is_current, ring, tills
 
-sys.path.append(str(Path(__file__).resolve().parents[2]))
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import clocks  # noqa: E402
 
