@@ -87,8 +87,8 @@ def with_lost_files(place: Path) -> Any:
 
 def with_a_short_retention(place: Path) -> Any:
     """It has no holes, but both builds remove files throughout."""
-    rig = Release(OLD, APP, 21000, "--shards", 12, "--backup", place, "--node-option=--backup-retention=10s")
-    for _ in range(6):
+    rig = Release(OLD, APP, 21000, "--shards", 12, "--backup", place, "--node-option=--backup-retention=30s")
+    for _ in range(12):
         ring(rig)
         time.sleep(4)
     return rig
