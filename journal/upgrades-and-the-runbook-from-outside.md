@@ -11,10 +11,10 @@ The first fix still gave 0 in a node's first second, and failed the same script.
 
 | script in `faults/outside` | runs |
 |---|---|
-| `old-data.py` | f19c17e4's backup and data folders. With `--continuous`, 2d95dd09's as well as its continuous backup, its cursor and its tables |
+| `old-data.py` | f19c17e4's backup and data folders. With `--continuous`, 2d95dd09's as well as its continuous backup, its cursor and its tables, once† too |
 | `upgrade-in-turn.py`, from 2d95dd09 | `--faults 1`, `--faults 7 --all-go-back` and `--faults 3`†, with about 10,000 holds or more each. The lines and the tables ended with the cluster's state. Of 72 moments, 54 were right and none wrong. The other 18 were refused, all near a kill of all nodes, before `finish-upgrade` or at it |
 | `runbook.py` | Each of its twelve procedures, with TLS. Three ran on a cluster that had been upgraded from 2d95dd09, and one† on one from f19c17e4 |
-| `mended/an-old-backups-holes-heal.py` | 2d95dd09's backups of a restored cluster, after a fast clock, after both, and with lost files. Its own commands gave 1,749 of 2,061 objects, and 17 of 60. After the upgrade the newest moment and a stream had all |
+| `mended/an-old-backups-holes-heal.py` | 2d95dd09's backups of a restored cluster, after a fast clock, after both (also†), with lost files, and† with a retention of 30 s. Its own commands gave 1,749 of 2,061 objects, and 17 of 60. After the upgrade the newest moment and a stream had all |
 | `mended/nodes-run-the-jar-that-the-manual-says.py` | Seed 1 for 25 steps, and seed 5† for 18 |
 | `mended/a-failed-jar-stays-undone-through-an-upgrade.py` | Plain, and with `--copied`† |
 
@@ -32,9 +32,9 @@ All were mistakes in the new scripts. Nobody else has checked their corrections.
   - It did not repeat a `declare-lost` that said to try again.
   - After a restore, it restarted nodes with the jar from before.
 - It also ran this build's `check-app` against nodes of f19c17e4, which have no such route.
-- The run with a short retention did not start, since 10 s is under the least that nodes take.
+- The run with a short retention did not start, since 10 s is under the least that nodes take. It passed with 30 s.
 
-After its runs had passed, `old-data.py` was changed to await the resumed stream's first line. It used to look at once, and could have seen none, or a later gap.
+After its runs had passed, `old-data.py` was changed to await the resumed stream's first line. It used to look at once, and could have seen none, or a later gap. It passed† so too.
 
 ## Not reached
 
