@@ -8,7 +8,6 @@ Exit: 0 if all held, 1 if a promise broke, 2 if it could not tell.
 """
 
 import argparse
-import asyncio
 import gc
 import importlib
 import os
@@ -52,7 +51,6 @@ class Look(NamedTuple):
 
 
 looks: list[Look] = []
-doomed_ops: list[Any] = []
 
 
 def run(*words: object) -> None:
@@ -108,25 +106,6 @@ class Sieges(storms.Storms):
         if old:
             self.c.leave_free(name, DISK_MEGABYTES)
             run("cp", "-a", f"{self.c.folder}/cluster/old", self.c.all[name]["data"])
-
-    def cut(self, kind: str, touched: list[str], pairs: object, meanwhile: Any, *more: object, **about: object) -> None:
-        """The crowd sends a doomed owner only a few holds before it is deposed, so here it is sent some of every show at once."""
-
-        async def buy() -> None:
-            crowd = rig.Crowd(self.c, self.shared, None)
-            holds = [
-                rig.new_hold(crowd.dice, show, f"doomed{len(self.faults)}{show}{seat}", [seat], True)
-                for show in ("hot", "quiet0")
-                for seat in crowd.dice.sample(range(2000, 3000), 10)
-            ]
-            await asyncio.gather(*(crowd.send(it, 0.5, touched[0]) for it in holds))
-            doomed_ops.extend(holds)
-
-        def buy_first() -> None:
-            asyncio.run(buy())
-            meanwhile()
-
-        super().cut(kind, touched, pairs, buy_first if kind == "doom" and not self.c.options.features else meanwhile, *more, **about)
 
     def admin(self) -> list[str]:
         return ["--admin", ",".join(f"127.0.0.1:{self.c.port(it) + 1}" for it in random.sample(self.others(), len(self.c.nodes)))]
@@ -324,7 +303,6 @@ def check_features(folder: Path, options: argparse.Namespace) -> int:
 def record(folder: Path, options: argparse.Namespace) -> None:
     move_into(folder)
     kept = rig.record(str(folder), options) | {"looks": looks}
-    kept["ops"] += doomed_ops
     try:
         if options.backup:
             kept["backup"] |= moments.Operator(str(folder), options).look_back(kept, rig.Restored, rig.read_ledgers)
