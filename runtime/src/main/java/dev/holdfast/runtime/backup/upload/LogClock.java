@@ -39,10 +39,15 @@ final class LogClock {
   private boolean isSettled;
 
   private long settlements;
+  private long beganNanos;
+  private boolean hearsMajority;
+
+  /** Until then, its course may rest on a burst of frames that had been held up. */
+  private boolean isFresh;
 
   private @Nullable Step doubted;
 
-  private record Step(long leadMillis, long sinceNanos) {}
+  private record Step(long leadMillis, long sinceNanos, long millis) {}
 
   LogClock(Clock clock) {
     this.clock = clock;
@@ -76,12 +81,30 @@ final class LogClock {
     return Eras.timeOf(era, readings.steadyMillis() + leadMillis);
   }
 
+  /** Returns how far the node's own clock is ahead, while stale news may be the reason. */
+  long possibleDelayMillis() {
+    return isFresh || !isRunning ? 0 : Math.max(0, readings.ownLead() - leadMillis);
+  }
+
   long floorMillis() {
     return floorMillis;
   }
 
   boolean isSettled() {
     return isSettled;
+  }
+
+  /** Whether it is settled, and would have heard if a majority had gone on in another era. */
+  boolean isShared() {
+    return isSettled && hearsMajority;
+  }
+
+  /**
+   * Returns the time of a step forward that it has seen and not yet followed, or 0. A restart would
+   * take that for an outage.
+   */
+  long unfollowedMillis() {
+    return doubted != null && doubted.leadMillis > leadMillis ? doubted.millis : 0;
   }
 
   /** Counts how often it has become settled. */
@@ -124,7 +147,9 @@ final class LogClock {
     if (isRunning && !isSettled) {
       if (isTheirsSettled && Eras.of(theirs) == era) {
         setCourse(Math.max(theirs, courseMillis()));
-        settle();
+        if (!mayBeStale(wallMillis)) {
+          settle();
+        }
       }
       review(false);
     }
@@ -164,7 +189,8 @@ final class LogClock {
     long strangers = readings.peers().stream().filter(it -> !nodes.contains(it)).count();
     int all = (int) Math.max(leads.length, nodes.size() + strangers);
     int majority = all / 2 + 1;
-    if (leads.length < majority || nodes.isEmpty()) {
+    hearsMajority = leads.length >= majority && !nodes.isEmpty();
+    if (!hearsMajority) {
       doubted = null;
       // A shard may be served while so few are heard.
       if (!isSettled && leads.length > 1) {
@@ -177,13 +203,14 @@ final class LogClock {
     long wanted = demandOf(own, least, most);
     if (Math.abs(wanted - leadMillis) <= STEP_MILLIS || (!isSettled && wanted > leadMillis)) {
       leadMillis = wanted;
+      isFresh |= readings.peersHeardSince(beganNanos + settings.periodNanos()) + 1 >= majority;
       doubted = null;
     } else if (Math.abs(wanted - own) > STEP_MILLIS) {
       doubted = null; // The readings may be stale. If not, their own nodes will take the step.
     } else if (doubted == null || Math.abs(wanted - doubted.leadMillis) > STEP_MILLIS) {
-      doubted = new Step(wanted, clock.nanos());
+      doubted = new Step(wanted, clock.nanos(), nextEraAt(wanted));
     } else if (mayStep && clock.nanos() - doubted.sinceNanos > settings.doubtNanos()) {
-      setCourse(Eras.timeOf(Math.min(era + 1, Eras.LAST), readings.steadyMillis() + wanted));
+      setCourse(nextEraAt(wanted));
     }
     // Clocks that are seconds apart are borne with only if no other can come to decide.
     if (!isSettled
@@ -192,6 +219,18 @@ final class LogClock {
         && (most - leadMillis <= FRESHER_MILLIS_MAX || leads.length == all)) {
       settle();
     }
+  }
+
+  /** A node's first news may have been held up for long, if its own clock says so. */
+  private boolean mayBeStale(long theirWallMillis) {
+    return settings != null
+        && clock.nanos() - beganNanos < settings.periodNanos()
+        && possibleDelayMillis() > FRESHER_MILLIS_MAX
+        && clock.wallMillis() - theirWallMillis > FRESHER_MILLIS_MAX;
+  }
+
+  private long nextEraAt(long lead) {
+    return Eras.timeOf(Math.min(era + 1, Eras.LAST), readings.steadyMillis() + lead);
   }
 
   private boolean isNear(long lead) {
@@ -217,6 +256,7 @@ final class LogClock {
   private void setCourse(long nowMillis) {
     era = Eras.of(nowMillis);
     leadMillis = Eras.dateOf(nowMillis) - readings.steadyMillis();
+    beganNanos = isRunning ? beganNanos : clock.nanos();
     isRunning = true;
     doubted = null;
   }

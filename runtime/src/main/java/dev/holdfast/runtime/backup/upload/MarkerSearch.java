@@ -1,5 +1,6 @@
 package dev.holdfast.runtime.backup.upload;
 
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
 import dev.holdfast.runtime.backup.file.Reached;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Set;
  *
  * @param hasHeardPeers whether it has had the time to learn what they reach
  * @param hasShards without one, it cannot know whether the cluster has had a backup
+ * @param needsMoment whether nobody has told it how far the backup reaches
  * @param ownBackups the ids of those that the node or its shards have had
  * @param peersBackups the ids of those that peers reach
  */
@@ -20,12 +22,14 @@ record MarkerSearch(
     Marker proposed,
     boolean hasHeardPeers,
     boolean hasShards,
+    boolean needsMoment,
     Set<Long> ownBackups,
     Set<Long> peersBackups) {
 
   sealed interface Outcome {}
 
-  record Found(Marker marker) implements Outcome {}
+  /** {@code reachedMillis} is what {@link Reached} names, or 0 if that was not asked for. */
+  record Found(Marker marker, long reachedMillis) implements Outcome {}
 
   /** {@code why} is for an operator, and empty if the node only needs to know more. */
   record Absent(String why) implements Outcome {}
@@ -45,7 +49,7 @@ record MarkerSearch(
                   ? "the place has become another folder, with a backup that no node is writing. Mount the right one, or move %s away and make it again to begin a new one"
                       .formatted(site.cluster())
                   : "")
-          : new Found(proposed.settleIn(site.bucket()));
+          : settle();
     } else if (!peersBackups.isEmpty()) {
       return new Absent(
           "the place has no backup, though other nodes reach one. They must all see the same");
@@ -58,8 +62,17 @@ record MarkerSearch(
                   .formatted(site.cluster())
               : "");
     }
-    Marker begun = proposed.settleIn(site.bucket());
-    Reached.begin(site.bucket(), site.compression());
-    return new Found(begun);
+    return settle();
+  }
+
+  /** No log is written before {@link Reached}, though whoever made the marker got no further. */
+  private Found settle() throws IOException {
+    Marker marker = proposed.settleIn(site.bucket());
+    if (!ownBackups.contains(marker.id())
+        && site.bucket().folders(LogName.FOLDER).stream()
+            .noneMatch(run -> run.endsWith(marker.suffix()))) {
+      Reached.begin(site.bucket(), site.compression());
+    }
+    return new Found(marker, needsMoment ? Reached.of(site.bucket(), site.compression()) : 0);
   }
 }

@@ -12,6 +12,7 @@ import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.upload.ShardUpload.Portion;
 import dev.holdfast.runtime.port.Clock;
 import dev.holdfast.runtime.port.RuntimePorts;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +63,8 @@ final class Uploader {
   private boolean hasBacklog;
   private boolean isMarkerInDoubt = true;
   private boolean isMarkerAbsent;
+  private boolean isNoting;
+  private long notedStepMillis;
   private long toldBackup;
   private long eraBeganMillis;
   private long notedSettlements;
@@ -199,6 +202,9 @@ final class Uploader {
     if (nowNanos >= choresNanos) {
       choresNanos = nowNanos + settings.periodNanos() / 2;
       doChores(nowNanos, shortOfDisk);
+      if (series != null && !isCutOff && node.clock.isShared()) {
+        series.witness().see(node.clock.now(), nowNanos, node.format());
+      }
     }
     if (series != null && failure.isEmpty()) {
       bases.tick(series.backup(), nowNanos);
@@ -227,6 +233,7 @@ final class Uploader {
 
   private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
     node.clock.review(node.format() >= Eras.FIRST_FORMAT);
+    noteStep(node.format() >= Eras.FIRST_FORMAT ? node.clock.unfollowedMillis() : 0);
     boolean isNewEra = Eras.of(node.clock.now()) != Eras.of(eraBeganMillis);
     if (isNewEra || node.clock.settlements() != notedSettlements) {
       eraBeganMillis = isNewEra ? node.clock.last() : eraBeganMillis;
@@ -249,6 +256,23 @@ final class Uploader {
       if (isFailingFor(settings.awayNanos())) {
         shards.giveUpUseless();
       }
+    }
+  }
+
+  /** One that has been followed stays noted, since no file may say so yet. */
+  private void noteStep(long millis) {
+    if (!isNoting
+        && millis != notedStepMillis
+        && (millis > 0 || node.clock.last() < notedStepMillis)) {
+      isNoting = true;
+      notedStepMillis = millis;
+      errands.run(
+          () -> {
+            site.note().saveForNow(millis);
+            return millis;
+          },
+          _ -> isNoting = false,
+          _ -> isNoting = false);
     }
   }
 
@@ -302,13 +326,17 @@ final class Uploader {
             proposals.get(),
             !isNew(nowNanos) || watch.peersHeard() >= node.peerCount(),
             !shards.all().isEmpty(),
+            watch.verdict().backup() == 0,
             ownBackups(),
             watch.reachedByPeers());
     work(
         search::run,
         found -> {
           switch (found) {
-            case MarkerSearch.Found(Marker marker) -> onMarker(marker);
+            case MarkerSearch.Found(Marker marker, long reachedMillis) -> {
+              onMarker(marker);
+              watch.hearOfReached(marker, reachedMillis);
+            }
             case MarkerSearch.Absent(String why) -> onNoMarker(why);
           }
         });
@@ -413,15 +441,27 @@ final class Uploader {
   private void send(Upload next) {
     upload = next;
     FileSeries.Draft file = next.file;
+    Witness witness = Objects.requireNonNull(series).witness();
+    List<FileSeries.Draft> witnessed = witness.aheadOf(file);
     work(
         () -> {
-          byte[] bytes =
-              LogFile.encode(file.name(), file.header(), file.spans(), site.compression());
-          site.note().save(file.header().frontierMillis() + 1);
-          site.bucket().put(file.name().toString(), bytes);
-          return bytes.length;
+          for (FileSeries.Draft earlier : witnessed) {
+            var _ = put(earlier);
+          }
+          return put(file);
         },
-        bytes -> onUploaded(next, bytes));
+        bytes -> {
+          witness.onUploaded(witnessed, file.header().frontierMillis());
+          onUploaded(next, bytes);
+        });
+  }
+
+  /** It blocks, and returns the file's size. */
+  private int put(FileSeries.Draft file) throws IOException {
+    byte[] bytes = LogFile.encode(file.name(), file.header(), file.spans(), site.compression());
+    site.note().save(file.header().frontierMillis() + 1);
+    site.bucket().put(file.name().toString(), bytes);
+    return bytes.length;
   }
 
   private void onUploaded(Upload done, int bytes) {
