@@ -8,6 +8,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.replication.log.LogPoint;
 import dev.holdfast.replication.message.Message;
 import dev.holdfast.simulator.core.Moment;
+import dev.holdfast.simulator.world.FakeNetwork.Cut;
 import dev.holdfast.simulator.world.Machine;
 import java.util.List;
 import java.util.Set;
@@ -196,6 +197,25 @@ class AilingDiskStoriesTest extends Stories {
   }
 
   @Test
+  void andTakesTheSnapshotThatItsOwnerNeedsThoughItHearsBothOthers() {
+    settings = Tuning.with(settings, "retainedBytesMax", 0L);
+    givenReplicas(3);
+    holdSeats(a, 20);
+    beOutOfDisk(c);
+    String hold = hold(a, 21);
+    pass(seconds(5));
+
+    world.cluster.network().cut(a.id(), b.id(), Cut.DROPS);
+    world.cluster.network().cut(b.id(), a.id(), Cut.DROPS);
+    pass(seconds(5));
+
+    assertThat(world.story.countOf(Moment.SNAPSHOT_INSTALLED)).isOne();
+    assertThat(holder(c, 21)).isEqualTo(hold);
+    beOutOfDisk();
+    itEndsWell();
+  }
+
+  @Test
   void butNotWhenTheOthersRunOutOfDiskToo() {
     givenReplicas(3);
     beOutOfDisk(c);
@@ -273,9 +293,13 @@ class AilingDiskStoriesTest extends Stories {
     itEndsWell();
   }
 
-  @Test
-  void anOwnerWhoseDiskIsFullTakesNoWrite() {
+  @ParameterizedTest(name = "its shard needs it: {0}")
+  @ValueSource(booleans = {false, true})
+  void anOwnerWhoseDiskIsFullTakesNoWrite(boolean isNeeded) {
     givenReplicas(3);
+    if (isNeeded) {
+      b.kill();
+    }
     a.drive().setFull(true);
     LogPoint end = status(a).end();
 

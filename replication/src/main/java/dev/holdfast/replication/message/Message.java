@@ -210,7 +210,7 @@ public sealed interface Message {
    * Rows to stage, in order.
    *
    * @param isOnCredit whether it costs repair credit, as it does unless live writes have paid for
-   *     it
+   *     it or the shard is waiting. The first part of an offer (F2) always does
    * @param last on the final part, the point that the staged state has reached
    * @param isQuery it has no rows, and only asks after the part that went before it on its link
    */

@@ -2,6 +2,8 @@ package dev.holdfast.replication.shard;
 
 import dev.holdfast.replication.log.Entry;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /**
  * Rule F1: what a node's disk may take from its peers. Whatever comes in bulk leaves as much room
@@ -13,26 +15,28 @@ final class DiskRoom {
   /** Half of what a node keeps to stay up. Owners have stopped taking writes by then. */
   private static final long OVERDRAFT_BYTES_MAX = 16 << 20;
 
-  private final Host host;
+  private final LongPredicate hasDiskFor;
+  private final BooleanSupplier isOutOfDisk;
 
   // Of entries, since the disk ran out.
   private long takenBytes;
   private long overdrawnBytes;
 
-  DiskRoom(Host host) {
-    this.host = host;
+  DiskRoom(LongPredicate hasDiskFor, BooleanSupplier isOutOfDisk) {
+    this.hasDiskFor = hasDiskFor;
+    this.isOutOfDisk = isOutOfDisk;
   }
 
   boolean hasRoomForPart(long partBytes, long stagedBytes) {
-    return host.copies.hasDiskFor(partBytes + Math.min(stagedBytes, LEFT_FREE_BYTES_MAX));
+    return hasDiskFor.test(partBytes + Math.min(stagedBytes, LEFT_FREE_BYTES_MAX));
   }
 
   boolean hasRoomForEntries() {
-    if (!host.isOutOfDisk(host.self.node()) && host.copies.hasDiskFor(0)) {
+    if (!isOutOfDisk.getAsBoolean() && hasDiskFor.test(0)) {
       takenBytes = 0;
       overdrawnBytes = 0;
     }
-    return host.copies.hasDiskFor(Math.min(takenBytes, LEFT_FREE_BYTES_MAX));
+    return hasDiskFor.test(Math.min(takenBytes, LEFT_FREE_BYTES_MAX));
   }
 
   /**
@@ -43,7 +47,7 @@ final class DiskRoom {
    */
   boolean take(List<Entry> entries, boolean areLast) {
     boolean hasRoom = hasRoomForEntries();
-    if (hasRoom && !host.isOutOfDisk(host.self.node())) {
+    if (hasRoom && !isOutOfDisk.getAsBoolean()) {
       return true;
     }
     long bytes = entries.stream().mapToLong(entry -> entry.changes().length).sum();

@@ -481,7 +481,11 @@ final class FollowerProgress {
         new SnapshotSender(replica, node, to.addressee, this::isShardWaiting, this::onInstalled);
     become(new Snapshot(sender));
     retained.keepAlsoAfter(sender.position());
-    sender.start();
+    if (sparing.isOffering()) {
+      sender.offer();
+    } else {
+      sender.start();
+    }
   }
 
   private void beginSeeding(Contact to) {

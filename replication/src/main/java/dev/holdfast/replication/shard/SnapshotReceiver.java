@@ -48,7 +48,8 @@ final class SnapshotReceiver {
       inHand.clear();
       staging = true;
       stagedBytes = 0;
-      mustFreeRoom = isOutOfDiskAndNotNeeded() && hearsRefusals(sender);
+      // The owner may lack a voter that this node hears, and then waits for no credit.
+      mustFreeRoom = part.isOnCredit() && isOutOfDiskAndNotNeeded() && hearsRefusals(sender);
       isRefused = false;
       store.clearStaging(replica.shard());
     }
