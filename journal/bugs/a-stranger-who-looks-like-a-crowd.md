@@ -10,4 +10,4 @@ Only the application knows who may do how much. Its authenticator is asked about
 **Narrowed.** With IPv6, one host could be such a crowd for nothing. The addresses of a network of 64 bits now count as one, for places and for the authenticator's queue (`Source`).
 Honest callers in one such network share, as they do behind one address of IPv4. `TenantsTest.allTheAddressesOfOneIpv6NetworkAreOneStrangers` shows it.
 
-**Test.** `TenantsTest.oneWhoCameFirstStillLeavesABuyerAPlace` is expected to fail. The disks have none of their own.
+**Test.** `TenantsTest.oneWhoCameFirstStillLeavesABuyerAPlace` is expected to fail. So is [a script for the disks](../../faults/outside/open/slow/a-stranger-fills-the-disks.py).

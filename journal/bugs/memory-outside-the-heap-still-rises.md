@@ -6,4 +6,4 @@
 
 **What is left.** In a light sale of 100 minutes, one node's mean went from 450 MB to 465 in the last twenty. That was not traced, and no longer run was made.
 
-**Test.** `NativeHeapTest` has the trimming. Nothing shows the rest.
+**Test.** `NativeHeapTest` has the trimming. [A script](../../faults/outside/open/slow/memory-outside-the-heap-keeps-rising.py) is expected to fail for the rest. It has not been run for its 100 minutes.
