@@ -9,6 +9,7 @@ import dev.holdfast.runtime.backup.file.Base;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.read.NoSuchMomentException;
+import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.upload.BackupSettings;
 import dev.holdfast.runtime.backup.upload.BackupStanding;
 import dev.holdfast.simulator.backup.FakeSite.Trouble;
@@ -95,6 +96,22 @@ class ReadBackStoriesTest extends BackupStory {
     cluster.machines().forEach(Machine::start);
     scheduler.runFor(seconds(10));
     assertThat(standings()).allMatch(it -> it.lagMillis() >= 49_000 && it.lagMillis() < 52_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAPowerCutAfterWhichNoShardOpens(boolean isPlaceBack) {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(2));
+    setAll(Trouble.AWAY);
+    write(seconds(8));
+    cluster.machines().forEach(Machine::cutPower);
+    scheduler.runFor(seconds(20));
+    setAll(isPlaceBack ? Trouble.NONE : Trouble.AWAY);
+    cluster.machines().getFirst().start();
+    scheduler.runFor(seconds(5));
+
+    assertThat(worstLagMillis()).isBetween(32_000L, 36_000L);
   }
 
   @Test
@@ -248,6 +265,44 @@ class ReadBackStoriesTest extends BackupStory {
     assertHasAll();
   }
 
+  /** No change that a base lacks is older than the retention until the place has long been full. */
+  @Test
+  void andOnceItsFilesHaveAgedWithNoNewOnes() throws IOException {
+    start(Layout.ordinary(3), BackupSettings.keeping(80_000));
+    for (int i = 0; i < 14; i++) {
+      write(millis(200));
+      scheduler.runFor(seconds(5));
+    }
+    setAll(Trouble.FULL);
+    write(seconds(1));
+    scheduler.runFor(seconds(100));
+
+    assertHasAll();
+  }
+
+  @Test
+  void noLogIsWrittenBeforeTheFileThatNamesItsEnd() throws IOException {
+    start(Layout.ordinary(3), USUAL);
+    cluster.machines().forEach(Machine::kill);
+    site.bucket().files().clear();
+    setAll(Trouble.CHOOSY);
+    cluster.machines().forEach(Machine::start);
+    write(seconds(8));
+    assertThat(filesIn(LogName.FOLDER)).isEmpty();
+
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(8));
+    assertHasAll();
+  }
+
+  @Test
+  void newsThatWasHeldUpDoesNotLowerTheLag() {
+    start(Layout.ordinary(3), USUAL);
+    restartOneAndHoldUpItsNews(seconds(4));
+
+    assertThat(standings()).singleElement().matches(it -> it.lagMillis() >= 4_000);
+  }
+
   @Test
   @KnownBug("the-backup-waits-for-a-shut-shard")
   void theOtherShardsWritesCanBeRestoredWhileOneIsShut() throws IOException {
@@ -259,6 +314,20 @@ class ReadBackStoriesTest extends BackupStory {
     scheduler.runFor(seconds(20));
 
     assertThat(newest().millis()).isGreaterThan(cluster.wallMillis() - 10_000);
+  }
+
+  @Test
+  @KnownBug("a-new-reader-reads-an-hour-of-headers")
+  void aNodeThatTakesTheReadingOverReadsNoMoreThanEachRunsLastTwoRolls() throws IOException {
+    start(Layout.ordinary(1), new BackupSettings(DAY_MILLIS, millis(30), 1 << 20, 1 << 30, 60_000));
+    write(seconds(45));
+    long before = site.bucket().reads();
+    var reader = new ReadBack(site.bucket().open().orElseThrow(), 1_000);
+    while (reader.look(cluster.wallMillis(), false).isEmpty()) {
+      assertThat(site.bucket().reads() - before).isLessThan(3 * 600);
+    }
+
+    assertThat(site.bucket().reads() - before).isLessThan(3 * 600);
   }
 
   private long worstLagMillis() {

@@ -6,6 +6,7 @@ import dev.holdfast.replication.cluster.NodeId;
 import dev.holdfast.runtime.backup.file.Eras;
 import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Marker;
+import dev.holdfast.runtime.backup.file.Reached;
 import dev.holdfast.runtime.backup.read.Archive;
 import dev.holdfast.runtime.backup.read.ReadBack;
 import dev.holdfast.runtime.backup.read.ShardChain;
@@ -71,13 +72,28 @@ final class BackupWatch {
     momentSeenNanos = startedNanos;
   }
 
-  /** The backup's time may stand still, or begin an era, so the node's own counts too. */
+  /**
+   * The backup's time may stand still, or begin an era, so the node's own counts too. News cannot
+   * have been held up for longer than the node has run.
+   */
   long lagMillis() {
     long seenMillis = TimeUnit.NANOSECONDS.toMillis(clock.nanos() - momentSeenNanos);
     long nowMillis = logClock.now();
+    long upNanos = clock.nanos() - startedNanos;
+    if (nowMillis == 0) {
+      // No shard has opened since an outage. No moment is later than what the nodes' disks say.
+      long knownMillis =
+          verdict.backup() != 0
+              ? verdict.momentMillis()
+              : upNanos > 4 * settings.periodNanos() ? logClock.floorMillis() : 0;
+      return Math.max(
+          seenMillis, knownMillis > 1 ? clock.wallMillis() - Eras.dateOf(knownMillis) : 0);
+    }
+    long delayMillis =
+        Math.min(logClock.possibleDelayMillis(), TimeUnit.NANOSECONDS.toMillis(upNanos));
     return verdict.backup() == 0 || Eras.of(nowMillis) != Eras.of(verdict.momentMillis())
         ? seenMillis
-        : Math.max(seenMillis, nowMillis - verdict.momentMillis());
+        : Math.max(seenMillis, nowMillis + delayMillis - verdict.momentMillis());
   }
 
   Verdict verdict() {
@@ -106,6 +122,13 @@ final class BackupWatch {
         momentSeenNanos = clock.nanos();
       }
       verdict = other;
+    }
+  }
+
+  /** Nobody reads the place back until a shard has opened. Any verdict overrules this. */
+  void hearOfReached(Marker backup, long reachedMillis) {
+    if (reachedMillis > Reached.NOTHING_YET) {
+      hear(new Verdict(backup.id(), 1, reachedMillis));
     }
   }
 
@@ -252,6 +275,7 @@ final class BackupWatch {
   private void onFinding(Marker backup, ReadBack.Finding found, boolean isRecount) {
     // A node may have begun an era, and lost its disk before any other had noted that.
     logClock.hear(found.newestFileMillis());
+    pruner.onNewestFile(found.newestFileMillis(), clock.nanos());
     long moment = found.momentMillis();
     if (moment == ShardChain.NONE) {
       // A shard that has long had no owner is in no recent file, and its moment has not changed.
@@ -260,7 +284,7 @@ final class BackupWatch {
     }
     hear(new Verdict(backup.id(), Math.max(verdict.millis() + 1, logClock.now()), moment));
     if (isRecount && pruner.isDue(clock.nanos())) {
-      pruner.prune(backup, found.momentMillis(), logClock.now(), clock.nanos());
+      pruner.prune(backup, found.momentMillis(), clock.nanos());
     }
     onFound.accept(
         wordWith(found.holes(), found.unrolled().stream().map(LogName::toString).toList()));
