@@ -82,6 +82,12 @@ The census was the surprise. A node that had just made its own report had been s
 | without the changes to the census and to heartbeats | 150 s | 211 s |
 | now | 104 s | 114 s |
 | now, with 24,576 shards | 22 s | 31 s |
+| now, with 65,536 shards and heaps of 5 GB | 55 s | 64 s |
+
+**So with a heap in proportion, 2.7 times the shards take 2.5 times as long.** On so few cores a local cluster's collector aims at half of its heap. With 2 GB, 65,536 replicas nearly fill that, and it runs without a break, on half of a node's CPU.
+The last two rows asked for `/cluster` every 8 s. We did not run the code from before with the larger heap, so part of its 255 s is that collector's too.
+
+Some work still takes all shards each time: a heartbeat that has changed, and the ticks of resting engines. Each was about a tenth to a fifth of a loop in the second run.
 
 **Cost.** While over 1,024 of a node's replicas are awake, each is ticked less often, a busy one too. A census's report is no longer of one moment, though each of its shards is. With fewer replicas, nothing is visited later than it was.
 
