@@ -251,6 +251,7 @@ Read these first. The sections after this one list every file by topic, includin
 - [Trying the guards and the changed judges](trying-the-guards-and-the-changed-judges.md): a fix that halted every node, and one judge that is kinder than its promise.
 - [The long runs at c623e1b5](the-long-runs-at-c623e1b5.md): 60,000 seeds, the outside cases, and a quarter of the long check.
 - [Promises that became weaker](promises-that-became-weaker.md): what became of 34, and of 27 contradictions between the documents.
+- [A record through sieges](a-record-through-sieges.md): no loss through power cuts, exhausted disks and an operator's orders.
 - [The fixes to the backup and disks, tried](the-fixes-to-the-backup-and-disks-tried.md): a wrong moment after a step of the clocks, and a snapshot that was refused.
 - [Upgrades and the runbook, from outside](upgrades-and-the-runbook-from-outside.md): the data of two releases, and the operator's procedures by their words.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
