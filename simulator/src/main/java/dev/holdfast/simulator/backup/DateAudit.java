@@ -2,6 +2,8 @@ package dev.holdfast.simulator.backup;
 
 import static dev.holdfast.simulator.core.Promise.DATES_ARE_TRUE;
 
+import dev.holdfast.runtime.backup.file.Eras;
+import dev.holdfast.runtime.backup.file.LogName;
 import dev.holdfast.runtime.backup.file.Stamps;
 import dev.holdfast.runtime.backup.upload.Backlog;
 import dev.holdfast.simulator.check.Clocks;
@@ -10,10 +12,14 @@ import dev.holdfast.simulator.core.Dice;
 import dev.holdfast.simulator.mail.Mail;
 import dev.holdfast.simulator.world.Cluster;
 import dev.holdfast.simulator.world.Machine;
+import dev.holdfast.simulator.world.NodeProcess;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -30,6 +36,7 @@ public final class DateAudit {
   private final Cluster cluster;
   private final Oracle oracle;
   private final Clocks clocks;
+  private final Supplier<MemoryBucket> place;
 
   /** By true time: how many entries each shard had committed. */
   private final NavigableMap<Long, List<Integer>> committed = new TreeMap<>();
@@ -37,7 +44,19 @@ public final class DateAudit {
   /** By true time: the last letter that had been written. */
   private final NavigableMap<Long, Long> serials = new TreeMap<>();
 
-  public DateAudit(Cluster cluster, Oracle oracle, Clocks clocks) {
+  /**
+   * The last true time at which no process was left running, and the newest file was dated days
+   * before.
+   */
+  private long stoppedBehindMillis;
+
+  private long startsWhileBehind;
+  private boolean isCalm;
+  private List<NodeProcess> firstProcesses = List.of();
+  private List<NodeProcess> running = List.of();
+
+  public DateAudit(Cluster cluster, Oracle oracle, Clocks clocks, Supplier<MemoryBucket> place) {
+    this.place = place;
     this.cluster = cluster;
     this.oracle = oracle;
     this.clocks = clocks;
@@ -45,11 +64,26 @@ public final class DateAudit {
 
   public void note(long lastSerial) {
     serials.put(cluster.wallMillis(), lastSerial);
+    List<NodeProcess> before = running;
+    running = cluster.nodes();
+    if (firstProcesses.isEmpty()) {
+      firstProcesses = running;
+    } else if (!before.equals(running) && isBackupDaysBehind()) {
+      if (Collections.disjoint(before, running)) {
+        stoppedBehindMillis = cluster.wallMillis();
+      }
+      startsWhileBehind += running.stream().filter(it -> !before.contains(it)).count();
+    }
     committed.put(
         cluster.wallMillis(),
         IntStream.range(0, cluster.layout().shards())
             .mapToObj(shard -> oracle.committedLog(shard).size())
             .toList());
+  }
+
+  /** Every node has since had the time to upload all that it knows, and none of that was lost. */
+  public void onCalm() {
+    isCalm = true;
   }
 
   /** Returns a true time since the first note. */
@@ -62,7 +96,7 @@ public final class DateAudit {
    */
   public void check(long dateMillis, Restored restored) {
     Map.Entry<Long, Long> later = serials.higherEntry(dateMillis + slackMillis(-1));
-    boolean wasLikeAnOutage = wasLikeAnOutage(restored);
+    boolean wasLikeAnOutage = wasLikeAnOutage(dateMillis, restored);
     for (Mail.Contents contents : RestoreAudit.mailboxesOf(restored).values()) {
       for (Mail.Letter letter : contents.sent()) {
         DATES_ARE_TRUE.check(
@@ -96,16 +130,23 @@ public final class DateAudit {
   }
 
   /**
-   * Most clocks were days slow, and were put right with no node left running to see it. By those
-   * clocks the moment is right, and nothing tells this from an outage of as many days.
+   * Most clocks were days slow, and left this date out. Nodes that then start, and hear of no step,
+   * see just what they would after an outage of as many days. So all must have been down, or else
+   * two must have started while those that ran on have not been able to tell of the leap.
    */
-  private boolean wasLikeAnOutage(Restored restored) {
-    long slow =
-        cluster.machines().stream()
-            .filter(it -> clocks.errorsOf(it).anyMatch(error -> error < -PLAUSIBLE_MILLIS_MAX))
-            .count();
-    return slow > cluster.machines().size() / 2
-        && restored.hasWritesDatedLongBefore(cluster.wallMillis());
+  private boolean wasLikeAnOutage(long dateMillis, Restored restored) {
+    boolean hasWitness = isCalm && !Collections.disjoint(firstProcesses, cluster.nodes());
+    return restored.hasWritesDatedLongBefore(dateMillis)
+        && (dateMillis <= stoppedBehindMillis || (startsWhileBehind >= 2 && !hasWitness));
+  }
+
+  private boolean isBackupDaysBehind() {
+    return place.get().files().keySet().stream()
+        .flatMap(name -> LogName.parse(name).stream())
+        .map(LogName::millis)
+        .max(Comparator.naturalOrder())
+        .filter(it -> Eras.dateOf(it) < cluster.wallMillis() - PLAUSIBLE_MILLIS_MAX)
+        .isPresent();
   }
 
   private LongStream plausibleErrorsOf(Machine machine) {
