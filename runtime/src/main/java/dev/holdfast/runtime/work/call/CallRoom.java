@@ -129,12 +129,12 @@ final class CallRoom {
    */
   private boolean outrunsDepartures(long nowMillis) {
     if (isStarting && isShutOut()) {
-      return made >= CALLS_ON_TRUST;
+      return made >= 1;
     } else if (isStarting && Math.abs(nowMillis - beganAtMillis) >= 2 * SILENCE_MILLIS) {
       isStarting = false;
       caller.setCountsDepartures(false);
     }
     return isStarting
-        && made >= CALLS_ON_TRUST + CALLS_PER_DEPARTURE * Math.max(answered, caller.departures());
+        && made >= 1 + CALLS_PER_DEPARTURE * answered;
   }
 }
