@@ -26,7 +26,16 @@ An independent test found that the first version refused holds of two minutes to
 - So it is if the owner has under 16 connections, or has exactly all and was never denied, or if others have taken what it left.
 
 The outside case of a paused owner met this in two runs of three, on a machine so busy that the owner was short of connections. The successor had 4 or 5, and 66 of its 66 holds expired, and 7 of 46. In the third, none of 1,820 did.
-To take no call on trust would save at most those, and delay every takeover's first write by a dial. It was not built.
+
+**Two attempts at those,** with [a script](../../faults/outside/open/slow/a-paused-owners-successor-expires-holds.py) whose owner is short of connections, so that its successor gets none.
+
+| a new owner takes on | holds that expired, in each run |
+|---|---|
+| 64 calls, and two for each that leaves, as now | 23 |
+| one, and two for each that leaves | 0, 9 and 23. Probably calls also leave on connections that the service is about to close |
+| one, and two for each that is answered (242025f0) | 0 and 0 |
+
+The last is promising, and **left to try**. It holds every busy takeover's writes up for the time of an answer, or for half a second in an outage, so it needs runs of the full sale with its owner killed. Those were not made, and it stays out.
 
 **Cost.** At a service's limit, a node carries up to a sixteenth fewer calls, and opens and closes up to 16 more connections in each search.
 

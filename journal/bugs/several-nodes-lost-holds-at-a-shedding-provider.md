@@ -30,8 +30,12 @@ On real nodes with 100 shows, 35 of 2,155 holds expired at 353c4c5f, 2 of 2,188 
 - Two states, with the lighter weight once the pace has fallen to a half, a third or a fifth of its peak. Each either lost dozens of holds or more at a full provider, or took the other for full through all 40 s.
 - To halve the work ahead whenever the weight halves. At 70%, over nine in ten buyers were then granted from the start, but full providers lost up to 110 holds. It is now halved only if the pace has halved.
 
+**The fix's own bug.** An independent test found that a provider which refuses nearly every first attempt, and no repeat, then had 97% of its buyers refused for good. At a weight of 0.6 its refusals always outweighed its answers.
+So once the weight has fallen, refusals count only while repeats are refused too. On real nodes all of its buyers paid after the first seconds (`CallDebtTest.soDoesOneThatRefusesMostFirstAttemptsAndNoRepeat`).
+
 **Cost.** A call that keeps failing beside others that succeed gets about 35 attempts before its time-out, where one of 10 s got nine. One of two minutes pauses for 3.2 s at most, where it was 4.
 A full provider got about as many attempts as before. One that fails 70% has a third of its first 20 s of buyers refused, where it was a quarter, but none of its holds expire, where 4% did.
+One that fails 80% is often taken for full for a minute or more, with most buyers refused. Before, it was mostly granted all after half a minute, and 13% of those expired.
 
 **What is left.** A node that gets none of a small provider's room for a second takes it to be down, and grants up to [the bound for a silent service](../admission-by-answers.md#while-a-service-answers-nothing). It has seen just what an outage shows.
 A provider that is slow to refuse leaves a hold only five attempts, so one or two in a hundred expire.
