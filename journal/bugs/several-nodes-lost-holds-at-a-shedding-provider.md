@@ -6,7 +6,7 @@
 
 | cause | fix |
 |---|---|
-| A refusal counts for less while the pace is unsteady, for the sake of [a provider that fails at any load](a-service-that-sheds-its-surplus.md). A node's share of a full provider is unsteady too. At the least weight, half an answer, no part of refusals was too many, and those of a swamped node stopped counting | The least weight is 0.6, and refusals count for as long as a node is held back by them |
+| A refusal counts for less while the pace is unsteady, for the sake of [a provider that fails at any load](a-service-that-sheds-its-surplus.md). A node's share of a full provider is unsteady too. At the least weight, half an answer, no part of refusals was too many, and those of a swamped node stopped counting | The least weight is 0.6, and refusals go on counting while a node is held back by them |
 | An object's refusals stopped counting after a second with no answer for it, which is usual for a small show | Its first 16 in a row always count |
 | A hold of 10 s had nine attempts. At 70% refused, one hold in 25 failed them all | While its service takes repeats, a call that can beat its time-out pauses for a 24th of that at most (`CallDebt.pauseMillisMax`) |
 | A provider that counts its limit by the second answers in bursts, and refusals between those were weighed at the burst's pace | The pace fades between answers |
@@ -32,6 +32,7 @@ On real nodes with 100 shows, 35 of 2,155 holds expired at 353c4c5f, 2 of 2,188 
 
 **The fix's own bug.** An independent test found that a provider which refuses nearly every first attempt, and no repeat, then had 97% of its buyers refused for good. At a weight of 0.6 its refusals always outweighed its answers.
 So once the weight has fallen, refusals count only while repeats are refused too. On real nodes all of its buyers paid after the first seconds (`CallDebtTest.soDoesOneThatRefusesMostFirstAttemptsAndNoRepeat`).
+One that takes only third attempts still had them refused for good. So refusals also stop counting once no new call has been taken for five seconds (`andOneThatTakesOnlyThirdAttemptsButForAMoment`).
 
 **Cost.** A call that keeps failing beside others that succeed gets about 35 attempts before its time-out, where one of 10 s got nine. One of two minutes pauses for 3.2 s at most, where it was 4.
 A full provider got about as many attempts as before. One that fails 70% has a third of its first 20 s of buyers refused, where it was a quarter, but none of its holds expire, where 4% did.

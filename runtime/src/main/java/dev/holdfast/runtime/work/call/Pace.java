@@ -206,8 +206,9 @@ final class Pace {
    * calls has something against the rest.
    */
   void onRefusal(long waitNanos, boolean limitsWrites, long nowNanos) {
-    if (!takesRepeats(nowNanos)
-        || (nowNanos - newTakenAtNanos >= SILENCE_NANOS && !isBusy(nowNanos))) {
+    // A node that is held back makes few new calls, so it may be longer until one is taken.
+    long newTakenWithinNanos = isBusy(nowNanos) ? 5 * SILENCE_NANOS : SILENCE_NANOS;
+    if (!takesRepeats(nowNanos) || nowNanos - newTakenAtNanos >= newTakenWithinNanos) {
       return;
     }
     if (nowNanos - busyUntilNanos > 5 * SILENCE_NANOS) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.holdfast.runtime.rig.Rig;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -381,6 +382,21 @@ class CallDebtTest extends SaleFixture {
     sell(100, 10);
 
     assertThat(grantedOf(sell(100, 30)).size()).isEqualTo(3000);
+  }
+
+  @Test
+  void andOneThatTakesOnlyThirdAttemptsButForAMoment() {
+    givenASale(Limit.LINK, 100_000, 200, 10_000, 1);
+    var attempts = new HashMap<String, Integer>();
+    long untilMillis = rig.wallMillis() + 3000;
+    refuse(
+        503,
+        call ->
+            attempts.merge(call.request(), 1, Integer::sum) < 3
+                && (rig.wallMillis() > untilMillis || random.nextInt(10) > 0));
+    sell(100, 15);
+
+    assertThat(grantedOf(sell(100, 20)).size()).isEqualTo(2000);
   }
 
   @ParameterizedTest
