@@ -17,7 +17,7 @@ If the newest jar fails, the cluster goes back one jar, judges that in its turn,
 | Note the proved jar as the one that was replaced. | `--rollback` would go back two jars. |
 | Let each node remember it. | A restart would forget it. |
 
-**Cost.** Format 16, and a third jar on each disk until the next deploy. Requests get 500 for a second or two for each bad jar.
+**Cost.** Format 16, and a third jar on each disk until the newest is proved. We first kept it until the next deploy, which `DeployIT.deploysLeaveNoClassesOrFilesBehind` caught. Requests get 500 for a second or two for each bad jar.
 
 **Limits.** Of three or more unproved jars in a row, only the last two are tried. A jar that an operator has rolled back to is not judged.
 

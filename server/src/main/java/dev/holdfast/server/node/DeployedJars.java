@@ -38,6 +38,7 @@ final class DeployedJars {
   private @Nullable Note saved;
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private long tidiedAt;
+  private List<Jar> kept = List.of();
 
   DeployedJars(NodeConfig config, String clusterId, DeploymentRecord record, ApplicationJar own) {
     this.config = config;
@@ -153,14 +154,14 @@ final class DeployedJars {
   }
 
   /** Keeps the deployed jar and those that it may go back to, and deletes the rest. */
-  void tidy(ApplicationJar running) throws InterruptedException {
+  void tidy(ApplicationJar running, boolean isProved) throws InterruptedException {
     long revision = deployment().revision();
     try {
       shelf.forgetStaleOffers();
-      if (revision == tidiedAt) {
+      List<Jar> wanted = wanted(isProved);
+      if (revision == tidiedAt && wanted.equals(kept)) {
         return;
       }
-      List<Jar> wanted = wanted();
       shelf.keepOnly(wanted.stream().map(Jar::digest).toList());
       for (Jar jar : wanted) {
         if (jar.isSameAs(running.jar())) {
@@ -170,16 +171,17 @@ final class DeployedJars {
         }
       }
       tidiedAt = revision;
+      kept = wanted;
     } catch (IOException e) {
       log.debug("Failed to keep the deployed jars", e);
     }
   }
 
-  private List<Jar> wanted() {
+  private List<Jar> wanted(boolean isProved) {
     Settled settled = deployment().settled();
     return settled == null
         ? List.of()
-        : Stream.of(settled.jar(), settled.replaces(), deployment().fallback())
+        : Stream.of(settled.jar(), settled.replaces(), isProved ? null : deployment().fallback())
             .filter(Objects::nonNull)
             .toList();
   }

@@ -353,7 +353,7 @@ final class Deployer implements AutoCloseable {
       discardCandidate();
       if (isAtRest) {
         attempt.problem = "";
-        jars.tidy(serving.files());
+        jars.tidy(serving.files(), probation().hasProved());
       }
     } catch (IOException | RuntimeException | Error failure) {
       if (isAtRest) {
