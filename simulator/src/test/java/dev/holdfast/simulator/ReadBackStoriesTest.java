@@ -97,6 +97,22 @@ class ReadBackStoriesTest extends BackupStory {
     assertThat(standings()).allMatch(it -> it.lagMillis() >= 49_000 && it.lagMillis() < 52_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesAPowerCutAfterWhichNoShardOpens(boolean isPlaceBack) {
+    start(Layout.ordinary(4), USUAL);
+    write(seconds(2));
+    setAll(Trouble.AWAY);
+    write(seconds(8));
+    cluster.machines().forEach(Machine::cutPower);
+    scheduler.runFor(seconds(20));
+    setAll(isPlaceBack ? Trouble.NONE : Trouble.AWAY);
+    cluster.machines().getFirst().start();
+    scheduler.runFor(seconds(5));
+
+    assertThat(worstLagMillis()).isBetween(32_000L, 36_000L);
+  }
+
   @Test
   void anotherNodeReadsOnWhenTheOneThatDidHasDied() {
     start(Layout.ordinary(4).withShape(5, 3, 4), USUAL);
@@ -246,6 +262,44 @@ class ReadBackStoriesTest extends BackupStory {
     scheduler.runFor(seconds(20));
 
     assertHasAll();
+  }
+
+  /** No change that a base lacks is older than the retention until the place has long been full. */
+  @Test
+  void andOnceItsFilesHaveAgedWithNoNewOnes() throws IOException {
+    start(Layout.ordinary(3), BackupSettings.keeping(80_000));
+    for (int i = 0; i < 14; i++) {
+      write(millis(200));
+      scheduler.runFor(seconds(5));
+    }
+    setAll(Trouble.FULL);
+    write(seconds(1));
+    scheduler.runFor(seconds(100));
+
+    assertHasAll();
+  }
+
+  @Test
+  void noLogIsWrittenBeforeTheFileThatNamesItsEnd() throws IOException {
+    start(Layout.ordinary(3), USUAL);
+    cluster.machines().forEach(Machine::kill);
+    site.bucket().files().clear();
+    setAll(Trouble.CHOOSY);
+    cluster.machines().forEach(Machine::start);
+    write(seconds(8));
+    assertThat(filesIn(LogName.FOLDER)).isEmpty();
+
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(8));
+    assertHasAll();
+  }
+
+  @Test
+  void newsThatWasHeldUpDoesNotLowerTheLag() {
+    start(Layout.ordinary(3), USUAL);
+    restartOneAndHoldUpItsNews(seconds(4));
+
+    assertThat(standings()).singleElement().matches(it -> it.lagMillis() >= 4_000);
   }
 
   @Test
