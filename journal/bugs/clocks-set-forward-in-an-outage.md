@@ -6,8 +6,8 @@
 
 **How it shows.** Most clocks are a day behind. All nodes stop, and start with right clocks. A date in the day that the clocks left out gives the last moment before the stop, and is not refused. By the clocks that moment is right, but some of its writes were truly made after the date.
 
-**What is fixed.** The same happened if the nodes had seen the correction, and most restarted within the 15 s for which they doubt it. A node now notes such a step on its disk, as a time in the next era, and takes the note back if the clocks return. A start with that note follows the step at once.
-So a node that dies while most clocks are briefly ahead begins an era when it returns, and the dates around that are refused.
+**What is fixed.** The same happened if the nodes had seen the correction, and most restarted within the 15 s for which they doubt it. A node now notes such a step on its disk, as a time in the next era, and takes the note back if the clocks return. A start with that note follows the step at once, unless it first hears a node whose time is settled.
+A first version lacked that exception. An independent test showed that a node which had died while the clocks were briefly ahead then took a healthy cluster a day ahead, and so cost it dates. That can still happen if the others have just started too.
 
 It also happened if two nodes started, and did not hear a third that had run on (seed 101976). That one now uploads word of the leap (`Witness`), and the dates are refused from then on.
 

@@ -328,6 +328,22 @@ class BackupClockStoriesTest extends BackupStory {
   }
 
   @Test
+  void aNodeThatDiedWhileTheClocksWereAheadMovesNoDateWhenItReturns() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, DAY_MILLIS);
+    write(seconds(4));
+    cluster.machines().getLast().kill();
+    setClocks(3, 0);
+    scheduler.runFor(seconds(45));
+    cluster.machines().getLast().start();
+    Seen returned = writeAndLook();
+    restart(cluster.machines());
+
+    assertRestores(returned, writeAndLook());
+    assertThat(Eras.of(newest().millis())).isZero();
+  }
+
+  @Test
   void aStepThatWasNeverFollowedIsForgottenByTheNextStart() throws IOException {
     start(Layout.ordinary(3), SETTINGS);
     setClocks(3, DAY_MILLIS);

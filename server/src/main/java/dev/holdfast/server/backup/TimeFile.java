@@ -23,6 +23,7 @@ final class TimeFile implements TimeNote {
 
   private final Path file;
   private final long found;
+  private long kept;
   private long saved;
   private long forNow;
   private long written;
@@ -30,7 +31,7 @@ final class TimeFile implements TimeNote {
   TimeFile(Path folder) {
     file = folder.resolve("backup-time");
     found = read(file);
-    saved = found;
+    kept = found;
     written = found;
   }
 
@@ -42,16 +43,23 @@ final class TimeFile implements TimeNote {
   @Override
   public synchronized void save(long millis) {
     saved = Math.max(saved, millis);
-    write(Math.max(saved, forNow));
+    write();
   }
 
   @Override
   public synchronized void saveForNow(long millis) {
     forNow = millis;
-    write(Math.max(saved, forNow));
+    write();
   }
 
-  private void write(long millis) {
+  @Override
+  public synchronized void dropFound() {
+    kept = 0;
+    write();
+  }
+
+  private void write() {
+    long millis = Math.max(kept, Math.max(saved, forNow));
     if (millis != written) {
       try (var channel = FileChannel.open(file, CREATE, WRITE)) {
         channel.write(ByteBuffer.allocate(BYTES).putLong(millis).putLong(~millis).flip(), 0);

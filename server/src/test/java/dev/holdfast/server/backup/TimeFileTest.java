@@ -32,5 +32,10 @@ class TimeFileTest {
 
     note.saveForNow(0);
     assertThat(new TimeFile(folder).found()).isEqualTo(5);
+
+    var next = new TimeFile(folder);
+    next.save(3);
+    next.dropFound();
+    assertThat(new TimeFile(folder).found()).isEqualTo(3);
   }
 }

@@ -136,7 +136,12 @@ public final class DateAudit {
    */
   private boolean wasLikeAnOutage(long dateMillis, Restored restored) {
     boolean hasWitness = isCalm && !Collections.disjoint(firstProcesses, cluster.nodes());
-    return restored.hasWritesDatedLongBefore(dateMillis)
+    long slow =
+        cluster.machines().stream()
+            .filter(it -> clocks.errorsOf(it).anyMatch(error -> error < -PLAUSIBLE_MILLIS_MAX))
+            .count();
+    return slow > cluster.machines().size() / 2
+        && restored.hasWritesDatedLongBefore(dateMillis)
         && (dateMillis <= stoppedBehindMillis || (startsWhileBehind >= 2 && !hasWitness));
   }
 

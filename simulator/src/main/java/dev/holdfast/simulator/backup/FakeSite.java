@@ -105,17 +105,26 @@ public final class FakeSite implements Cluster.Backups {
 
   private final class Note implements TimeNote {
     private final NodeId node;
+    private final long found;
+    private long kept;
     private long saved;
     private long forNow;
 
     Note(NodeId node) {
       this.node = node;
-      saved = found();
+      found = notes.getOrDefault(diskOf.apply(node), 0L);
+      kept = found;
     }
 
     @Override
     public long found() {
-      return notes.getOrDefault(diskOf.apply(node), 0L);
+      return found;
+    }
+
+    @Override
+    public void dropFound() {
+      kept = 0;
+      saveForNow(forNow);
     }
 
     @Override
@@ -127,7 +136,7 @@ public final class FakeSite implements Cluster.Backups {
     @Override
     public void saveForNow(long millis) {
       forNow = millis;
-      notes.put(diskOf.apply(node), Math.max(saved, forNow));
+      notes.put(diskOf.apply(node), Math.max(kept, Math.max(saved, forNow)));
     }
   }
 

@@ -133,8 +133,14 @@ final class LogClock {
     }
   }
 
-  /** Takes a {@link TimeNote}. Its era may be over, so it starts no course. */
+  /**
+   * Takes a {@link TimeNote}. Its era may be over, so it starts no course. One of a later era may
+   * be of a step that nobody followed, so a time that is settled goes first.
+   */
   void stayFrom(long fromMillis) {
+    if (isSettled && Eras.of(fromMillis) > era) {
+      return;
+    }
     floorMillis = Math.max(floorMillis, fromMillis);
     if (isRunning) {
       hear(floorMillis);
@@ -147,6 +153,7 @@ final class LogClock {
     if (isRunning && !isSettled) {
       if (isTheirsSettled && Eras.of(theirs) == era) {
         setCourse(Math.max(theirs, courseMillis()));
+        floorMillis = Eras.of(floorMillis) > era ? 0 : floorMillis;
         if (!mayBeStale(wallMillis)) {
           settle();
         }

@@ -13,4 +13,7 @@ public interface TimeNote {
 
   /** Has the next run find at least this time, until another call replaces it. It blocks. */
   void saveForNow(long millis);
+
+  /** Keeps the next run from finding what this one found. It blocks. */
+  void dropFound();
 }

@@ -63,7 +63,8 @@ final class Uploader {
   private boolean hasBacklog;
   private boolean isMarkerInDoubt = true;
   private boolean isMarkerAbsent;
-  private boolean isNoting;
+  private boolean hasJudgedNote;
+  private int notesUnderWay;
   private long notedStepMillis;
   private long toldBackup;
   private long eraBeganMillis;
@@ -234,6 +235,12 @@ final class Uploader {
   private void doChores(long nowNanos, Set<Integer> shortOfDisk) {
     node.clock.review(node.format() >= Eras.FIRST_FORMAT);
     noteStep(node.format() >= Eras.FIRST_FORMAT ? node.clock.unfollowedMillis() : 0);
+    if (!hasJudgedNote && node.clock.isSettled()) {
+      hasJudgedNote = true;
+      if (Eras.of(site.note().found()) > Eras.of(node.clock.last())) {
+        onDisk(TimeNote::dropFound);
+      }
+    }
     boolean isNewEra = Eras.of(node.clock.now()) != Eras.of(eraBeganMillis);
     if (isNewEra || node.clock.settlements() != notedSettlements) {
       eraBeganMillis = isNewEra ? node.clock.last() : eraBeganMillis;
@@ -261,19 +268,23 @@ final class Uploader {
 
   /** One that has been followed stays noted, since no file may say so yet. */
   private void noteStep(long millis) {
-    if (!isNoting
+    if (notesUnderWay == 0
         && millis != notedStepMillis
         && (millis > 0 || node.clock.last() < notedStepMillis)) {
-      isNoting = true;
       notedStepMillis = millis;
-      errands.run(
-          () -> {
-            site.note().saveForNow(millis);
-            return millis;
-          },
-          _ -> isNoting = false,
-          _ -> isNoting = false);
+      onDisk(note -> note.saveForNow(millis));
     }
+  }
+
+  private void onDisk(Consumer<TimeNote> change) {
+    notesUnderWay++;
+    errands.run(
+        () -> {
+          change.accept(site.note());
+          return change;
+        },
+        _ -> notesUnderWay--,
+        _ -> notesUnderWay--);
   }
 
   private boolean isFailingFor(long nanos) {
