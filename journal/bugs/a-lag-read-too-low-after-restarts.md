@@ -2,15 +2,15 @@
 
 **Fixed.**
 
-**Found by** seeds 731509067 and 5075 of `simulate --backups`.
+**Found by** seeds 731509067, 5075 and 954500609 of `simulate --backups`.
 
-**How it showed.** Just after restarts, a node said that the backup was 411 ms behind, when a restore would have lost 2,665 ms. In the other seed a whole cluster dated its writes five seconds early.
+**How it showed.** Just after restarts, a node said that the backup was 411 ms behind, when a restore would have lost 2,665 ms. In the other seeds, nodes dated their writes two and five seconds early.
 
-**Cause.** The first frames that a node got had been held up, and their senders had died. It took their time for the present, and for settled. It then passed that on to each node that started.
+**Cause.** The first frames that a node got had been held up, by a cut or by its own pause. It took their time for the present, and for settled. It then passed that on to each node that started.
 
-**Fix.** A node whose own clock is over a second ahead of its first news doubts that news. It settles on one peer's word only if it hears that again a period later.
+**Fix.** A node whose own clock is over a second ahead of its first news doubts that news. It settles only once it has heard the time again, a period later.
 Until a majority has been heard again, its lag goes by its own clock, up to the time for which it has run.
 
-**Cost.** A node that starts with a fast clock shows its uptime as the lag until it hears a majority twice, which takes five seconds at most. Beside a single peer, the dates of its first writes are refused.
+**Cost.** A node that starts with a fast clock shows its uptime as the lag until it hears a majority twice, which takes five seconds at most. If it writes before that, those dates are refused.
 
 **Tests.** `ReadBackStoriesTest.newsThatWasHeldUp…` and `BackupClockStoriesTest.newsThatWasHeldUp…`.

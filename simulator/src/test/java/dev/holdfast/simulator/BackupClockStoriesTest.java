@@ -486,6 +486,16 @@ class BackupClockStoriesTest extends BackupStory {
     assertRestores(writeAndLook());
   }
 
+  @Test
+  void norDoesItDateAWriteEarlyThoughItIsAMajoritys() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    restartOneAndHoldUpItsNews(seconds(60));
+    cluster.machines().get(1).start();
+    scheduler.runFor(seconds(3));
+
+    assertRestores(writeAndLook());
+  }
+
   private void setClocks(int count, long errorMillis) {
     cluster.machines().subList(0, count).forEach(it -> clocks.set(it, errorMillis));
   }

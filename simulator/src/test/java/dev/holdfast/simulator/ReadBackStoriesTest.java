@@ -280,6 +280,25 @@ class ReadBackStoriesTest extends BackupStory {
     assertHasAll();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNoOutageOfMostNodesOrOfThePlaceAgesThem(boolean isOfThePlace) throws IOException {
+    start(Layout.ordinary(3), BackupSettings.keeping(80_000));
+    write(seconds(2));
+    long before = cluster.wallMillis();
+    write(seconds(8));
+    if (isOfThePlace) {
+      setAll(Trouble.AWAY);
+    } else {
+      cluster.machines().subList(1, 3).forEach(Machine::kill);
+    }
+    scheduler.runFor(seconds(150));
+    setAll(isOfThePlace ? Trouble.FULL : Trouble.NONE);
+    scheduler.runFor(seconds(15));
+
+    audit.check(new Restored(moments().at(before)));
+  }
+
   @Test
   void noLogIsWrittenBeforeTheFileThatNamesItsEnd() throws IOException {
     start(Layout.ordinary(3), USUAL);

@@ -202,6 +202,7 @@ final class BackupWatch {
       readsSinceMillis = logClock.now();
       failure = "";
       latestNanos = clock.nanos();
+      pruner.onUnwatchedTime(latestNanos);
       earliestNanos = latestNanos;
       recountNanos = latestNanos;
     }
@@ -267,6 +268,7 @@ final class BackupWatch {
         why -> {
           isLooking = false;
           failure = "the backup cannot be read back: " + why;
+          pruner.onUnwatchedTime(clock.nanos());
           earliestNanos = clock.nanos() + 2 * settings.periodNanos();
           latestNanos = earliestNanos;
         });
@@ -275,7 +277,7 @@ final class BackupWatch {
   private void onFinding(Marker backup, ReadBack.Finding found, boolean isRecount) {
     // A node may have begun an era, and lost its disk before any other had noted that.
     logClock.hear(found.newestFileMillis());
-    pruner.onNewestFile(found.newestFileMillis(), clock.nanos());
+    pruner.onLook(found.newestFileMillis(), !isReachable, clock.nanos());
     long moment = found.momentMillis();
     if (moment == ShardChain.NONE) {
       // A shard that has long had no owner is in no recent file, and its moment has not changed.

@@ -221,6 +221,7 @@ final class LogClock {
     }
     // Clocks that are seconds apart are borne with only if no other can come to decide.
     if (!isSettled
+        && possibleDelayMillis() <= FRESHER_MILLIS_MAX
         && most - least <= STEP_MILLIS
         && leadMillis - most <= FRESHER_MILLIS_MAX
         && (most - leadMillis <= FRESHER_MILLIS_MAX || leads.length == all)) {

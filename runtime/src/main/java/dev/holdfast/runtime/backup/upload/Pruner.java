@@ -31,7 +31,7 @@ final class Pruner {
   private boolean isWorking;
   private @Nullable Long lastNanos;
   private long newestFileMillis;
-  private long newestSeenNanos;
+  private long fullSinceNanos;
   private String failure = "";
 
   private record Rolled(Claim claim, long rollMillis) {
@@ -55,11 +55,16 @@ final class Pruner {
     return !isWorking && (lastNanos == null || nowNanos - lastNanos >= periodNanos);
   }
 
-  void onNewestFile(long millis, long nowNanos) {
-    if (millis != newestFileMillis) {
-      newestFileMillis = millis;
-      newestSeenNanos = nowNanos;
+  /** Files go on ageing without new ones only while the place can be read, and takes none. */
+  void onLook(long fileMillis, boolean isPlaceFull, long nowNanos) {
+    if (fileMillis != newestFileMillis || !isPlaceFull) {
+      newestFileMillis = fileMillis;
+      fullSinceNanos = nowNanos;
     }
+  }
+
+  void onUnwatchedTime(long nowNanos) {
+    fullSinceNanos = nowNanos;
   }
 
   /** For the loop. It must just have been seen that {@code wholeMillis} can be restored. */
@@ -68,7 +73,7 @@ final class Pruner {
     if (wholeMillis > 0) {
       isWorking = true;
       long fileMillis = newestFileMillis;
-      long sinceMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - newestSeenNanos);
+      long sinceMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - fullSinceNanos);
       errands.run(
           () -> {
             long retainedMillis =

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Finds where the retention begins. Only time that a node has seen pass counts: that in which files
- * were written, and that for which it has waited for the next, as at a place that is full. An
- * outage cannot be told from clocks that leapt, and those must not age the past. It blocks.
+ * were written, and that for which a full place has refused the next. An outage cannot be told from
+ * clocks that leapt, and those must not age the past. It blocks.
  */
 final class Retention {
   private static final long NEVER = Long.MAX_VALUE;
@@ -34,7 +34,8 @@ final class Retention {
   }
 
   /**
-   * Returns 0 while the backup is younger than that. Its newest file came {@code sinceMillis} ago.
+   * Returns 0 while the backup is younger than that. The place has been full since its newest file,
+   * for {@code sinceMillis}.
    */
   static long beginningAt(long fileMillis, long sinceMillis, Bucket bucket, BackupSettings settings)
       throws IOException {
