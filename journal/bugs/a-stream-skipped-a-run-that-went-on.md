@@ -10,6 +10,8 @@
 
 **Fix.** Before a stream calls anything missing, it lists every run.
 
+**What failed.** At first it then took a shorter step, and so could crawl through an ended era for ever, short of a real gap (seed 954501082). It now repeats the same step. That seed, at 22c144cc, passes with this change. No story of ours fails without it.
+
 **Cost.** While files really are missing, every other look lists the runs that have ended too.
 
 **Test.** `StreamStoriesTest.aNodeThatWroteNoFileWhileAnEraBegan…`.

@@ -34,6 +34,7 @@ public final class Tail {
   private long stepMillis = STEP_MILLIS;
   private long dueMillis;
   private boolean hasMore;
+  private boolean mustRepeatStep;
   private int gapLooks;
   private int stillLooks;
 
@@ -80,6 +81,10 @@ public final class Tail {
     }
     hasMore |= claimed > limit;
     boolean hasEntries = claimed > cursor.millis() && replayUpTo(Math.min(claimed, limit), sink);
+    if (mustRepeatStep) {
+      mustRepeatStep = false;
+      return;
+    }
     // Steps grow while they find nothing, and pass over an outage or the end of an era at once.
     stepMillis =
         hasEntries || !hasMore
@@ -137,7 +142,8 @@ public final class Tail {
 
   private boolean awaitGap(int shard, long millis) throws IOException {
     hasMore = true;
-    if (!catalog.recallSkippedRuns()
+    mustRepeatStep = catalog.recallSkippedRuns();
+    if (!mustRepeatStep
         && (++gapLooks >= GAP_LOOKS_MAX || millis - cursor.millis() > GAP_MILLIS_MAX)) {
       requireSameBackup();
       throw new BrokenTailException(
