@@ -328,6 +328,22 @@ class BackupClockStoriesTest extends BackupStory {
   }
 
   @Test
+  void aNodeThatDiedWhileTheClocksWereAheadMovesNoDateWhenItReturns() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setClocks(3, DAY_MILLIS);
+    write(seconds(4));
+    cluster.machines().getLast().kill();
+    setClocks(3, 0);
+    scheduler.runFor(seconds(45));
+    cluster.machines().getLast().start();
+    Seen returned = writeAndLook();
+    restart(cluster.machines());
+
+    assertRestores(returned, writeAndLook());
+    assertThat(Eras.of(newest().millis())).isZero();
+  }
+
+  @Test
   void aStepThatWasNeverFollowedIsForgottenByTheNextStart() throws IOException {
     start(Layout.ordinary(3), SETTINGS);
     setClocks(3, DAY_MILLIS);
@@ -413,6 +429,24 @@ class BackupClockStoriesTest extends BackupStory {
   }
 
   @Test
+  @KnownBug("a-step-while-the-place-was-away")
+  void norIfEveryNodeHasRestartedMeanwhile() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
+    setAll(Trouble.AWAY);
+    scheduler.runFor(seconds(60));
+    Seen twice = writeAndLook();
+    scheduler.runFor(seconds(20));
+    restart(cluster.machines());
+    setAll(Trouble.NONE);
+    scheduler.runFor(seconds(5));
+    setClocks(3, -80_000);
+    write(seconds(1));
+    scheduler.runFor(seconds(110));
+
+    assertRefused(twice);
+  }
+
+  @Test
   void norAreTheyLostIfTheClocksLeap() throws IOException {
     start(Layout.ordinary(3), SETTINGS);
     setAll(Trouble.AWAY);
@@ -445,6 +479,16 @@ class BackupClockStoriesTest extends BackupStory {
   void newsThatWasHeldUpSetsNoClusterBack() throws IOException {
     start(Layout.ordinary(3), SETTINGS);
     cluster.machines().getLast().kill();
+    restartOneAndHoldUpItsNews(seconds(60));
+    cluster.machines().get(1).start();
+    scheduler.runFor(seconds(3));
+
+    assertRestores(writeAndLook());
+  }
+
+  @Test
+  void norDoesItDateAWriteEarlyThoughItIsAMajoritys() throws IOException {
+    start(Layout.ordinary(3), SETTINGS);
     restartOneAndHoldUpItsNews(seconds(60));
     cluster.machines().get(1).start();
     scheduler.runFor(seconds(3));
