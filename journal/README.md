@@ -254,6 +254,8 @@ Read these first. The sections after this one list every file by topic, includin
 - [A record through sieges](a-record-through-sieges.md): no loss through power cuts, exhausted disks and an operator's orders.
 - [The fixes to the backup and disks, tried](the-fixes-to-the-backup-and-disks-tried.md): a wrong moment after a step of the clocks, and a snapshot that was refused.
 - [Upgrades and the runbook, from outside](upgrades-and-the-runbook-from-outside.md): the data of two releases, and the operator's procedures by their words.
+- [Late fixes to deploys and the backup, tried](a-test-of-late-fixes-to-deploys-and-the-backup.md): two regressions, and an outage that counts towards the retention.
+- [Providers with room, and thousands of shards](providers-with-room.md): a fix to admission that shut a sale for good.
 - [Attacking young timers, views and deploys](attacking-young-timers-and-deploys.md): no loss, and three ways to be left on a bad jar.
 - [Judging charges in doubt](judging-charges-in-doubt.md): what excuses a late hold, in four judges.
 - [Old reports, staged again](old-reports-staged-again.md): expired and late holds whose causes had only been guessed.
